@@ -1,0 +1,86 @@
+//! Fixed-length identifiers. Their text and JSON form is lowercase hex.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::hash_tagged;
+
+/// A string that is not the hex form of an identifier.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid {type_name}: expected {digit_count} hex digits: {source}")]
+pub struct ParseIdError {
+    type_name: &'static str,
+    digit_count: usize,
+    source: hex::FromHexError,
+}
+
+macro_rules! define_id {
+    ($(#[$documentation:meta])* $name:ident, $length:literal) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIdError> {
+                hex::FromHex::from_hex(text.trim()).map(Self).map_err(|source| ParseIdError {
+                    type_name: stringify!($name),
+                    digit_count: 2 * $length,
+                    source,
+                })
+            }
+        }
+    };
+}
+
+define_id!(
+    /// A SHA-256 or BLAKE3 hash.
+    Digest, 32
+);
+define_id!(
+    /// The digest of a network's genesis parameters. Every signature covers it.
+    NetworkId, 32
+);
+define_id!(
+    /// Identifies a bucket. See [`BucketId::derive`].
+    BucketId, 32
+);
+define_id!(
+    /// An Ed25519 public key.
+    PublicKey, 32
+);
+define_id!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+define_id!(
+    /// A random value chosen by the writer, which distinguishes two writes of equal bytes.
+    WriteId, 16
+);
+
+/// A provider is identified by its public key.
+pub type ProviderId = PublicKey;
+
+impl BucketId {
+    /// Returns the ID of `owner`'s bucket number `bucket_index`, so the owner's key is enough to find it.
+    pub fn derive(owner: &PublicKey, bucket_index: u32) -> Self {
+        Self(hash_tagged("bucketlog/bucket/1", &(owner, bucket_index)).0)
+    }
+}

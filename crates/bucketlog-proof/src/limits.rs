@@ -1,0 +1,20 @@
+//! Limits that all parties apply identically.
+
+/// The largest blob: 1 MiB of plaintext, and 1 KiB for the client's encryption envelope.
+pub const MAX_BLOB_BYTES: usize = (1 << 20) + 1024;
+/// The most entries in one round.
+pub const MAX_ROUND_ENTRIES: usize = 4096;
+/// The most blob bytes in one round.
+pub const MAX_ROUND_BYTES: usize = 8 << 20;
+/// The most keys in one bucket's policy.
+pub const MAX_POLICY_KEYS: usize = 256;
+/// The most entries that one writer signature covers.
+pub const MAX_ENTRIES_PER_SIGNATURE: usize = 1024;
+/// The most buckets that one ledger transaction creates.
+pub const MAX_BUCKETS_PER_TRANSACTION: usize = 4096;
+/// The most rounds that one ledger transaction submits.
+pub const MAX_SUBMISSIONS_PER_TRANSACTION: usize = 1024;
+/// The time within which a receipt must be covered by an anchored checkpoint.
+pub const RECEIPT_DEADLINE_MS: u64 = 30_000;
+
+const _: () = assert!(MAX_BLOB_BYTES <= MAX_ROUND_BYTES);

@@ -1,0 +1,264 @@
+//! A Merkle Mountain Range whose peaks are folded from the right, so roots and proofs equal RFC 6962's.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+use crate::error::check_field;
+use crate::{Digest, VerifyError};
+
+/// Returns `SHA-256(0x00 || bytes)`.
+pub fn hash_leaf(bytes: &[u8]) -> Digest {
+    Digest(Sha256::new_with_prefix([0]).chain_update(bytes).finalize().into())
+}
+
+/// Returns `SHA-256(0x01 || left || right)`.
+pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
+    Digest(Sha256::new_with_prefix([1]).chain_update(left.0).chain_update(right.0).finalize().into())
+}
+
+/// Returns the root of a tree of size 0.
+pub fn get_empty_root() -> Digest {
+    Digest(Sha256::digest([]).into())
+}
+
+/// The perfect subtree over leaves `index << level .. (index + 1) << level`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId {
+    pub level: u8,
+    pub index: u64,
+}
+
+/// The peaks of a tree, which are enough to append to it and to compute its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Frontier {
+    size: u64,
+    peaks: Vec<Digest>,
+}
+
+impl Frontier {
+    /// Reads the peaks of the tree of `size` leaves.
+    pub fn load<E>(size: u64, get_node: impl FnMut(NodeId) -> Result<Digest, E>) -> Result<Self, E> {
+        Ok(Self { size, peaks: list_subtrees(0..size).map(get_node).collect::<Result<_, E>>()? })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn root(&self) -> Digest {
+        fold_peaks(&self.peaks)
+    }
+
+    /// Checks a decoded frontier: a tree has one peak for each set bit of its size.
+    pub fn check_peak_count(&self) -> Result<(), VerifyError> {
+        check_field("peak count", self.size.count_ones() as usize, self.peaks.len())
+    }
+
+    pub fn list_peaks(&self) -> impl Iterator<Item = (NodeId, Digest)> {
+        list_subtrees(0..self.size).zip(self.peaks.iter().copied())
+    }
+
+    /// Appends a leaf and calls `visit_node` for each subtree that it completes, starting with the leaf itself.
+    pub fn append_leaf(&mut self, leaf_hash: Digest, mut visit_node: impl FnMut(NodeId, Digest)) {
+        let mut hash = leaf_hash;
+        visit_node(NodeId { level: 0, index: self.size }, hash);
+        for level in 1..=self.size.trailing_ones() {
+            let Some(left) = self.peaks.pop() else { break };
+            hash = hash_node(&left, &hash);
+            visit_node(NodeId { level: level as u8, index: self.size >> level }, hash);
+        }
+        self.peaks.push(hash);
+        self.size += 1;
+    }
+}
+
+/// A leaf's position and path in a tree whose root is signed together with `size`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InclusionPath {
+    pub index: u32,
+    pub size: u32,
+    pub path: Vec<Digest>,
+}
+
+impl InclusionPath {
+    pub fn compute_root(&self, leaf_hash: Digest) -> Result<Digest, VerifyError> {
+        compute_root(leaf_hash, self.index.into(), self.size.into(), &self.path)
+    }
+}
+
+/// A tree held in memory, such as one signature batch or one round's entry list.
+#[derive(Clone, Debug)]
+pub struct MerkleTree {
+    /// Leaves first. A node without a sibling is copied to the next level, which yields RFC 6962's shape.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl MerkleTree {
+    pub fn new(leaf_hashes: Vec<Digest>) -> Self {
+        let mut levels = vec![leaf_hashes];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            levels.push(level.chunks(2).map(fold_peaks).collect());
+        }
+        Self { levels }
+    }
+
+    pub fn size(&self) -> u32 {
+        self.levels[0].len() as u32
+    }
+
+    pub fn root(&self) -> Digest {
+        fold_peaks(&self.levels[self.levels.len() - 1])
+    }
+
+    pub fn prove_inclusion(&self, index: usize) -> InclusionPath {
+        let siblings = self.levels.iter().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
+        let mut path = Vec::with_capacity(self.levels.len() - 1);
+        path.extend(siblings);
+        InclusionPath { index: index as u32, size: self.size(), path }
+    }
+
+    /// Returns a perfect subtree's hash, for use with [`prove_consistency`].
+    pub fn get_node(&self, node: NodeId) -> Result<Digest, Infallible> {
+        Ok(self.levels[usize::from(node.level)][node.index as usize])
+    }
+}
+
+/// Returns the inclusion path of leaf `index`. Requires `index < size`.
+pub fn prove_inclusion<E>(
+    index: u64,
+    size: u64,
+    get_node: impl FnMut(NodeId) -> Result<Digest, E>,
+) -> Result<Vec<Digest>, E> {
+    hash_ranges(list_siblings(0, index, size), get_node)
+}
+
+/// Returns the proof that the tree of `old_size` is a prefix of the tree of `size`. Requires `old_size <= size`.
+pub fn prove_consistency<E>(
+    old_size: u64,
+    size: u64,
+    get_node: impl FnMut(NodeId) -> Result<Digest, E>,
+) -> Result<Vec<Digest>, E> {
+    if old_size == 0 || old_size == size {
+        return Ok(Vec::new());
+    }
+    let level = old_size.trailing_zeros();
+    let last_peak = (!old_size.is_power_of_two()).then(|| old_size - (1 << level)..old_size);
+    hash_ranges(last_peak.into_iter().chain(list_siblings(level, old_size - 1, size)), get_node)
+}
+
+/// Returns the root that `path` implies. The path's length and directions are derived from `index` and `size`.
+pub fn compute_root(leaf_hash: Digest, index: u64, size: u64, path: &[Digest]) -> Result<Digest, VerifyError> {
+    if index >= size {
+        return Err(VerifyError::IndexOutOfRange { index, size });
+    }
+    Ok(fold_path(leaf_hash, 0, index, size, path)?.1)
+}
+
+/// Checks that `leaf_hash` is leaf `index` of the tree with `size` and `root`.
+pub fn verify_inclusion(
+    leaf_hash: Digest,
+    index: u64,
+    size: u64,
+    path: &[Digest],
+    root: &Digest,
+) -> Result<(), VerifyError> {
+    check_root(root, compute_root(leaf_hash, index, size, path)?)
+}
+
+/// Checks that the tree `(old_size, old_root)` is a prefix of the tree `(size, root)`. Requires `old_size > 0`.
+pub fn verify_consistency(
+    (old_size, old_root): (u64, &Digest),
+    (size, root): (u64, &Digest),
+    path: &[Digest],
+) -> Result<(), VerifyError> {
+    if old_size == 0 || old_size > size {
+        return Err(VerifyError::IndexOutOfRange { index: old_size, size });
+    }
+    let length_error = VerifyError::PathLength { actual: path.len() };
+    if old_size == size {
+        return if path.is_empty() { check_root(root, *old_root) } else { Err(length_error) };
+    }
+    let (last_peak, siblings) =
+        if old_size.is_power_of_two() { (old_root, path) } else { path.split_first().ok_or(length_error)? };
+    let (computed_old_root, computed_root) =
+        fold_path(*last_peak, old_size.trailing_zeros(), old_size - 1, size, siblings)?;
+    check_root(old_root, computed_old_root)?;
+    check_root(root, computed_root)
+}
+
+/// Like [`verify_consistency`], but also accepts the empty tree, which is a prefix of every tree.
+pub fn verify_prefix(old: (u64, &Digest), new: (u64, &Digest), path: &[Digest]) -> Result<(), VerifyError> {
+    if old.0 == 0 {
+        verify_consistency((1, old.1), (1, &get_empty_root()), path)
+    } else {
+        verify_consistency(old, new, path)
+    }
+}
+
+/// Returns [`VerifyError::RootMismatch`] unless the roots are equal.
+pub fn check_root(expected: &Digest, computed: Digest) -> Result<(), VerifyError> {
+    if *expected == computed { Ok(()) } else { Err(VerifyError::RootMismatch { expected: *expected, computed }) }
+}
+
+/// Hashes from the subtree at `level` that contains leaf `index` up to the root.
+/// Returns the root of the tree that ends with that subtree, and the root of the whole tree.
+fn fold_path(
+    start: Digest,
+    level: u32,
+    index: u64,
+    size: u64,
+    path: &[Digest],
+) -> Result<(Digest, Digest), VerifyError> {
+    if list_siblings(level, index, size).count() != path.len() {
+        return Err(VerifyError::PathLength { actual: path.len() });
+    }
+    let (mut prefix_root, mut root) = (start, start);
+    for (range, sibling) in list_siblings(level, index, size).zip(path) {
+        if range.start > index {
+            root = hash_node(&root, sibling);
+        } else {
+            let is_same = prefix_root == root;
+            root = hash_node(sibling, &root);
+            prefix_root = if is_same { root } else { hash_node(sibling, &prefix_root) };
+        }
+    }
+    Ok((prefix_root, root))
+}
+
+/// Lists the leaf ranges of the siblings on the way from leaf `index` to the root, from `first_level` up.
+fn list_siblings(first_level: u32, index: u64, size: u64) -> impl Iterator<Item = Range<u64>> {
+    let height = u64::BITS - size.saturating_sub(1).leading_zeros();
+    (first_level..height).filter_map(move |level| {
+        let start = ((index >> level) ^ 1) << level;
+        (start < size).then(|| start..start.saturating_add(1 << level).min(size))
+    })
+}
+
+/// Lists the perfect subtrees that cover `range`, whose start is aligned to the largest of them.
+fn list_subtrees(range: Range<u64>) -> impl Iterator<Item = NodeId> {
+    let mut start = range.start;
+    std::iter::from_fn(move || {
+        let level = (range.end - start).checked_ilog2()?;
+        let node = NodeId { level: level as u8, index: start >> level };
+        start += 1 << level;
+        Some(node)
+    })
+}
+
+fn hash_ranges<E>(
+    ranges: impl Iterator<Item = Range<u64>>,
+    mut get_node: impl FnMut(NodeId) -> Result<Digest, E>,
+) -> Result<Vec<Digest>, E> {
+    ranges
+        .map(|range| Ok(fold_peaks(&list_subtrees(range).map(&mut get_node).collect::<Result<Vec<_>, E>>()?)))
+        .collect()
+}
+
+fn fold_peaks(peaks: &[Digest]) -> Digest {
+    peaks.iter().rev().copied().reduce(|right, left| hash_node(&left, &right)).unwrap_or_else(get_empty_root)
+}

@@ -1,0 +1,61 @@
+//! Who may write and read a bucket.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::hash_tagged;
+use crate::error::check_limit;
+use crate::limits::MAX_POLICY_KEYS;
+use crate::{BucketId, Digest, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError, decode};
+
+/// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Policy {
+    /// Keys that may append and read blobs.
+    pub writers: Vec<PublicKey>,
+    /// Keys that may read blobs.
+    pub readers: Vec<PublicKey>,
+}
+
+impl Policy {
+    /// Decodes the blob of a policy entry.
+    pub fn from_blob(blob: &[u8]) -> Result<Self, VerifyError> {
+        let policy: Self = decode(blob)?;
+        check_limit("policy key count", policy.writers.len() + policy.readers.len(), MAX_POLICY_KEYS)?;
+        Ok(policy)
+    }
+
+    pub fn may_write(&self, owner: &PublicKey, key: &PublicKey) -> bool {
+        key == owner || self.writers.contains(key)
+    }
+
+    pub fn may_read(&self, owner: &PublicKey, key: &PublicKey) -> bool {
+        self.may_write(owner, key) || self.readers.contains(key)
+    }
+}
+
+/// A reader's permission for one TLS session key to read a bucket.
+///
+/// It is valid only on a connection authenticated by that key, so a provider cannot replay it to another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadGrant {
+    pub reader: PublicKey,
+    pub signature: Signature,
+}
+
+impl ReadGrant {
+    pub fn sign(reader: &SigningKey, network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> Self {
+        Self { reader: reader.public_key(), signature: reader.sign_digest(&hash_grant(network, bucket, session_key)) }
+    }
+
+    pub fn to_signed_digest(&self, network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> SignedDigest {
+        SignedDigest {
+            signer: self.reader,
+            digest: hash_grant(network, bucket, session_key),
+            signature: self.signature,
+        }
+    }
+}
+
+fn hash_grant(network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> Digest {
+    hash_tagged("bucketlog/read-grant/1", &(network, bucket, session_key))
+}

@@ -1,0 +1,77 @@
+//! Proofs that a checkpoint contains one entry or a run of consecutive entries.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{check_field, check_limit};
+use crate::{BucketId, Digest, Entry, EntryHeader, Frontier, Leaf, NodeId, VerifiedCheckpoint, VerifyError};
+
+/// The end of a log or of one of its prefixes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    pub frontier: Frontier,
+    /// The total length of the blobs before this position.
+    pub byte_count: u64,
+}
+
+impl LogPosition {
+    /// Advances past one entry, and calls `visit_node` for each MMR node that the entry completes.
+    pub fn append_entry(
+        &mut self,
+        bucket: BucketId,
+        entry_id: Digest,
+        blob_length: u32,
+        visit_node: impl FnMut(NodeId, Digest),
+    ) {
+        let leaf = Leaf { bucket, sequence: self.frontier.size(), byte_offset: self.byte_count, entry_id };
+        self.frontier.append_leaf(leaf.hash(), visit_node);
+        self.byte_count = self.byte_count.saturating_add(blob_length.into());
+    }
+}
+
+/// Consecutive entries, with the hashes that connect them to a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LogRange {
+    /// The position before the first entry.
+    pub start: LogPosition,
+    pub entries: Vec<Entry>,
+    /// The consistency proof from the position after the last entry to the checkpoint.
+    pub path: Vec<Digest>,
+}
+
+impl LogRange {
+    /// Checks that `entries`, blobs included, are the log's entries from `first_sequence` on.
+    /// Returns the position after them.
+    pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
+        check_field("first sequence", first_sequence, self.start.frontier.size())?;
+        self.start.frontier.check_peak_count()?;
+        let available_count = checkpoint.checkpoint().size.saturating_sub(first_sequence);
+        check_limit("entry count", self.entries.len(), available_count as usize)?;
+        let bucket = checkpoint.checkpoint().bucket;
+        let mut end = self.start.clone();
+        for entry in &self.entries {
+            entry.verify_blob()?;
+            end.append_entry(bucket, entry.header.id(), entry.header.blob_length, |_, _| ());
+        }
+        checkpoint.verify_extension(end.frontier.size(), &end.frontier.root(), &self.path)?;
+        Ok(end)
+    }
+}
+
+/// One entry's position in a log, and its path to a checkpoint's root.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EntryProof {
+    pub sequence: u64,
+    pub byte_offset: u64,
+    pub path: Vec<Digest>,
+}
+
+impl EntryProof {
+    pub fn to_leaf(&self, header: &EntryHeader) -> Leaf {
+        Leaf { bucket: header.bucket, sequence: self.sequence, byte_offset: self.byte_offset, entry_id: header.id() }
+    }
+
+    /// Checks that the entry of `header` is saved.
+    pub fn verify(&self, header: &EntryHeader, checkpoint: &VerifiedCheckpoint) -> Result<(), VerifyError> {
+        checkpoint.verify_leaf(&self.to_leaf(header), &self.path)
+    }
+}

@@ -1,0 +1,131 @@
+//! The ledger's history: a Merkle log of records, each provable from the genesis file.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::mmr::{hash_leaf, verify_inclusion};
+use crate::{
+    BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, ProviderId, PublicKey, RoundValue, Signature,
+    SignatureVerifier, SignedDigest, VerifyError, encode,
+};
+
+/// The three providers that hold a bucket during one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Primaries(pub [ProviderId; 3]);
+
+impl Primaries {
+    pub fn get_index(&self, provider: &ProviderId) -> Result<usize, VerifyError> {
+        self.0.iter().position(|primary| primary == provider).ok_or(VerifyError::NotPrimary { signer: *provider })
+    }
+
+    /// Checks that `signers` are two different primaries.
+    pub fn check_majority(&self, signers: [&ProviderId; 2]) -> Result<(), VerifyError> {
+        if self.get_index(signers[0])? == self.get_index(signers[1])? {
+            return Err(VerifyError::DuplicateSigner { signer: *signers[0] });
+        }
+        Ok(())
+    }
+}
+
+/// A bucket's owner and primaries during one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BucketRecord {
+    pub bucket: BucketId,
+    pub owner: PublicKey,
+    pub epoch: u32,
+    pub primaries: Primaries,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProviderStatus {
+    Active,
+    /// The provider has stopped posting anchors. Leader ranking skips it.
+    Offline,
+}
+
+/// A provider's registration. A new record is appended whenever a field changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProviderRecord {
+    pub provider: ProviderId,
+    pub operator: PublicKey,
+    /// `host:port`.
+    pub address: String,
+    /// Starts at 1. The ledger refuses votes and yields of earlier incarnations.
+    pub incarnation: u32,
+    pub status: ProviderStatus,
+}
+
+/// Commits to the checkpoints that a provider completed since its previous anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnchorRecord {
+    pub provider: ProviderId,
+    pub position: BatchPosition,
+    pub checkpoint_count: u32,
+    /// The root over leaves `hash_leaf(SignedCheckpoint::digest())`.
+    pub root: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    Provider(ProviderRecord),
+    Bucket(BucketRecord),
+    Decision(RoundValue),
+    Anchor(AnchorRecord),
+    /// A checkpoint that was posted individually, after the ledger verified its co-signatures.
+    Checkpoint(Checkpoint),
+}
+
+impl Record {
+    const VERSION: u8 = 1;
+
+    /// Returns the hash of the record's leaf in the ledger's history.
+    pub fn hash_leaf(&self, time_ms: u64) -> Digest {
+        hash_leaf(&encode(&(Self::VERSION, time_ms, self)))
+    }
+}
+
+/// The committed size and root of the ledger's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerHead {
+    pub size: u64,
+    pub root: Digest,
+}
+
+impl Canonical for LedgerHead {
+    const DOMAIN: &'static str = "bucketlog/ledger-head/1";
+}
+
+/// A record with its path to a head that one ledger node signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordProof {
+    pub record: Record,
+    /// Ledger time, in milliseconds since the Unix epoch.
+    pub time_ms: u64,
+    pub index: u64,
+    pub path: Vec<Digest>,
+    pub head: LedgerHead,
+    /// The signer's index in [`Genesis::ledger_nodes`].
+    pub node_index: u8,
+    pub signature: Signature,
+}
+
+impl RecordProof {
+    /// Checks that the ledger of `genesis` committed the record, and returns it.
+    pub fn verify(&self, genesis: &Genesis, verifier: &impl SignatureVerifier) -> Result<&Record, VerifyError> {
+        let node = genesis.ledger_nodes.get(usize::from(self.node_index)).ok_or(VerifyError::IndexOutOfRange {
+            index: self.node_index.into(),
+            size: genesis.ledger_nodes.len() as u64,
+        })?;
+        let digest = self.head.signing_digest(&genesis.network_id());
+        verifier.verify_signature(&SignedDigest { signer: node.key, digest, signature: self.signature })?;
+        verify_inclusion(self.record.hash_leaf(self.time_ms), self.index, self.head.size, &self.path, &self.head.root)?;
+        Ok(&self.record)
+    }
+}

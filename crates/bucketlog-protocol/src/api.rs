@@ -1,0 +1,86 @@
+//! Requests that a provider answers, and the reads that answer them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
+use bucketlog_proof::{BucketId, EntryHeader, EntryProof, Frontier, LogPosition, LogRange, Receipt, SignedCheckpoint};
+
+use crate::{LogReader, StorageError};
+
+/// The most blob bytes in one range, apart from its last entry.
+pub const MAX_RANGE_BYTES: usize = 2 << 20;
+/// The most entries in one range.
+pub const MAX_RANGE_ENTRIES: u64 = 4096;
+
+/// An append gets any number of receipts, and then one final reply.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AppendReply {
+    Acknowledged(Receipt),
+    Saved { checkpoint: SignedCheckpoint, proof: EntryProof },
+    Refused(Refusal),
+}
+
+/// A provider's unverified reason for not serving a request. A refused append may still be saved by another primary.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the provider does not hold this bucket")]
+    UnknownBucket,
+    #[error("the key is not authorized for this bucket")]
+    Unauthorized,
+    #[error("the request is invalid: {0}")]
+    Invalid(String),
+    #[error("the provider is overloaded or its disk is full; retry later")]
+    Overloaded,
+    #[error("the provider cannot reach enough primaries; retry later")]
+    NoQuorum,
+    #[error("the provider is catching up on this bucket; retry at another primary")]
+    CatchingUp,
+}
+
+/// A primary's request for the entries that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FetchRequest {
+    pub bucket: BucketId,
+    pub first_sequence: u64,
+}
+
+/// A provider's latest checkpoint and a range of the entries below it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FetchResponse {
+    /// `None` before the bucket's first round.
+    pub checkpoint: Option<SignedCheckpoint>,
+    /// `None` if the checkpoint has no entry at `first_sequence`.
+    pub range: Option<LogRange>,
+}
+
+/// Reads the latest checkpoint and up to `max_count` entries from `first_sequence` on.
+pub fn read_range(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    first_sequence: u64,
+    max_count: u64,
+) -> Result<FetchResponse, StorageError> {
+    let checkpoint = reader.get_checkpoint(bucket)?;
+    let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+    let end = first_sequence.saturating_add(max_count.min(MAX_RANGE_ENTRIES)).min(size);
+    if first_sequence >= end {
+        return Ok(FetchResponse { checkpoint, range: None });
+    }
+    let stored = reader.read_entries(bucket, first_sequence..end, MAX_RANGE_BYTES)?;
+    let get_node = |node| reader.get_node(bucket, node);
+    let start = LogPosition { frontier: Frontier::load(first_sequence, get_node)?, byte_count: stored[0].byte_offset };
+    let path = prove_consistency(first_sequence + stored.len() as u64, size, get_node)?;
+    let entries = stored.into_iter().map(|stored| stored.entry).collect();
+    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, path }) })
+}
+
+/// Returns the header of entry `sequence` and its proof in the log of `size` entries. Requires `sequence < size`.
+pub fn prove_entry(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+) -> Result<(EntryHeader, EntryProof), StorageError> {
+    let stored = reader.read_entries(bucket, sequence..sequence + 1, 0)?.swap_remove(0);
+    let path = prove_inclusion(sequence, size, |node| reader.get_node(bucket, node))?;
+    Ok((stored.entry.header, EntryProof { sequence, byte_offset: stored.byte_offset, path }))
+}

@@ -1,0 +1,48 @@
+//! A shard's identity and settings.
+
+use std::time::Duration;
+
+use bucketlog_proof::{NetworkId, SigningKey, WindowConfig};
+
+/// Who signs a shard's statements.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub key: SigningKey,
+    pub network: NetworkId,
+    /// The incarnation that this disk registered on the ledger.
+    pub incarnation: u32,
+    pub boot_id: u32,
+}
+
+/// Timeouts and limits. None of them affects safety.
+#[derive(Clone, Debug)]
+pub struct ShardConfig {
+    /// The length of a leader's window.
+    pub window: WindowConfig,
+    /// The shortest wait for the last vote before a proposer turns to the ledger.
+    pub vote_timeout: Duration,
+    /// The interval at which an unfinished round, forwarded entry or catch-up is retried.
+    pub retry_interval: Duration,
+    /// The number of idle buckets that stay in memory.
+    pub cached_bucket_count: usize,
+    /// The most entries that wait to be saved. Further appends are refused.
+    pub max_queued_entries: usize,
+    /// The most blob bytes that wait to be saved. Further appends are refused.
+    pub max_queued_bytes: usize,
+    /// The most buckets that catch up in the background at once.
+    pub max_catch_up_count: usize,
+}
+
+impl Default for ShardConfig {
+    fn default() -> Self {
+        Self {
+            window: WindowConfig::default(),
+            vote_timeout: Duration::from_millis(100),
+            retry_interval: Duration::from_millis(400),
+            cached_bucket_count: 4096,
+            max_queued_entries: 8192,
+            max_queued_bytes: 64 << 20,
+            max_catch_up_count: 128,
+        }
+    }
+}

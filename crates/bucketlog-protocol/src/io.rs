@@ -1,0 +1,78 @@
+//! A shard's inputs and outputs.
+
+use bucketlog_proof::{BucketId, BucketRecord, ProviderId, ProviderRecord, RoundValue, SignedEntry, Submission};
+
+use crate::Message;
+use crate::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
+
+/// The current time on two clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Drives timeouts. It never decreases.
+    pub monotonic_us: u64,
+    /// Selects the leader's window. It may be wrong.
+    pub unix_ms: u64,
+}
+
+/// Routes a reply back to its request. The shard does not interpret it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestToken {
+    pub connection_id: u64,
+    pub request_id: u64,
+}
+
+/// An input that names a bucket goes to the shard that owns the bucket. Other inputs go to every shard.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A client's write, not yet verified. `is_takeover` means that the client got no answer from the leader.
+    Append { token: RequestToken, entry: SignedEntry, is_takeover: bool },
+    /// Asks for [`Output::Settled`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
+    /// every round that this primary has voted in or knows to be decided.
+    Settle { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
+    /// A message from the authenticated provider `sender`.
+    Message { sender: ProviderId, message: Message },
+    /// The result of [`Output::Fetch`]: `None` if it failed.
+    Fetched { peer: ProviderId, bucket: BucketId, response: Option<Box<FetchResponse>> },
+    /// Whether the link to `peer` is up. Links are initially down.
+    PeerLink { peer: ProviderId, is_connected: bool },
+    /// Whether the ledger has a leader that this provider can reach. It is initially unreachable.
+    LedgerLink { is_connected: bool },
+    /// A provider record from the ledger's feed. Records of the feed arrive in order, and this one must already be
+    /// durable together with everything that the earlier ones wrote. After a restart, the stored ones come first.
+    Provider(ProviderRecord),
+    /// A bucket record from the ledger's feed. A repeated record has no effect.
+    Bucket(BucketRecord),
+    /// A ledger decision, from the feed or from the answer to a submission.
+    Decision(RoundValue),
+    /// Names a bucket that, at startup, has pending state or needs recovery.
+    Resume(BucketId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Reply {
+        token: RequestToken,
+        reply: AppendReply,
+    },
+    Settled {
+        token: RequestToken,
+        result: Result<(), Refusal>,
+    },
+    /// Sends a message. One that is not urgent may wait 25 ms for other traffic to `peer`, keeping its order.
+    Send {
+        peer: ProviderId,
+        message: Message,
+        is_urgent: bool,
+    },
+    /// Asks `peer` to run [`crate::api::read_range`]. The driver answers with [`Input::Fetched`].
+    Fetch {
+        peer: ProviderId,
+        request: FetchRequest,
+    },
+    /// Submits a round to the ledger. The driver may drop it; the shard repeats it.
+    Submit(Box<Submission>),
+    /// A new checkpoint of `bucket` is readable.
+    Committed {
+        bucket: BucketId,
+    },
+}

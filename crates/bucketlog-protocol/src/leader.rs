@@ -1,0 +1,34 @@
+//! Leader ranking. Leadership affects speed only, so clocks never affect safety.
+
+use std::cmp::Reverse;
+
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{BucketId, Primaries, ProviderId, WindowConfig};
+
+/// Returns the index of `bucket`'s window at `unix_ms`.
+pub fn get_window(window: &WindowConfig, bucket: &BucketId, unix_ms: u64) -> u64 {
+    let offset_ms = if window.is_aligned { 0 } else { read_u64(&bucket.0, 0) % window.length_ms };
+    unix_ms.saturating_add(offset_ms) / window.length_ms
+}
+
+/// Returns `primaries` in leader order at `unix_ms`. The leader is the first one that is available.
+pub fn rank_primaries(
+    window: &WindowConfig,
+    bucket: &BucketId,
+    primaries: &Primaries,
+    unix_ms: u64,
+) -> [ProviderId; 3] {
+    let digest = hash_tagged("bucketlog/leader/1", &(bucket, get_window(window, bucket, unix_ms)));
+    let mut indexes = [0, 1, 2];
+    indexes.sort_by_key(|index| Reverse(read_u64(&digest.0, 8 * index)));
+    indexes.map(|index| primaries.0[index])
+}
+
+/// Returns the shard, of `shard_count`, that owns `bucket`.
+pub fn get_shard_index(bucket: &BucketId, shard_count: usize) -> usize {
+    (read_u64(&bucket.0, 8) % shard_count as u64) as usize
+}
+
+fn read_u64(bytes: &[u8; 32], offset: usize) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| bytes[offset + index]))
+}

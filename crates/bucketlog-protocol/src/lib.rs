@@ -1,0 +1,19 @@
+//! The replication protocol as state machines without I/O, clocks or threads.
+//!
+//! A driver feeds [`Input`]s to a [`Shard`], which writes through [`Storage`] and returns [`Output`]s.
+
+pub mod api;
+mod config;
+mod io;
+pub mod leader;
+pub mod message;
+mod pending;
+mod shard;
+pub mod storage;
+
+pub use config::{Identity, ShardConfig};
+pub use io::{Input, Now, Output, RequestToken};
+pub use message::Message;
+pub use pending::Pending;
+pub use shard::{Shard, ShardStatistics};
+pub use storage::{LogReader, Storage, StorageError};

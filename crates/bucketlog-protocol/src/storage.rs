@@ -1,0 +1,137 @@
+//! What the protocol requires of a provider's disk.
+//!
+//! All writes of a provider, from every shard, form one ordered journal. A crash loses only a suffix of it, and
+//! never a record at or below a sequence number that was reported durable. Reads see every completed write,
+//! durable or not.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, Digest, Entry, LogPosition, NodeId, Policy, SignedCheckpoint, SignedEntry,
+};
+
+use crate::Pending;
+
+/// Increases with each journal record. Values need not be consecutive.
+pub type JournalSequence = u64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The stored copy of one entry fails its checksum. A peer's copy can repair it.
+    #[error("entry {sequence} of bucket {bucket} is damaged")]
+    DamagedEntry { bucket: BucketId, sequence: u64 },
+    /// Any other stored data fails its checksum or is missing.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    #[error("storage I/O failed: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+/// The part of a bucket's state that rarely changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BucketInfo {
+    pub record: BucketRecord,
+    /// The policy in force at the end of the log.
+    pub policy: Policy,
+    /// The provider's latest incarnation that has accounted for its votes in this bucket.
+    /// The bucket needs recovery while this is below the current incarnation.
+    pub incarnation: u32,
+}
+
+/// Everything that the protocol needs in order to take part in a bucket's next round.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct BucketState {
+    pub info: BucketInfo,
+    /// The end of the log. It is beyond `checkpoint` only during catch-up.
+    pub end: LogPosition,
+    /// The latest stored checkpoint, or [`Checkpoint::initial`].
+    pub checkpoint: Checkpoint,
+    pub pending: Option<Pending>,
+}
+
+/// Locates the entries of one [`Storage::stage_entries`] call. It stays valid across restarts for as long as a
+/// [`Pending`] refers to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StagedId {
+    pub position: u64,
+    pub length: u32,
+}
+
+/// Entries that extend a log.
+#[derive(Clone, Copy, Debug)]
+pub enum NewEntries<'a> {
+    None,
+    /// Exactly the entries of an earlier `stage_entries` call, so their blobs are not written again.
+    Staged(StagedId, &'a [SignedEntry]),
+    /// Entries that were copied from a peer.
+    Copied(&'a [Entry]),
+}
+
+/// One atomic change to a bucket. The first update of a bucket has `is_info_changed` set, and creates it.
+#[derive(Clone, Copy, Debug)]
+pub struct BucketUpdate<'a> {
+    /// The value after the update.
+    pub info: &'a BucketInfo,
+    pub is_info_changed: bool,
+    /// The end of the log before the update.
+    pub previous_end: &'a LogPosition,
+    /// The latest checkpoint before the update.
+    pub previous_checkpoint: &'a Checkpoint,
+    pub entries: NewEntries<'a>,
+    /// A new latest checkpoint, whose size is the log's size after `entries`.
+    pub checkpoint: Option<&'a SignedCheckpoint>,
+    /// The value after the update.
+    pub pending: Option<&'a Pending>,
+}
+
+/// A stored entry and the total length of the blobs before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StoredEntry {
+    pub byte_offset: u64,
+    pub entry: Entry,
+}
+
+/// Reads. Once a checkpoint is visible to a thread, so are all entries and nodes below its size.
+pub trait LogReader {
+    fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError>;
+
+    /// Returns the latest checkpoint with its signatures, or `None` before the first round.
+    fn get_checkpoint(&self, bucket: &BucketId) -> Result<Option<SignedCheckpoint>, StorageError>;
+
+    /// Returns the sequence number of the entry whose ID is `entry_id`, if the log contains it.
+    fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError>;
+
+    /// Returns an MMR node that lies within the log.
+    fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError>;
+
+    /// Returns the entries at `sequences`, which is not empty and lies within the log. Stops early, after at least
+    /// one entry, when their blobs reach `max_bytes`.
+    fn read_entries(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>, StorageError>;
+
+    fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError>;
+}
+
+/// One shard's write access. Only one shard writes a given bucket. No method waits for the disk.
+pub trait Storage: LogReader {
+    /// Journals a candidate's entries. They are durable when the bucket's next update is.
+    fn stage_entries(&mut self, bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError>;
+
+    /// Journals `update`, and returns the sequence number at which it becomes durable.
+    fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError>;
+
+    /// Starts making all records up to `sequence` durable. Other records become durable within a second.
+    fn request_sync(&mut self, sequence: JournalSequence);
+
+    /// Returns the highest sequence number that is durable.
+    fn get_durable_sequence(&self) -> JournalSequence;
+
+    /// Returns false while the disk is nearly full or far behind. The protocol then takes on no new entries, but
+    /// completes the rounds that it has voted in.
+    fn has_capacity(&self) -> bool;
+}
