@@ -23,6 +23,7 @@ pub struct RequestToken {
 
 /// An input that names a bucket goes to the shard that owns the bucket. Other inputs go to every shard.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Input {
     /// A client's write, not yet verified. `is_takeover` means that the client got no answer from the leader.
     Append { token: RequestToken, entry: SignedEntry, is_takeover: bool },

@@ -3,13 +3,22 @@
 //! A driver feeds [`Input`]s to a [`Shard`], which writes through [`Storage`] and returns [`Output`]s.
 
 pub mod api;
+pub mod ballot;
+mod bucket;
+mod candidate;
 mod config;
+mod context;
 mod io;
 pub mod leader;
 pub mod message;
+mod peers;
 mod pending;
+mod preload;
+mod queue;
+mod round;
 mod shard;
 pub mod storage;
+mod table;
 
 pub use config::{Identity, ShardConfig};
 pub use io::{Input, Now, Output, RequestToken};

@@ -14,16 +14,10 @@ pub enum Message {
     Propose(Offer),
     /// The sender's vote or yield.
     Support { value: RoundValue, support: Support },
-    /// The proposer's co-signature, and the vote of the follower that is not the recipient.
-    Commit {
-        value: RoundValue,
-        checkpoint: Checkpoint,
-        cosignature: StatementSignature,
-        vote: StatementSignature,
-        is_urgent: bool,
-    },
-    /// The sender's co-signature of a decided round.
-    Cosign { checkpoint: Checkpoint, cosignature: StatementSignature },
+    /// The proposer's decision.
+    Commit(Commit),
+    /// The sender's co-signature of a decided round. `is_retry` asks for the checkpoint if the recipient has it.
+    Cosign { checkpoint: Checkpoint, cosignature: StatementSignature, is_retry: bool },
     /// The sender's latest checkpoint, for a recipient that seems to be behind.
     Checkpoint(SignedCheckpoint),
     /// Entries that the sender asks the recipient to propose.
@@ -31,7 +25,34 @@ pub enum Message {
     /// The sender lost disk state and has registered `incarnation`.
     Recover { bucket: BucketId, incarnation: u32 },
     /// The answer to `Recover`. The sender refuses earlier incarnations from now on.
-    Report { bucket: BucketId, incarnation: u32, checkpoint: Option<SignedCheckpoint>, values: Vec<RoundValue> },
+    Report(Report),
+}
+
+/// What a follower needs in order to co-sign without the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub value: RoundValue,
+    pub checkpoint: Checkpoint,
+    /// The proposer's co-signature of `checkpoint`.
+    pub cosignature: StatementSignature,
+    /// The vote of the follower that is not the recipient.
+    pub vote: StatementSignature,
+    /// True for the one follower whose co-signature the proposer is waiting for.
+    pub is_urgent: bool,
+}
+
+/// What a primary knows about a bucket, for a peer that lost disk state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub bucket: BucketId,
+    /// The recipient's incarnation that this report answers.
+    pub incarnation: u32,
+    /// The highest checkpoint that the sender knows.
+    pub checkpoint: Option<SignedCheckpoint>,
+    /// The values that the sender may have cast a first vote for in the next round.
+    pub values: Vec<RoundValue>,
+    /// True if the sender has lost disk state too.
+    pub is_recovering: bool,
 }
 
 /// A proposal with its entries and the sender's support.
@@ -40,18 +61,20 @@ pub struct Offer {
     pub proposal: Proposal,
     pub entries: Arc<[SignedEntry]>,
     pub support: Support,
-    /// The vote of the third primary on which the sender's own support was based.
-    pub sponsor: Option<Support>,
+    /// The vote of the primary that is neither sender nor recipient, if the sender has it.
+    pub third_vote: Option<StatementSignature>,
 }
 
 impl Message {
     pub fn bucket(&self) -> BucketId {
         match self {
             Self::Propose(offer) => offer.proposal.bucket,
-            Self::Support { value, .. } | Self::Commit { value, .. } => value.bucket,
+            Self::Support { value, .. } | Self::Commit(Commit { value, .. }) => value.bucket,
             Self::Cosign { checkpoint, .. } => checkpoint.bucket,
             Self::Checkpoint(signed) => signed.checkpoint.bucket,
-            Self::Forward { bucket, .. } | Self::Recover { bucket, .. } | Self::Report { bucket, .. } => *bucket,
+            Self::Forward { bucket, .. } | Self::Recover { bucket, .. } | Self::Report(Report { bucket, .. }) => {
+                *bucket
+            }
         }
     }
 }

@@ -1,15 +1,32 @@
 //! A bucket's durable state beyond its latest checkpoint.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::RoundValue;
+use bucketlog_proof::{Digest, Proposal, RoundValue, SignedCheckpoint, StatementSignature, SupportKind};
 
+use crate::ballot::Ballot;
 use crate::storage::StagedId;
 
 /// Votes and unfinished work. Storage treats it as opaque, apart from [`Pending::list_staged`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Pending {
-    pub(crate) decision: Option<RoundValue>,
+    /// The ballot of the round after the latest checkpoint.
+    pub(crate) ballot: Ballot<Digest>,
+    pub(crate) candidates: Vec<StoredCandidate>,
+    /// The entries of each of `candidates`.
     pub(crate) staged: Vec<StagedId>,
+    /// The ledger's latest decision, if it is beyond the latest checkpoint.
+    pub(crate) decision: Option<RoundValue>,
+    /// A verified checkpoint that the log has not reached.
+    pub(crate) target: Option<Box<SignedCheckpoint>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredCandidate {
+    pub proposal: Proposal,
+    pub sender_index: u8,
+    pub own_kind: Option<SupportKind>,
+    /// The peers' votes that a follower needs in order to complete the round by itself.
+    pub votes: Vec<StatementSignature>,
 }
 
 impl Pending {

@@ -2,7 +2,17 @@
 
 use std::vec::Drain;
 
-use crate::{Identity, Input, Now, Output, ShardConfig, Storage, StorageError};
+use bucketlog_proof::{BatchPosition, BucketId, BucketRecord, SignedDigest, Statement, StatementSignature};
+
+use crate::api::Refusal;
+use crate::bucket::Bucket;
+use crate::context::Context;
+use crate::preload::SignatureCollector;
+use crate::table::BucketTable;
+use crate::{Identity, Input, Message, Now, Output, ShardConfig, Storage, StorageError};
+
+/// Inputs are handled in groups whose signatures, about this many, are verified as one batch.
+const PRELOAD_SIGNATURE_COUNT: usize = 1024;
 
 /// Counters since the shard's creation, and current queue sizes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,42 +31,178 @@ pub struct ShardStatistics {
 }
 
 pub struct Shard<S> {
-    storage: S,
-    outputs: Vec<Output>,
+    context: Context<S>,
+    table: BucketTable,
+    signatures: Vec<SignedDigest>,
 }
 
 impl<S: Storage> Shard<S> {
-    pub fn new(_config: ShardConfig, _identity: Identity, storage: S) -> Self {
-        Self { storage, outputs: Vec::new() }
+    pub fn new(config: ShardConfig, identity: Identity, storage: S) -> Self {
+        Self { context: Context::new(config, identity, storage), table: BucketTable::default(), signatures: Vec::new() }
     }
 
     /// Drains `inputs`, fires due timers, and signs every statement whose records are durable.
     ///
     /// Call it when there is input, when the durable sequence number has advanced, and at `get_deadline_us`.
     /// After an error the shard must be dropped.
-    pub fn step(&mut self, _inputs: &mut Vec<Input>, _now: Now) -> Result<(), StorageError> {
-        unimplemented!()
+    pub fn step(&mut self, inputs: &mut Vec<Input>, now: Now) -> Result<(), StorageError> {
+        self.context.now = now;
+        let mut remaining = inputs.drain(..);
+        while !remaining.as_slice().is_empty() {
+            let group_length = self.preload_signatures(remaining.as_slice());
+            remaining.by_ref().take(group_length).try_for_each(|input| self.handle_input(input))?;
+        }
+        self.table.fire_timers(&mut self.context)?;
+        self.table.start_catch_ups(&mut self.context)?;
+        loop {
+            self.table.advance_queues(&mut self.context)?;
+            if !self.sign_durable_statements()? {
+                break;
+            }
+        }
+        if let Some(sequence) = self.context.unsigned.iter().map(|(sequence, _)| *sequence).max() {
+            self.context.storage.request_sync(sequence);
+        }
+        Ok(())
     }
 
     pub fn drain_outputs(&mut self) -> Drain<'_, Output> {
-        self.outputs.drain(..)
+        self.context.outputs.drain(..)
     }
 
     /// Returns the monotonic time of the next timer.
     pub fn get_deadline_us(&self) -> Option<u64> {
-        unimplemented!()
+        self.table.get_deadline_us(&self.context)
     }
 
-    /// Returns true if a statement or message waits for the durable sequence number to advance.
+    /// Returns true if a statement waits for the durable sequence number to advance.
     pub fn is_waiting_for_sync(&self) -> bool {
-        unimplemented!()
+        !self.context.unsigned.is_empty()
     }
 
     pub fn get_statistics(&self) -> ShardStatistics {
-        unimplemented!()
+        ShardStatistics {
+            queued_entry_count: self.context.usage.queued_entries,
+            lagging_bucket_count: self.table.count_lagging() + self.context.usage.catch_up_count,
+            ..self.context.statistics
+        }
     }
 
     pub fn storage(&self) -> &S {
-        &self.storage
+        &self.context.storage
+    }
+
+    /// Verifies the signatures of a prefix of `inputs` as one batch, and returns the prefix's length.
+    fn preload_signatures(&mut self, inputs: &[Input]) -> usize {
+        let context = &self.context;
+        let mut collector = SignatureCollector { network: context.identity.network, signatures: &mut self.signatures };
+        let mut admissible_count = context.config.max_queued_entries.saturating_sub(context.usage.queued_entries);
+        let mut length = 0;
+        for input in inputs {
+            match input {
+                Input::Append { entry, .. } if admissible_count > 0 => {
+                    admissible_count -= 1;
+                    collector.add_entries(std::slice::from_ref(entry));
+                }
+                Input::Message { message, .. } if !self.table.is_obsolete(message) => collector.add_message(message),
+                _ => {}
+            }
+            length += 1;
+            if collector.signatures.len() >= PRELOAD_SIGNATURE_COUNT {
+                break;
+            }
+        }
+        context.verifier.preload_signatures(&mut self.signatures);
+        length
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<(), StorageError> {
+        let Self { context, table, .. } = self;
+        match input {
+            Input::Append { token, entry, is_takeover } => {
+                let id = entry.entry.header.bucket;
+                if !table
+                    .visit(context, id, |bucket, context| bucket.handle_append(context, token, entry, is_takeover))?
+                {
+                    context.refuse_append(token, Refusal::UnknownBucket);
+                }
+            }
+            Input::Settle { token, bucket, min_round, is_fresh } => {
+                let handle_settle = |bucket: &mut Bucket, context: &mut _| {
+                    bucket.handle_settle(context, token, min_round, is_fresh);
+                    Ok(())
+                };
+                if !table.visit(context, bucket, handle_settle)? {
+                    context.outputs.push(Output::Settled { token, result: Err(Refusal::UnknownBucket) });
+                }
+            }
+            Input::Message { sender, message } => self.handle_message(sender, message)?,
+            Input::Fetched { peer, bucket, response } => {
+                table.visit(context, bucket, |bucket, context| {
+                    let result = bucket.handle_fetched(context, &peer, response);
+                    context.discard_invalid(result)
+                })?;
+            }
+            Input::PeerLink { peer, is_connected } => context.peers.get_mut(peer).is_connected = is_connected,
+            Input::LedgerLink { is_connected } => context.is_ledger_connected = is_connected,
+            Input::Provider(record) => context.peers.apply_record(&record),
+            Input::Bucket(record) => self.create_bucket(record)?,
+            Input::Decision(value) => {
+                table.visit(context, value.bucket, |bucket, context| bucket.handle_decision(context, value))?;
+            }
+            Input::Resume(bucket) => table.schedule_catch_up(bucket, context.now_us()),
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, sender: bucketlog_proof::ProviderId, message: Message) -> Result<(), StorageError> {
+        self.table.visit(&mut self.context, message.bucket(), |bucket, context| {
+            let result = bucket.handle_message(context, &sender, message);
+            context.discard_invalid(result)
+        })?;
+        Ok(())
+    }
+
+    fn create_bucket(&mut self, record: BucketRecord) -> Result<(), StorageError> {
+        let context = &mut self.context;
+        let is_primary = record.primaries.0.contains(&context.identity.key.public_key());
+        if is_primary
+            && context.storage.load_bucket(&record.bucket)?.is_none()
+            && Bucket::create(context, record)?.is_lagging(context)
+        {
+            self.table.schedule_catch_up(record.bucket, context.now_us());
+        }
+        Ok(())
+    }
+
+    /// Signs, as one batch, the statements whose records are durable. Returns false if there are none.
+    ///
+    /// This is the only place where a provider signs a statement.
+    fn sign_durable_statements(&mut self) -> Result<bool, StorageError> {
+        let context = &mut self.context;
+        let journal_sequence = context.storage.get_durable_sequence();
+        let durable = context.unsigned.extract_if(.., |(sequence, _)| *sequence <= journal_sequence);
+        let statements: Vec<Statement> = durable.map(|(_, statement)| statement).collect();
+        if statements.is_empty() {
+            return Ok(false);
+        }
+        let Identity { key, network, incarnation, boot_id } = &context.identity;
+        let position = BatchPosition { incarnation: *incarnation, boot_id: *boot_id, journal_sequence };
+        let signatures = StatementSignature::sign_statements(statements.iter(), key, network, position);
+        context.statistics.signed_batch_count += 1;
+        for (statement, signature) in statements.into_iter().zip(signatures) {
+            self.table.visit(context, get_bucket(&statement), |bucket, context| {
+                bucket.handle_signed(context, statement, signature);
+                Ok(())
+            })?;
+        }
+        Ok(true)
+    }
+}
+
+fn get_bucket(statement: &Statement) -> BucketId {
+    match statement {
+        Statement::Vote(value) | Statement::Yield(value) => value.bucket,
+        Statement::Checkpoint(checkpoint) => checkpoint.bucket,
     }
 }

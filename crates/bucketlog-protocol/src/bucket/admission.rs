@@ -1,0 +1,130 @@
+//! Accepts entries from clients and peers into a bucket's queue.
+
+use bucketlog_proof::{Digest, SignedEntry};
+
+use super::Bucket;
+use crate::api::{AppendReply, Refusal, prove_entry};
+use crate::context::Context;
+use crate::{RequestToken, Storage, StorageError};
+
+/// The most requests that wait for one entry. A further one displaces the oldest.
+const MAX_TOKENS_PER_ENTRY: usize = 4;
+
+enum Admission {
+    Queued,
+    Duplicate { sequence: u64 },
+    Refused(Refusal),
+}
+
+impl Bucket {
+    pub fn handle_append(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        token: RequestToken,
+        entry: SignedEntry,
+        is_takeover: bool,
+    ) -> Result<(), StorageError> {
+        let id = entry.entry.header.id();
+        match self.admit_entry(context, id, entry, is_takeover)? {
+            Admission::Queued => self.add_waiter(context, &id, token),
+            Admission::Duplicate { sequence } => {
+                let reply = self.prove_saved(context, sequence)?;
+                context.send_reply(token, reply);
+            }
+            Admission::Refused(refusal) => context.refuse_append(token, refusal),
+        }
+        Ok(())
+    }
+
+    /// Queues what it can. The sender keeps its own copy, and proposes it if nothing happens.
+    pub(super) fn handle_forward(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        entries: Vec<SignedEntry>,
+    ) -> Result<(), StorageError> {
+        for entry in entries {
+            if let Admission::Refused(Refusal::Invalid(_)) =
+                self.admit_entry(context, entry.entry.header.id(), entry, true)?
+            {
+                context.statistics.invalid_message_count += 1;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the final reply for an entry that is already in the log.
+    pub(super) fn prove_saved(
+        &self,
+        context: &Context<impl Storage>,
+        sequence: u64,
+    ) -> Result<AppendReply, StorageError> {
+        let signed = context.storage.get_checkpoint(&self.id())?;
+        let Some(checkpoint) = signed.filter(|signed| sequence < signed.checkpoint.size) else {
+            return Ok(AppendReply::Refused(Refusal::CatchingUp));
+        };
+        match prove_entry(&context.storage, &self.id(), sequence, checkpoint.checkpoint.size) {
+            Ok((_, proof)) => Ok(AppendReply::Saved { checkpoint, proof }),
+            Err(StorageError::DamagedEntry { .. }) => Ok(AppendReply::Refused(Refusal::CatchingUp)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns true if this primary can expect a round to be decided, and so may issue receipts.
+    pub(super) fn has_quorum(&self, context: &Context<impl Storage>) -> bool {
+        let connected = self.list_peer_indexes().map(|index| self.get_peer(context, index).is_connected);
+        connected == [true; 2] || (connected.contains(&true) && context.is_ledger_connected)
+    }
+
+    fn admit_entry(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        id: Digest,
+        entry: SignedEntry,
+        is_takeover: bool,
+    ) -> Result<Admission, StorageError> {
+        if self.queue.get(&id).is_none() {
+            if let Some(sequence) = self.find_in_log(context, &id)? {
+                return Ok(Admission::Duplicate { sequence });
+            }
+            if let Err(refusal) = self.check_admission(context, &entry) {
+                return Ok(Admission::Refused(refusal));
+            }
+        }
+        self.queue.insert(id, entry, context.now_us(), self.checkpoint.round).is_takeover |= is_takeover;
+        Ok(Admission::Queued)
+    }
+
+    /// Runs the cheap checks first, so that refusing a write under overload costs no signature check.
+    fn check_admission(&self, context: &Context<impl Storage>, entry: &SignedEntry) -> Result<(), Refusal> {
+        if self.is_lagging(context) {
+            return Err(Refusal::CatchingUp);
+        }
+        if !self.is_authorized(&entry.entry.header) {
+            // The unfinished round may be the one that authorizes the writer.
+            let candidates = self.round.iter().flat_map(|round| &round.candidates);
+            let is_policy_pending =
+                candidates.into_iter().any(|candidate| super::commit::find_policy(&candidate.list).is_some());
+            return Err(if is_policy_pending { Refusal::CatchingUp } else { Refusal::Unauthorized });
+        }
+        if !self.has_quorum(context) {
+            return Err(Refusal::NoQuorum);
+        }
+        // A bucket's own queue counts twice, so that one bucket never takes more than half of the space.
+        if context.usage.queued_entries + self.queue.len() >= context.config.max_queued_entries
+            || context.usage.queued_bytes + self.queue.byte_count() >= context.config.max_queued_bytes
+            || !context.storage.has_capacity()
+        {
+            return Err(Refusal::Overloaded);
+        }
+        self.verify_entry(context, entry).map_err(|error| Refusal::Invalid(error.to_string()))
+    }
+
+    fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {
+        let Some(queued) = self.queue.get_mut(id).filter(|queued| !queued.tokens.contains(&token)) else { return };
+        if queued.tokens.len() == MAX_TOKENS_PER_ENTRY {
+            context.refuse_append(queued.tokens.remove(0), Refusal::Overloaded);
+        }
+        queued.tokens.push(token);
+    }
+}

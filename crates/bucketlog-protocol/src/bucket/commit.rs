@@ -1,0 +1,221 @@
+//! Extends the log to a checkpoint, and answers the clients whose entries it saves.
+
+use std::collections::BTreeMap;
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::mmr::prove_inclusion;
+use bucketlog_proof::{
+    Digest, Entry, EntryKind, EntryProof, LogPosition, NodeId, Policy, SignedCheckpoint, VerifiedCheckpoint,
+    VerifyError,
+};
+
+use super::Bucket;
+use super::persistence::Change;
+use crate::api::{AppendReply, Refusal};
+use crate::candidate::{Candidate, EntryList};
+use crate::context::{Context, HandlerError};
+use crate::storage::NewEntries;
+use crate::{Message, Output, Storage, StorageError};
+
+impl Bucket {
+    pub(super) fn handle_checkpoint(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        signed: SignedCheckpoint,
+    ) -> Result<(), HandlerError> {
+        if signed.checkpoint.round >= self.get_next_round() {
+            let verified = self.verify_checkpoint(context, signed)?;
+            self.apply_checkpoint(context, verified.into_signed())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn verify_checkpoint(
+        &self,
+        context: &Context<impl Storage>,
+        signed: SignedCheckpoint,
+    ) -> Result<VerifiedCheckpoint, VerifyError> {
+        check_field("epoch", self.info.record.epoch, signed.checkpoint.epoch)?;
+        signed.verify(&context.identity.network, &self.id(), &self.info.record.primaries, &context.verifier)
+    }
+
+    /// Returns the highest checkpoint that this primary knows.
+    pub(super) fn get_highest_checkpoint(
+        &self,
+        context: &Context<impl Storage>,
+    ) -> Result<Option<SignedCheckpoint>, StorageError> {
+        match &self.target {
+            Some(target) => Ok(Some(SignedCheckpoint::clone(target))),
+            None => context.storage.get_checkpoint(&self.id()),
+        }
+    }
+
+    pub(super) fn send_checkpoint(
+        &self,
+        context: &mut Context<impl Storage>,
+        peer_index: usize,
+    ) -> Result<(), StorageError> {
+        if let Some(signed) = self.get_highest_checkpoint(context)? {
+            context.send_message(self.get_primary(peer_index), Message::Checkpoint(signed), true);
+        }
+        Ok(())
+    }
+
+    /// Ends the current round on a verified later checkpoint: commits the matching candidate, or else makes the
+    /// checkpoint the target of catch-up.
+    pub(super) fn apply_checkpoint(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        signed: SignedCheckpoint,
+    ) -> Result<(), StorageError> {
+        if let Some(round) = self.round.take()
+            && let Some(candidate) = round.candidates.iter().find(|candidate| candidate.checkpoint == signed.checkpoint)
+        {
+            self.leadership.record_round(candidate.proposer_index, round.candidates.len() > 1, context.now_us());
+            return self.commit_candidate(context, candidate, &signed);
+        }
+        if self.target.as_ref().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
+            self.target = Some(Box::new(signed));
+            self.write_change(context, Change::PENDING_ONLY)?;
+        }
+        Ok(())
+    }
+
+    fn commit_candidate(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        candidate: &Candidate,
+        signed: &SignedCheckpoint,
+    ) -> Result<(), StorageError> {
+        if candidate.proposer_index == self.own_index {
+            context.statistics.proposed_round_count += 1;
+            context.statistics.ledger_round_count += u64::from(self.decision.is_some());
+        }
+        let list = &candidate.list;
+        let mut nodes = BTreeMap::new();
+        let end = if self.queue.is_empty() {
+            list.extend_log(self.id(), &self.end, |_, _| ())
+        } else {
+            nodes.extend(self.end.frontier.list_peaks());
+            list.extend_log(self.id(), &self.end, |node, hash| _ = nodes.insert(node, hash))
+        };
+        let entries = NewEntries::Staged(candidate.staged, &list.entries);
+        let policy = find_policy(list);
+        let is_policy_changed = policy.is_some();
+        let start = self.extend_log(context, entries, end, policy, Some(signed))?;
+        if !self.queue.is_empty() {
+            self.answer_committed_entries(context, list, &start, signed, &nodes);
+        }
+        if is_policy_changed {
+            self.refuse_unauthorized_entries(context);
+        }
+        Ok(())
+    }
+
+    /// Appends verified entries from a peer. `signed` is given if they complete its log.
+    pub(super) fn commit_copied_entries(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        entries: &[Entry],
+        end: LogPosition,
+        signed: Option<&SignedCheckpoint>,
+    ) -> Result<(), StorageError> {
+        self.extend_log(
+            context,
+            NewEntries::Copied(entries),
+            end,
+            entries.iter().rev().find_map(decode_policy),
+            signed,
+        )?;
+        if signed.is_none() {
+            return Ok(());
+        }
+        let mut saved_ids = foldhash::HashSet::default();
+        for (id, queued) in self.queue.iter() {
+            if let Some(sequence) = self.find_in_log(context, id)? {
+                saved_ids.insert(*id);
+                for token in &queued.tokens {
+                    context.send_reply(*token, self.prove_saved(context, sequence)?);
+                }
+            }
+        }
+        self.queue.retain(|id, _| !saved_ids.contains(id));
+        if self.target.is_none() {
+            self.refuse_unauthorized_entries(context);
+        }
+        Ok(())
+    }
+
+    /// Journals `entries` and moves the end of the log to `end`. Returns the previous end.
+    fn extend_log(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        entries: NewEntries<'_>,
+        end: LogPosition,
+        policy: Option<Policy>,
+        signed: Option<&SignedCheckpoint>,
+    ) -> Result<LogPosition, StorageError> {
+        let is_info_changed = policy.is_some();
+        if let Some(policy) = policy {
+            self.info.policy = policy;
+        }
+        let checkpoint = signed.map_or(self.checkpoint, |signed| signed.checkpoint);
+        self.decision.take_if(|value| value.round <= checkpoint.round);
+        self.target.take_if(|target| target.checkpoint.round <= checkpoint.round);
+        // No sync is needed: the votes, the ledger and the peers can reproduce this record.
+        self.write_change(context, Change { is_info_changed, entries, checkpoint: signed })?;
+        self.checkpoint = checkpoint;
+        context.statistics.committed_entry_count += end.frontier.size() - self.end.frontier.size();
+        if signed.is_some() {
+            context.outputs.push(Output::Committed { bucket: self.id() });
+        }
+        Ok(std::mem::replace(&mut self.end, end))
+    }
+
+    /// Removes `list`'s entries from the queue and sends their proofs. `nodes` holds the old peaks and the new nodes.
+    fn answer_committed_entries(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        list: &EntryList,
+        start: &LogPosition,
+        signed: &SignedCheckpoint,
+        nodes: &BTreeMap<NodeId, Digest>,
+    ) {
+        let mut byte_offset = start.byte_count;
+        for ((id, entry), sequence) in list.ids.iter().zip(list.entries.iter()).zip(start.frontier.size()..) {
+            if let Some(queued) = self.queue.get_mut(id) {
+                queued.is_saved = true;
+                for token in &queued.tokens {
+                    let path =
+                        prove_inclusion(sequence, signed.checkpoint.size, |node| nodes.get(&node).copied().ok_or(node))
+                            .expect("the path of a new leaf consists of old peaks and new nodes");
+                    let proof = EntryProof { sequence, byte_offset, path };
+                    context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof });
+                }
+            }
+            byte_offset += u64::from(entry.entry.header.blob_length);
+        }
+        self.queue.retain(|_, queued| !queued.is_saved);
+    }
+
+    fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {
+        let mut queue = std::mem::take(&mut self.queue);
+        queue.retain(|_, queued| {
+            let is_authorized = self.is_authorized(&queued.entry.entry.header);
+            if !is_authorized {
+                queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Unauthorized));
+            }
+            is_authorized
+        });
+        self.queue = queue;
+    }
+}
+
+/// Returns the policy that a round sets. A policy entry is always the last of its round.
+pub(super) fn find_policy(list: &EntryList) -> Option<Policy> {
+    decode_policy(&list.entries.last()?.entry)
+}
+
+fn decode_policy(entry: &Entry) -> Option<Policy> {
+    (entry.header.kind == EntryKind::Policy).then(|| Policy::from_blob(&entry.blob).ok())?
+}

@@ -1,0 +1,102 @@
+//! Finishes a round that is not decided directly: submits it to the ledger, and repeats lost messages.
+
+use bucketlog_proof::Submission;
+
+use super::Bucket;
+use crate::context::Context;
+use crate::round::Round;
+use crate::{Output, Storage};
+
+/// Retries of a stalled round slow down to this multiple of the retry interval.
+const MAX_BACKOFF_FACTOR: u64 = 4;
+
+impl Bucket {
+    pub(super) fn advance_completion(&mut self, context: &mut Context<impl Storage>) {
+        let Some(round) = &self.round else { return };
+        let late_peer = self.get_vote_deadline(context, round).filter(|(_, time_us)| *time_us <= context.now_us());
+        let is_retry_due = self.get_retry_deadline_us(context, round) <= context.now_us();
+        if let Some((peer_index, _)) = late_peer {
+            context.peers.get_mut(self.get_primary(peer_index)).is_slow = true;
+        }
+        let Some(round) = &mut self.round else { return };
+        round.needs_ledger |= late_peer.is_some() || is_retry_due;
+        if is_retry_due {
+            round.is_submitted = false;
+            round.attempt_us = context.now_us();
+            round.retry_count = round.retry_count.saturating_add(1);
+            self.repeat_messages(context);
+        }
+        self.submit_round(context);
+    }
+
+    pub(super) fn get_round_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
+        let round = self.round.as_ref().filter(|_| self.can_join_round(context))?;
+        let vote_deadline_us = self.get_vote_deadline(context, round).map_or(u64::MAX, |(_, time_us)| time_us);
+        Some(vote_deadline_us.min(self.get_retry_deadline_us(context, round)))
+    }
+
+    /// Returns the follower whose vote this proposer still awaits, and the time at which it stops waiting.
+    fn get_vote_deadline(&self, context: &Context<impl Storage>, round: &Round) -> Option<(usize, u64)> {
+        let (voter_index, vote_us) =
+            round.first_vote.filter(|_| !round.needs_ledger && round.decided_index.is_none())?;
+        let peer_index = crate::ballot::get_third_index(self.own_index, voter_index);
+        let is_responsive = self.get_peer(context, peer_index).is_responsive();
+        Some((peer_index, if is_responsive { vote_us + context.get_vote_timeout_us() } else { vote_us }))
+    }
+
+    fn get_retry_deadline_us(&self, context: &Context<impl Storage>, round: &Round) -> u64 {
+        let interval_us = context.get_retry_interval_us();
+        let awaited = round.candidates.first().filter(|candidate| {
+            round.retry_count == 0 && round.decided_index.is_none() && candidate.sender_index != self.own_index
+        });
+        // A follower steps in sooner if it holds up other work.
+        let timeout_us = match awaited.filter(|_| !self.queue.is_empty() || !self.read_waiters.is_empty()) {
+            Some(candidate) if !self.get_peer(context, candidate.sender_index).is_connected => 0,
+            Some(_) => interval_us / 2,
+            None => interval_us * (u64::from(round.retry_count) + 1).min(MAX_BACKOFF_FACTOR),
+        };
+        round.attempt_us + timeout_us
+    }
+
+    /// Offers each supported candidate to the peers that may lack it. Any of these messages makes a peer that has
+    /// finished the round answer with its checkpoint.
+    fn repeat_messages(&self, context: &mut Context<impl Storage>) {
+        let Some(round) = &self.round else { return };
+        for (index, candidate) in round.candidates.iter().enumerate() {
+            if self.decision.is_some_and(|value| value != candidate.value) {
+                continue;
+            }
+            let tally = candidate.to_tally(self.own_index, self.get_incarnations(context));
+            for peer_index in self.list_peer_indexes() {
+                // A peer whose vote was relayed holds the candidate too.
+                if tally.has_current_support(peer_index) {
+                    self.send_support(context, index, peer_index);
+                } else {
+                    self.send_offer(context, index, peer_index);
+                }
+            }
+        }
+        self.send_cosignature(context, true);
+    }
+
+    fn submit_round(&mut self, context: &mut Context<impl Storage>) {
+        if self.decision.is_some()
+            || !self.round.as_ref().is_some_and(|round| round.needs_ledger && !round.is_submitted)
+        {
+            return;
+        }
+        let (incarnations, peer_indexes) = (self.get_incarnations(context), self.list_peer_indexes());
+        let Some(round) = &mut self.round else { return };
+        for candidate in &round.candidates {
+            let Some(own_support) = candidate.supports.get_support(self.own_index) else { continue };
+            let tally = candidate.to_tally(self.own_index, incarnations);
+            // Each peer's statement is tried, because the ledger may know a later incarnation of one of them.
+            for peer_index in peer_indexes.into_iter().filter(|index| tally.has_current_support(*index)) {
+                let Some(peer_support) = candidate.supports.get_support(peer_index) else { continue };
+                let submission = Submission { value: candidate.value, supports: [own_support.clone(), peer_support] };
+                context.outputs.push(Output::Submit(Box::new(submission)));
+                round.is_submitted = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Loads a bucket from storage and writes its changes.
+
+use bucketlog_proof::{
+    BucketRecord, Checkpoint, LogPosition, Policy, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
+};
+
+use super::Bucket;
+use crate::ballot::Ballot;
+use crate::candidate::{Candidate, EntryList};
+use crate::context::Context;
+use crate::pending::StoredCandidate;
+use crate::round::Round;
+use crate::storage::{BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries};
+use crate::{Pending, Storage, StorageError};
+
+/// The parts of an update that the bucket's own fields do not determine.
+pub(super) struct Change<'a> {
+    pub is_info_changed: bool,
+    pub entries: NewEntries<'a>,
+    pub checkpoint: Option<&'a SignedCheckpoint>,
+}
+
+impl Change<'_> {
+    pub const PENDING_ONLY: Self = Self { is_info_changed: false, entries: NewEntries::None, checkpoint: None };
+    pub const INFO_AND_PENDING: Self = Self { is_info_changed: true, ..Self::PENDING_ONLY };
+}
+
+impl Bucket {
+    /// Stores a bucket that the ledger's feed announced.
+    pub fn create(context: &mut Context<impl Storage>, record: BucketRecord) -> Result<Self, StorageError> {
+        let info = BucketInfo { record, policy: Policy::default(), incarnation: context.get_feed_incarnation() };
+        let checkpoint = Checkpoint::initial(record.bucket);
+        let bucket =
+            Self::restore(context, BucketState { info, end: LogPosition::default(), checkpoint, pending: None })?;
+        bucket.write_change(context, Change::INFO_AND_PENDING)?;
+        Ok(bucket)
+    }
+
+    pub fn restore(context: &mut Context<impl Storage>, state: BucketState) -> Result<Self, StorageError> {
+        let own_index = state.info.record.primaries.get_index(&context.identity.key.public_key()).map_err(to_damage)?;
+        let mut pending = state.pending.unwrap_or_default();
+        let mut bucket = Self {
+            info: state.info,
+            own_index,
+            end: state.end,
+            checkpoint: state.checkpoint,
+            decision: pending.decision,
+            target: pending.target.take(),
+            round: None,
+            ballot_sequence: 0,
+            queue: Default::default(),
+            leadership: Default::default(),
+            early_offers: Vec::new(),
+            read_waiters: Vec::new(),
+            catch_up: None,
+        };
+        if pending.ballot != Ballot::Open || !pending.candidates.is_empty() {
+            bucket.restore_round(context, pending)?;
+        }
+        Ok(bucket)
+    }
+
+    /// Rebuilds a round that a restart interrupted, and signs again what this primary had committed to.
+    fn restore_round(&mut self, context: &mut Context<impl Storage>, pending: Pending) -> Result<(), StorageError> {
+        let primaries = self.info.record.primaries;
+        let mut round = Round::new(context.now_us());
+        round.ballot = pending.ballot;
+        round.needs_ledger = true;
+        for (stored, staged) in pending.candidates.into_iter().zip(pending.staged) {
+            let list = EntryList::new(context.storage.read_staged(staged)?.into());
+            let proposer_index = primaries.get_index(&stored.proposal.proposer).map_err(to_damage)?;
+            let mut candidate =
+                Candidate::new(stored.proposal, proposer_index, stored.sender_index.into(), list, staged, &self.end);
+            for signature in stored.votes {
+                let index = primaries.get_index(&signature.signer).map_err(to_damage)?;
+                candidate.supports.insert(index, Support { kind: SupportKind::Vote, signature });
+            }
+            if let Some(kind) = stored.own_kind.filter(|_| !self.is_recovering(context)) {
+                candidate.own_kind = Some(kind);
+                self.sign_when_durable(context, kind.to_statement(candidate.value));
+            }
+            round.candidates.push(candidate);
+        }
+        if let Some(candidate) = round.get_own_proposal() {
+            for (id, entry) in candidate.list.ids.iter().zip(candidate.list.entries.iter()) {
+                self.queue.insert(*id, entry.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
+            }
+        }
+        self.round = Some(round);
+        Ok(())
+    }
+
+    /// Journals the ballot and candidates. Statements requested from now on wait until they are durable.
+    pub(super) fn write_ballot(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.ballot_sequence = self.write_change(context, Change::PENDING_ONLY)?;
+        Ok(())
+    }
+
+    /// Has the shard sign `statement` after the latest `write_ballot` is durable, and call `handle_signed`.
+    pub(super) fn sign_when_durable(&self, context: &mut Context<impl Storage>, statement: Statement) {
+        context.unsigned.push((self.ballot_sequence, statement));
+    }
+
+    /// Journals `change` with the current info and pending state. `end` and `checkpoint` still have their old values.
+    pub(super) fn write_change(
+        &self,
+        context: &mut Context<impl Storage>,
+        change: Change<'_>,
+    ) -> Result<JournalSequence, StorageError> {
+        context.storage.write_update(BucketUpdate {
+            info: &self.info,
+            is_info_changed: change.is_info_changed,
+            previous_end: &self.end,
+            previous_checkpoint: &self.checkpoint,
+            entries: change.entries,
+            checkpoint: change.checkpoint,
+            pending: self.to_pending().as_ref(),
+        })
+    }
+
+    fn to_pending(&self) -> Option<Pending> {
+        let mut pending = Pending { decision: self.decision, target: self.target.clone(), ..Pending::default() };
+        if let Some(round) = &self.round {
+            pending.ballot = round.ballot.clone();
+            for candidate in &round.candidates {
+                // A proposer collects its votes again after a restart.
+                let voters = self.list_peer_indexes().into_iter().filter(|_| candidate.sender_index != self.own_index);
+                pending.staged.push(candidate.staged);
+                pending.candidates.push(StoredCandidate {
+                    proposal: candidate.proposal,
+                    sender_index: candidate.sender_index as u8,
+                    own_kind: candidate.own_kind,
+                    votes: voters.filter_map(|index| candidate.supports.votes[index].clone()).collect(),
+                });
+            }
+        }
+        (pending != Pending::default()).then_some(pending)
+    }
+}
+
+fn to_damage(error: VerifyError) -> StorageError {
+    StorageError::Damaged(format!("stored bucket state is inconsistent: {error}"))
+}

@@ -1,0 +1,200 @@
+//! Moves queued entries into rounds: proposes them, or forwards them to the leader.
+
+use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRIES, RECEIPT_DEADLINE_MS};
+use bucketlog_proof::{Canonical, Digest, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
+
+use super::Bucket;
+use crate::api::Refusal;
+use crate::ballot::Ballot;
+use crate::candidate::{Candidate, EntryList};
+use crate::context::Context;
+use crate::leader::rank_primaries;
+use crate::round::Round;
+use crate::{Message, Storage, StorageError};
+
+/// How long the winner of a contested round stays leader, and a recent proposer counts as active.
+const LEADER_MEMORY_US: u64 = 1_000_000;
+/// An entry is overdue after this many retry intervals, if two rounds have passed it over.
+const OVERDUE_INTERVAL_COUNT: u64 = 3;
+/// An entry without a receipt leaves the queue after this time.
+const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_MS * 1000 / 2;
+
+/// Recent history that keeps two primaries from proposing at once.
+#[derive(Default)]
+pub(super) struct Leadership {
+    /// The proposer of the latest round, and the time of its checkpoint.
+    last_round: Option<(usize, u64)>,
+    /// The winner of the latest contested round, and the time of its checkpoint.
+    last_contest: Option<(usize, u64)>,
+    /// When the queue was last examined.
+    last_visit_us: u64,
+}
+
+impl Leadership {
+    pub fn record_round(&mut self, proposer_index: usize, is_contested: bool, now_us: u64) {
+        self.last_round = Some((proposer_index, now_us));
+        if is_contested {
+            self.last_contest = self.last_round;
+        }
+    }
+}
+
+fn get_recent_index(event: Option<(usize, u64)>, now_us: u64) -> Option<usize> {
+    event.filter(|(_, time_us)| now_us < time_us + LEADER_MEMORY_US).map(|(index, _)| index)
+}
+
+impl Bucket {
+    /// Proposes or forwards queued entries. It runs once per step, so entries that arrive together share a round.
+    pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.leadership.last_visit_us = context.now_us();
+        self.expire_entries(context);
+        if self.queue.is_empty() {
+            return Ok(());
+        }
+        let leader_index = self.select_leader(context);
+        let is_overdue = self.find_overdue_entry(context).is_some();
+        if is_overdue {
+            // Both peers then refuse proposals that omit the entry, so a cheating leader cannot censor it.
+            self.list_peer_indexes().into_iter().for_each(|index| self.forward_entries(context, index));
+        }
+        let should_propose =
+            leader_index == self.own_index || is_overdue || self.should_take_over(context, leader_index);
+        if should_propose && self.can_propose(context) {
+            return self.propose_entries(context);
+        }
+        let is_proposing = self.round.as_ref().is_some_and(|round| round.get_own_proposal().is_some());
+        if leader_index != self.own_index && !is_proposing {
+            self.forward_entries(context, leader_index);
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_queue_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
+        let interval_us = context.get_retry_interval_us();
+        let takeover_us = self.get_waiting_start_us()? + interval_us;
+        let last_visit_us = self.leadership.last_visit_us;
+        Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
+    }
+
+    /// Returns the oldest queued entry if rounds keep omitting it.
+    pub(super) fn find_overdue_entry(&self, context: &Context<impl Storage>) -> Option<&Digest> {
+        let (id, oldest) = self.queue.get_oldest()?;
+        let overdue_us = oldest.arrival_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us();
+        (context.now_us() >= overdue_us && self.checkpoint.round >= oldest.arrival_round + 2).then_some(id)
+    }
+
+    pub(super) fn can_propose(&self, context: &Context<impl Storage>) -> bool {
+        self.can_join_round(context)
+            && self.decision.is_none()
+            && self.round.as_ref().is_none_or(|round| round.ballot == Ballot::Open)
+            && self.has_quorum(context)
+            && context.storage.has_capacity()
+    }
+
+    /// Starts a round with the oldest queued entries.
+    pub(super) fn propose_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let mut budget = RoundBudget::default();
+        let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
+        for queued in self.queue.values_mut().take_while(|queued| budget.try_add(&queued.entry)) {
+            queued.is_promised = true;
+            entries.push(queued.entry.clone());
+            if queued.entry.entry.header.kind == EntryKind::Policy {
+                break;
+            }
+        }
+        let list = EntryList::new(entries.into());
+        let proposal = Proposal {
+            bucket: self.id(),
+            epoch: self.info.record.epoch,
+            round: self.get_next_round(),
+            proposer: self.get_primary(self.own_index),
+            parent: self.checkpoint.digest(),
+            entry_count: list.tree.size(),
+            entries_root: list.tree.root(),
+            time_ms: context.now.unix_ms,
+        };
+        let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
+        let mut candidate = Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end);
+        candidate.own_kind = Some(SupportKind::Vote);
+        let value = candidate.value;
+        let round = self.round.get_or_insert_with(|| Round::new(context.now_us()));
+        assert!(round.ballot.propose(value.proposal), "propose_entries requires an open ballot");
+        // A candidate from before a recovery may be identical.
+        round.candidates.retain(|other| other.value != value);
+        round.candidates.push(candidate);
+        self.write_ballot(context)?;
+        self.sign_when_durable(context, Statement::Vote(value));
+        Ok(())
+    }
+
+    fn select_leader(&self, context: &Context<impl Storage>) -> usize {
+        let record = &self.info.record;
+        let ranking = rank_primaries(&context.config.window, &record.bucket, &record.primaries, context.now.unix_ms);
+        let ranked_indexes = ranking.iter().filter_map(|primary| record.primaries.get_index(primary).ok());
+        let is_available = |index: &usize| {
+            let peer = self.get_peer(context, *index);
+            *index == self.own_index || (peer.is_responsive() && peer.is_active)
+        };
+        let contest_winner = get_recent_index(self.leadership.last_contest, context.now_us());
+        contest_winner.into_iter().chain(ranked_indexes).find(is_available).unwrap_or(self.own_index)
+    }
+
+    fn should_take_over(&self, context: &Context<impl Storage>, leader_index: usize) -> bool {
+        let is_leader_silent = self
+            .get_waiting_start_us()
+            .is_some_and(|start_us| context.now_us() >= start_us + context.get_retry_interval_us());
+        let is_leader_active = get_recent_index(self.leadership.last_round, context.now_us()) == Some(leader_index);
+        is_leader_silent || (!is_leader_active && self.queue.iter().any(|(_, queued)| queued.is_takeover))
+    }
+
+    /// Returns the time since which an entry has been queued and no round has finished.
+    fn get_waiting_start_us(&self) -> Option<u64> {
+        let last_round_us = self.leadership.last_round.map_or(0, |(_, time_us)| time_us);
+        Some(self.queue.get_oldest()?.1.arrival_us.max(last_round_us))
+    }
+
+    /// Sends primary `index` the queued entries that it has not been sent. They stay queued here.
+    fn forward_entries(&mut self, context: &mut Context<impl Storage>, index: usize) {
+        let (bucket, peer) = (self.id(), self.get_primary(index));
+        let mut budget = RoundBudget::default();
+        let unsent = self.queue.values_mut().filter(|queued| !queued.is_forwarded[index]);
+        let entries: Vec<SignedEntry> = unsent
+            .take_while(|queued| budget.try_add(&queued.entry))
+            .map(|queued| {
+                queued.is_forwarded[index] = true;
+                queued.entry.clone()
+            })
+            .collect();
+        if !entries.is_empty() {
+            context.send_message(peer, Message::Forward { bucket, entries }, true);
+        }
+    }
+
+    fn expire_entries(&mut self, context: &mut Context<impl Storage>) {
+        let is_expired = |arrival_us: u64, now_us: u64| now_us >= arrival_us + QUEUE_EXPIRY_US;
+        if self.queue.get_oldest().is_some_and(|(_, oldest)| is_expired(oldest.arrival_us, context.now_us())) {
+            self.queue.retain(|_, queued| {
+                let is_kept = queued.is_promised || !is_expired(queued.arrival_us, context.now_us());
+                if !is_kept {
+                    queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::NoQuorum));
+                }
+                is_kept
+            });
+        }
+    }
+}
+
+/// Counts entries against the limits of one round.
+#[derive(Default)]
+struct RoundBudget {
+    entry_count: usize,
+    byte_count: usize,
+}
+
+impl RoundBudget {
+    fn try_add(&mut self, signed: &SignedEntry) -> bool {
+        self.entry_count += 1;
+        self.byte_count += signed.entry.blob.len();
+        self.entry_count <= MAX_ROUND_ENTRIES && self.byte_count <= MAX_ROUND_BYTES
+    }
+}

@@ -1,0 +1,85 @@
+//! Lets a primary vote again after it lost disk state.
+//!
+//! The ledger and both peers first stop accepting the earlier incarnations. Anything that those helped to decide is
+//! then in the ledger's feed, or in the report of each honest peer.
+
+use bucketlog_proof::RoundValue;
+use bucketlog_proof::error::check_limit;
+
+use super::Bucket;
+use super::persistence::Change;
+use crate::ballot::Ballot;
+use crate::context::{Context, HandlerError};
+use crate::message::Report;
+use crate::round::Round;
+use crate::{Message, Storage, StorageError};
+
+impl Bucket {
+    pub(super) fn handle_recover(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        sender_index: usize,
+        incarnation: u32,
+    ) -> Result<(), StorageError> {
+        // A report promises that earlier incarnations are refused, so the feed must have delivered this one.
+        if self.get_peer(context, sender_index).incarnation < incarnation {
+            return Ok(());
+        }
+        let (bucket, epoch, round) = (self.id(), self.info.record.epoch, self.get_next_round());
+        let proposals = self.round.iter().flat_map(|round| round.ballot.list_reported_values());
+        let report = Report {
+            bucket,
+            incarnation,
+            checkpoint: self.get_highest_checkpoint(context)?,
+            values: proposals.map(|proposal| RoundValue { bucket, epoch, round, proposal }).collect(),
+            is_recovering: self.is_recovering(context),
+        };
+        context.send_message(self.get_primary(sender_index), Message::Report(report), true);
+        Ok(())
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        sender_index: usize,
+        mut report: Report,
+    ) -> Result<(), HandlerError> {
+        if !self.is_recovering(context) || report.incarnation != context.identity.incarnation {
+            return Ok(());
+        }
+        check_limit("reported value count", report.values.len(), 2)?;
+        if let Some(signed) = report.checkpoint.take() {
+            self.handle_checkpoint(context, signed)?;
+        }
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.reports[sender_index] = Some(report);
+        }
+        Ok(())
+    }
+
+    /// Resumes voting once both peers have reported, and the log has reached every checkpoint that they reported.
+    pub(super) fn finish_recovery(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let Some(catch_up) = self.catch_up.as_ref().filter(|_| self.is_recovering(context)) else { return Ok(()) };
+        let reports = catch_up.reports.iter().flatten();
+        if reports.clone().count() < 2
+            || reports.clone().all(|report| report.is_recovering)
+            || self.target.is_some()
+            || context.get_feed_incarnation() < context.identity.incarnation
+        {
+            return Ok(());
+        }
+        let ballot = Ballot::recover(catch_up.reports.each_ref().map(|report| {
+            let values = report.iter().flat_map(|report| &report.values);
+            values.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal).collect()
+        }));
+        // The ledger may have decided a candidate that survived on this disk, so those are kept.
+        let mut candidates = self.round.take().map_or_else(Vec::new, |round| round.candidates);
+        candidates.retain(|candidate| ballot != Ballot::Open || self.decision == Some(candidate.value));
+        if ballot != Ballot::Open || !candidates.is_empty() {
+            self.round = Some(Box::new(Round { ballot, candidates, ..*Round::new(context.now_us()) }));
+        }
+        self.info.incarnation = context.identity.incarnation;
+        self.ballot_sequence = self.write_change(context, Change::INFO_AND_PENDING)?;
+        Ok(())
+    }
+}

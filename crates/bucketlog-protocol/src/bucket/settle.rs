@@ -1,0 +1,64 @@
+//! Holds reads until the stored checkpoint is recent enough for them.
+
+use super::Bucket;
+use crate::api::Refusal;
+use crate::context::Context;
+use crate::{Output, RequestToken, Storage};
+
+const MAX_READ_WAITERS: usize = 1024;
+/// A read waits for this many retry intervals, which allows for one stalled round to be completed.
+const WAIT_INTERVAL_COUNT: u64 = 5;
+
+pub(super) struct ReadWaiter {
+    pub min_round: u64,
+    pub expiry_us: u64,
+    token: RequestToken,
+    /// True until `min_round` has been raised to cover this primary's unfinished rounds.
+    needs_fresh_round: bool,
+}
+
+impl Bucket {
+    pub fn handle_settle(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        token: RequestToken,
+        min_round: u64,
+        is_fresh: bool,
+    ) {
+        if self.read_waiters.len() >= MAX_READ_WAITERS {
+            return context.outputs.push(Output::Settled { token, result: Err(Refusal::Overloaded) });
+        }
+        let expiry_us = context.now_us() + WAIT_INTERVAL_COUNT * context.get_retry_interval_us();
+        self.read_waiters.push(ReadWaiter { min_round, expiry_us, token, needs_fresh_round: is_fresh });
+    }
+
+    pub(super) fn answer_read_waiters(&mut self, context: &mut Context<impl Storage>) {
+        if self.read_waiters.is_empty() {
+            return;
+        }
+        let is_recovering = self.is_recovering(context);
+        let (stored_round, fresh_round) = (self.checkpoint.round, self.get_fresh_round());
+        self.read_waiters.retain_mut(|waiter| {
+            if !is_recovering && std::mem::take(&mut waiter.needs_fresh_round) {
+                waiter.min_round = waiter.min_round.max(fresh_round);
+            }
+            let result = if !is_recovering && stored_round >= waiter.min_round {
+                Ok(())
+            } else if waiter.expiry_us <= context.now_us() {
+                Err(Refusal::CatchingUp)
+            } else {
+                return true;
+            };
+            context.outputs.push(Output::Settled { token: waiter.token, result });
+            false
+        });
+    }
+
+    /// Returns the latest round that this primary knows to be decided or may have helped to decide.
+    fn get_fresh_round(&self) -> u64 {
+        let is_joined = self.round.as_ref().is_some_and(|round| round.is_joined());
+        (self.checkpoint.round + u64::from(is_joined))
+            .max(self.decision.map_or(0, |value| value.round))
+            .max(self.target.as_ref().map_or(0, |target| target.checkpoint.round))
+    }
+}

@@ -1,0 +1,96 @@
+//! The checks that entries and proposals pass before a primary supports them.
+
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRIES};
+use bucketlog_proof::mmr::check_root;
+use bucketlog_proof::{
+    Canonical, Digest, EntryHeader, EntryKind, Policy, Proposal, SignatureVerifier, SignedEntry, Statement,
+    StatementSignature, VerifyError,
+};
+
+use super::Bucket;
+use crate::candidate::EntryList;
+use crate::context::{Context, HandlerError};
+use crate::{Storage, StorageError};
+
+impl Bucket {
+    /// Returns true if the current policy lets the header's writer append it.
+    pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
+        match header.kind {
+            EntryKind::Blob => self.info.policy.may_write(&self.info.record.owner, &header.writer),
+            EntryKind::Policy => header.writer == self.info.record.owner,
+        }
+    }
+
+    /// Checks what does not depend on the log: the bucket, the blob and the writer's signature.
+    pub(super) fn verify_entry(
+        &self,
+        context: &Context<impl Storage>,
+        signed: &SignedEntry,
+    ) -> Result<(), VerifyError> {
+        check_field("bucket", self.id(), signed.entry.header.bucket)?;
+        signed.entry.verify_blob()?;
+        if signed.entry.header.kind == EntryKind::Policy {
+            Policy::from_blob(&signed.entry.blob)?;
+        }
+        context.verifier.verify_signature(&signed.to_signed_digest(&context.identity.network)?)
+    }
+
+    pub(super) fn find_in_log(
+        &self,
+        context: &Context<impl Storage>,
+        id: &Digest,
+    ) -> Result<Option<u64>, StorageError> {
+        if self.end.frontier.size() == 0 { Ok(None) } else { context.storage.find_entry(&self.id(), id) }
+    }
+
+    /// Checks that primary `signer_index` signed `statement`.
+    pub(super) fn verify_peer_statement(
+        &self,
+        context: &Context<impl Storage>,
+        signer_index: usize,
+        statement: &Statement,
+        signature: &StatementSignature,
+    ) -> Result<(), VerifyError> {
+        check_field("signer", self.get_primary(signer_index), signature.signer)?;
+        context.verify_statement(statement, signature)
+    }
+
+    /// Checks that `list` is the entry list of `proposal`, and that it may extend the log.
+    pub(super) fn verify_proposal(
+        &self,
+        context: &Context<impl Storage>,
+        proposal: &Proposal,
+        list: &EntryList,
+    ) -> Result<(), HandlerError> {
+        check_field("epoch", self.info.record.epoch, proposal.epoch)?;
+        check_field("parent", self.checkpoint.digest(), proposal.parent)?;
+        check_field("entry count", proposal.entry_count as usize, list.entries.len())?;
+        check_limit("entry count", list.entries.len(), MAX_ROUND_ENTRIES)?;
+        check_limit("round bytes", list.count_blob_bytes(), MAX_ROUND_BYTES)?;
+        check_root(&proposal.entries_root, list.tree.root())?;
+        let Some((_, leading_entries)) = list.entries.split_last() else {
+            return Err(reject_proposal("it has no entries"));
+        };
+        if leading_entries.iter().any(|signed| signed.entry.header.kind == EntryKind::Policy) {
+            return Err(reject_proposal("a policy entry is not the last entry"));
+        }
+        if !leading_entries.is_empty() && list.ids.iter().collect::<foldhash::HashSet<_>>().len() < list.ids.len() {
+            return Err(reject_proposal("it lists an entry twice"));
+        }
+        for (signed, id) in list.entries.iter().zip(&list.ids) {
+            if !self.is_authorized(&signed.entry.header) {
+                return Err(reject_proposal("a writer is not authorized"));
+            }
+            self.verify_entry(context, signed)?;
+            if self.find_in_log(context, id)?.is_some() {
+                return Err(reject_proposal("an entry is already in the log"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn reject_proposal(reason: &str) -> HandlerError {
+    VerifyError::Malformed { format: "proposal", reason: reason.to_owned() }.into()
+}

@@ -1,0 +1,132 @@
+//! The state that all buckets of a shard share.
+
+use bucketlog_proof::{CachingVerifier, ProviderId, Statement, StatementSignature, VerifyError};
+
+use crate::api::{AppendReply, Refusal};
+use crate::peers::PeerTable;
+use crate::storage::JournalSequence;
+use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
+
+/// Covers the signatures of the largest round and of one preloaded batch.
+const CACHED_SIGNATURE_COUNT: usize = 8192;
+const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
+
+/// Why a handler stopped.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandlerError {
+    /// A peer's message is invalid. It is dropped.
+    #[error(transparent)]
+    Invalid(#[from] VerifyError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Memory that buckets hold for unsaved entries.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    pub queued_entries: usize,
+    pub queued_bytes: usize,
+    /// Blob bytes of candidates that came from peers.
+    pub candidate_bytes: usize,
+    pub catch_up_count: usize,
+}
+
+impl Usage {
+    /// Replaces one bucket's share of the total.
+    pub fn replace_share(&mut self, old: Self, new: Self) {
+        self.queued_entries = self.queued_entries + new.queued_entries - old.queued_entries;
+        self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
+        self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
+        self.catch_up_count = self.catch_up_count + new.catch_up_count - old.catch_up_count;
+    }
+}
+
+pub(crate) struct Context<S> {
+    pub config: ShardConfig,
+    pub identity: Identity,
+    pub storage: S,
+    pub verifier: CachingVerifier,
+    pub peers: PeerTable,
+    pub is_ledger_connected: bool,
+    pub now: Now,
+    pub outputs: Vec<Output>,
+    /// Statements to sign, each once the journal is durable up to its sequence number.
+    pub unsigned: Vec<(JournalSequence, Statement)>,
+    pub usage: Usage,
+    pub statistics: ShardStatistics,
+    /// A moving average of the time until a proposal's first vote. One slow peer does not affect it.
+    vote_latency_us: u64,
+}
+
+impl<S: Storage> Context<S> {
+    pub fn new(config: ShardConfig, identity: Identity, storage: S) -> Self {
+        Self {
+            config,
+            identity,
+            storage,
+            verifier: CachingVerifier::new(CACHED_SIGNATURE_COUNT),
+            peers: PeerTable::default(),
+            is_ledger_connected: false,
+            now: Now { monotonic_us: 0, unix_ms: 0 },
+            outputs: Vec::new(),
+            unsigned: Vec::new(),
+            usage: Usage::default(),
+            statistics: ShardStatistics::default(),
+            vote_latency_us: 0,
+        }
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.now.monotonic_us
+    }
+
+    /// Returns this provider's incarnation at the feed's current position.
+    pub fn get_feed_incarnation(&self) -> u32 {
+        self.peers.get(&self.identity.key.public_key()).incarnation
+    }
+
+    pub fn record_vote_latency(&mut self, latency_us: u64) {
+        self.vote_latency_us = (7 * self.vote_latency_us + latency_us.min(MAX_VOTE_TIMEOUT_US)) / 8;
+    }
+
+    /// Returns the wait for a last vote. It grows with general load, so overload does not flood the ledger.
+    pub fn get_vote_timeout_us(&self) -> u64 {
+        (4 * self.vote_latency_us).min(MAX_VOTE_TIMEOUT_US).max(self.config.vote_timeout.as_micros() as u64)
+    }
+
+    pub fn get_retry_interval_us(&self) -> u64 {
+        (self.config.retry_interval.as_micros() as u64).max(3 * self.get_vote_timeout_us())
+    }
+
+    pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
+        signature.verify(statement, &self.identity.network, &self.verifier)
+    }
+
+    /// Counts and drops a peer's invalid message, and passes a storage error on.
+    pub fn discard_invalid(&mut self, result: Result<(), HandlerError>) -> Result<(), StorageError> {
+        match result {
+            Ok(()) => Ok(()),
+            Err(HandlerError::Storage(error)) => Err(error),
+            Err(HandlerError::Invalid(error)) => {
+                tracing::debug!(%error, "dropped an invalid message");
+                self.statistics.invalid_message_count += 1;
+                Ok(())
+            }
+        }
+    }
+
+    pub fn send_message(&mut self, peer: ProviderId, message: Message, is_urgent: bool) {
+        if self.peers.get(&peer).is_connected {
+            self.outputs.push(Output::Send { peer, message, is_urgent });
+        }
+    }
+
+    pub fn send_reply(&mut self, token: RequestToken, reply: AppendReply) {
+        self.outputs.push(Output::Reply { token, reply });
+    }
+
+    pub fn refuse_append(&mut self, token: RequestToken, refusal: Refusal) {
+        self.statistics.refused_append_count += 1;
+        self.send_reply(token, AppendReply::Refused(refusal));
+    }
+}

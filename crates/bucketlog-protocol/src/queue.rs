@@ -1,0 +1,93 @@
+//! A bucket's entries that are verified and not yet saved, in order of arrival.
+
+use bucketlog_proof::{Digest, SignedEntry};
+use indexmap::IndexMap;
+
+use crate::RequestToken;
+
+pub(crate) struct QueuedEntry {
+    pub entry: SignedEntry,
+    /// The client requests that wait for this entry.
+    pub tokens: Vec<RequestToken>,
+    pub arrival_us: u64,
+    /// The bucket's latest checkpointed round at arrival.
+    pub arrival_round: u64,
+    /// True if a client or peer asked this primary to propose the entry even if it is not the leader.
+    pub is_takeover: bool,
+    /// True if this primary issued a receipt for the entry. Such an entry never expires.
+    pub is_promised: bool,
+    /// Marks the entry for removal while a round is committed.
+    pub is_saved: bool,
+    /// For each primary, whether the entry has been forwarded to it.
+    pub is_forwarded: [bool; 3],
+}
+
+#[derive(Default)]
+pub(crate) struct EntryQueue {
+    entries: IndexMap<Digest, QueuedEntry, foldhash::fast::RandomState>,
+    byte_count: usize,
+}
+
+impl EntryQueue {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_oldest(&self) -> Option<(&Digest, &QueuedEntry)> {
+        self.entries.first()
+    }
+
+    pub fn get(&self, id: &Digest) -> Option<&QueuedEntry> {
+        self.entries.get(id)
+    }
+
+    pub fn get_mut(&mut self, id: &Digest) -> Option<&mut QueuedEntry> {
+        self.entries.get_mut(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Digest, &QueuedEntry)> {
+        self.entries.iter()
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut QueuedEntry> {
+        self.entries.values_mut()
+    }
+
+    /// Returns the queued entry with `id`, after adding `entry` at the end if there is none.
+    pub fn insert(&mut self, id: Digest, entry: SignedEntry, arrival_us: u64, arrival_round: u64) -> &mut QueuedEntry {
+        self.entries.entry(id).or_insert_with(|| {
+            self.byte_count += entry.entry.blob.len();
+            QueuedEntry {
+                entry,
+                tokens: Vec::new(),
+                arrival_us,
+                arrival_round,
+                is_takeover: false,
+                is_promised: false,
+                is_saved: false,
+                is_forwarded: [false; 3],
+            }
+        })
+    }
+
+    pub fn retain(&mut self, mut should_keep: impl FnMut(&Digest, &QueuedEntry) -> bool) {
+        self.entries.retain(|id, queued| {
+            let is_kept = should_keep(id, queued);
+            if !is_kept {
+                self.byte_count -= queued.entry.entry.blob.len();
+            }
+            is_kept
+        });
+        if self.entries.is_empty() {
+            self.entries.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The in-memory state of a bucket's one unfinished round.
+
+use bucketlog_proof::{Checkpoint, Digest, RoundValue, SignedCheckpoint, StatementSignature};
+
+use crate::ballot::Ballot;
+use crate::candidate::Candidate;
+
+#[derive(Default)]
+pub(crate) struct Round {
+    pub ballot: Ballot<Digest>,
+    pub candidates: Vec<Candidate>,
+    /// The candidate that this primary knows to be decided, and co-signs.
+    pub decided_index: Option<usize>,
+    /// Each primary's verified co-signature.
+    pub cosignatures: [Option<(Checkpoint, StatementSignature)>; 3],
+    /// Set by a proposer's `Commit`: whether it is waiting for this follower's co-signature.
+    pub is_commit_urgent: Option<bool>,
+    /// The follower whose vote reached this proposer first, and when.
+    pub first_vote: Option<(usize, u64)>,
+    /// True once a direct decision is impossible or late.
+    pub needs_ledger: bool,
+    /// True from a submission until the next retry.
+    pub is_submitted: bool,
+    /// The time of the round's start or latest retry.
+    pub attempt_us: u64,
+    pub retry_count: u32,
+}
+
+impl Round {
+    pub fn new(now_us: u64) -> Box<Self> {
+        Box::new(Self { attempt_us: now_us, ..Self::default() })
+    }
+
+    pub fn find_candidate(&self, value: &RoundValue) -> Option<usize> {
+        self.candidates.iter().position(|candidate| candidate.value == *value)
+    }
+
+    /// Returns the candidate that this primary proposed.
+    pub fn get_own_proposal(&self) -> Option<&Candidate> {
+        let Ballot::Proposed { value, .. } = &self.ballot else { return None };
+        self.candidates.iter().find(|candidate| candidate.value.proposal == *value)
+    }
+
+    /// Returns true if this primary may have helped to decide the round.
+    pub fn is_joined(&self) -> bool {
+        self.ballot != Ballot::Open || self.decided_index.is_some()
+    }
+
+    /// Returns the checkpoint, once two primaries have co-signed the same one.
+    pub fn find_checkpoint(&self) -> Option<SignedCheckpoint> {
+        [(0, 1), (0, 2), (1, 2)].into_iter().find_map(|(first, second)| {
+            let (checkpoint, first) = self.cosignatures[first].as_ref()?;
+            let (_, second) = self.cosignatures[second].as_ref().filter(|(other, _)| other == checkpoint)?;
+            Some(SignedCheckpoint { checkpoint: *checkpoint, signatures: [first.clone(), second.clone()] })
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! The buckets that a shard holds in memory, and the schedule of their work. An idle bucket has no timer.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+
+use bucketlog_proof::BucketId;
+use foldhash::{HashMap, HashSet};
+
+use crate::bucket::Bucket;
+use crate::context::{Context, Usage};
+use crate::{Message, Storage, StorageError};
+
+struct Slot {
+    bucket: Bucket,
+    /// The bucket's share of [`Context::usage`].
+    usage: Usage,
+    /// The bucket's key in [`BucketTable::timers`]. It may be earlier than the bucket's deadline.
+    timer_us: Option<u64>,
+    is_in_eviction_order: bool,
+    is_queue_changed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct BucketTable {
+    slots: HashMap<BucketId, Box<Slot>>,
+    timers: BTreeSet<(u64, BucketId)>,
+    /// Buckets in the order in which they became idle.
+    eviction_order: VecDeque<BucketId>,
+    /// Buckets whose queues are examined at the end of the step.
+    changed_queues: Vec<BucketId>,
+    /// Lagging buckets that nobody waits for, with the earliest time to start each. They need not be in memory.
+    catch_up_order: VecDeque<(u64, BucketId)>,
+    scheduled_catch_ups: HashSet<BucketId>,
+}
+
+impl BucketTable {
+    /// Runs `handle` on bucket `id`, and then whatever follows from it. Returns false if the bucket is unknown.
+    pub fn visit<S: Storage>(
+        &mut self,
+        context: &mut Context<S>,
+        id: BucketId,
+        handle: impl FnOnce(&mut Bucket, &mut Context<S>) -> Result<(), StorageError>,
+    ) -> Result<bool, StorageError> {
+        let slot = match self.slots.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let Some(state) = context.storage.load_bucket(&id)? else { return Ok(false) };
+                let bucket = Bucket::restore(context, state)?;
+                let usage = Usage::default();
+                entry.insert(Box::new(Slot {
+                    bucket,
+                    usage,
+                    timer_us: None,
+                    is_in_eviction_order: false,
+                    is_queue_changed: false,
+                }))
+            }
+        };
+        handle(&mut slot.bucket, context)?;
+        slot.bucket.advance(context)?;
+
+        let usage = slot.bucket.get_usage();
+        context.usage.replace_share(std::mem::replace(&mut slot.usage, usage), usage);
+        let deadline_us = slot.bucket.get_deadline_us(context);
+        if deadline_us.is_none() || slot.timer_us.is_none() || deadline_us < slot.timer_us {
+            if let Some(timer_us) = std::mem::replace(&mut slot.timer_us, deadline_us) {
+                self.timers.remove(&(timer_us, id));
+            }
+            self.timers.extend(deadline_us.map(|deadline_us| (deadline_us, id)));
+        }
+        if slot.bucket.has_queued_entries() && !std::mem::replace(&mut slot.is_queue_changed, true) {
+            self.changed_queues.push(id);
+        }
+        if slot.bucket.is_idle() {
+            if !std::mem::replace(&mut slot.is_in_eviction_order, true) {
+                self.eviction_order.push_back(id);
+            }
+            if slot.bucket.is_lagging(context) {
+                // The missing round is usually still on its way.
+                self.schedule_catch_up(id, context.now_us() + context.get_vote_timeout_us());
+            }
+            self.evict_idle_buckets(context.config.cached_bucket_count);
+        }
+        Ok(true)
+    }
+
+    pub fn schedule_catch_up(&mut self, id: BucketId, start_us: u64) {
+        if self.scheduled_catch_ups.insert(id) {
+            self.catch_up_order.push_back((start_us, id));
+        }
+    }
+
+    pub fn fire_timers(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let due_timers = self.timers.iter().take_while(|(timer_us, _)| *timer_us <= context.now_us());
+        for (timer_us, id) in due_timers.copied().collect::<Vec<_>>() {
+            self.timers.remove(&(timer_us, id));
+            if let Some(slot) = self.slots.get_mut(&id) {
+                slot.timer_us = None;
+            }
+            self.visit(context, id, Bucket::advance_queue)?;
+        }
+        Ok(())
+    }
+
+    pub fn start_catch_ups(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        // The count is bounded so that a long list of buckets that turn out to be current does not delay writes.
+        for _ in 0..context.config.max_catch_up_count {
+            if self.get_catch_up_start_us(context).is_none_or(|start_us| start_us > context.now_us()) {
+                break;
+            }
+            let Some((_, id)) = self.catch_up_order.pop_front() else { break };
+            self.scheduled_catch_ups.remove(&id);
+            self.visit(context, id, |bucket, context| {
+                if bucket.is_lagging(context) {
+                    bucket.start_catch_up(context);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn advance_queues(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        for id in std::mem::take(&mut self.changed_queues) {
+            self.visit(context, id, Bucket::advance_queue)?;
+            if let Some(slot) = self.slots.get_mut(&id) {
+                slot.is_queue_changed = false;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
+        let timer_us = self.timers.first().map(|(timer_us, _)| *timer_us);
+        timer_us.into_iter().chain(self.get_catch_up_start_us(context)).min()
+    }
+
+    pub fn count_lagging(&self) -> usize {
+        self.catch_up_order.len()
+    }
+
+    /// Returns true if `message` is a statement about a round that is not in progress here.
+    pub fn is_obsolete(&self, message: &Message) -> bool {
+        let round = match message {
+            Message::Support { value, .. } => value.round,
+            Message::Cosign { checkpoint, .. } => checkpoint.round,
+            _ => return false,
+        };
+        self.slots.get(&message.bucket()).is_none_or(|slot| slot.bucket.get_next_round() != round)
+    }
+
+    fn get_catch_up_start_us(&self, context: &Context<impl Storage>) -> Option<u64> {
+        let (start_us, _) = self.catch_up_order.front()?;
+        (context.usage.catch_up_count < context.config.max_catch_up_count).then_some(*start_us)
+    }
+
+    fn evict_idle_buckets(&mut self, cached_count: usize) {
+        while self.eviction_order.len() > cached_count {
+            let Some(Entry::Occupied(mut entry)) = self.eviction_order.pop_front().map(|id| self.slots.entry(id))
+            else {
+                continue;
+            };
+            entry.get_mut().is_in_eviction_order = false;
+            if entry.get().bucket.is_idle() {
+                entry.remove();
+            }
+        }
+    }
+}
