@@ -1,0 +1,37 @@
+# Voting again after a loss of disk state
+
+## Problem
+
+A primary with an old or empty disk may have forgotten a vote. The starting design has it register a new incarnation, after
+which the ledger and its peers refuse the old one's statements, and recover each bucket from both peers. That design had
+been reviewed on paper only. Working through it gave three defects.
+
+## Defects and options
+
+**A cheat can block a bucket for good.** X proposes V to A and W to B, and then registers a new incarnation. The ledger now
+refuses both of X's signatures, and "a follower never yields" leaves A and B with no way to agree.
+
+- *Let the ledger accept old proposals.* Rejected: X could then submit an honest primary's forgotten proposal after
+  another value was decided.
+- *Let a follower yield when both peers cast first votes for another value.* Chosen. One of them is honest, so the
+  follower's own value can never get three votes. The votes must not be older than the incarnations that the follower knew
+  when it voted; otherwise a forgotten vote of an honest peer would qualify.
+
+**Adopting a reported vote is unsafe together with that rule.** The first draft had a recovered primary cast its first vote
+for the one value that its peers reported. H votes for W, which only X sees; H loses its disk, adopts V from F's report,
+and V is decided directly; X then shows F the old vote for W, F yields, and the ledger decides W. So a recovered primary
+casts no first vote in a round with a reported value. It only yields, and the ledger finishes that round.
+
+**A counter does not detect every rollback.** After a restart from an old disk the counter advances again, and soon passes
+the value that an absent peer saw. Signatures therefore carry a random boot ID and the durable journal position, and the
+store remembers how far each boot got. A late witness then still reveals the rollback.
+
+## Rejected: a new incarnation at every start
+
+It needs no detection at all. But a restarted primary could not vote until the ledger and both peers had answered, so one
+dead primary and one ordinary restart would stop the bucket.
+
+## Remaining limit
+
+If a cheating peer reports a vote that does not exist and then goes silent, the recovered primary cannot tell it from an
+honest report, and the round waits for that peer. This takes two faults in one bucket, and costs progress only.
