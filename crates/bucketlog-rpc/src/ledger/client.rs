@@ -1,0 +1,232 @@
+//! A client of the whole ledger, with failover and leader redirects.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::{BucketId, Digest, Genesis, ProviderId, ProviderRecord, RecordProof, Transaction, VerifyError};
+use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::transport::Channel;
+use tonic::{Response, Status, Streaming};
+
+use super::{BucketEntry, FeedBatch, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use crate::wire::{decode_list, decode_optional};
+use crate::{MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect, encode_bytes, proto};
+
+type NodeClient = proto::ledger_client::LedgerClient<Channel>;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an unanswered call waits before it is also sent to another node.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The pause after every node has failed once.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a feed may be silent before it moves to another node.
+const FEED_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Clones share connections and the last known leader. No method returns [`LedgerError::NotLeader`].
+#[derive(Clone, Debug)]
+pub struct LedgerClient {
+    nodes: Arc<[NodeClient]>,
+    preferred_index: Arc<AtomicUsize>,
+    timeout: Duration,
+}
+
+impl LedgerClient {
+    /// Connects on first use. Requires a tokio runtime.
+    pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
+        let channels = genesis.ledger_nodes.iter().map(|node| connect(identity, &node.address, node.key));
+        let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
+        Self { nodes: nodes.collect(), preferred_index: Arc::default(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Returns a client whose calls, including their retries, fail after `timeout` instead of 10 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub async fn submit(&self, transaction: &Transaction) -> Result<Outcome, LedgerError> {
+        let request = proto::SubmitRequest { transaction: encode_bytes(transaction) };
+        let response = self.call(request, |mut node, request| async move { node.submit(request).await }).await?;
+        Outcome::from_proto(response).map_err(report_malformed)
+    }
+
+    /// Linearizable.
+    pub async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
+        let request = proto::BucketKey { bucket: encode_bytes(&bucket) };
+        let response = self.call(request, |mut node, request| async move { node.get_bucket(request).await }).await?;
+        response.entry.map(Wire::from_proto).transpose().map_err(report_malformed)
+    }
+
+    pub async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
+        let send = |mut node: NodeClient, request| async move { node.list_providers(request).await };
+        decode_list(self.call(proto::Empty {}, send).await?.records).map_err(report_malformed)
+    }
+
+    /// Linearizable.
+    pub async fn get_provider(&self, provider: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
+        let request = proto::ProviderKey { provider: encode_bytes(&provider) };
+        let response = self.call(request, |mut node, request| async move { node.get_provider(request).await }).await?;
+        response.entry.map(Wire::from_proto).transpose().map_err(report_malformed)
+    }
+
+    /// Returns an unverified proof, as do the other `prove` methods.
+    pub async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::ProveRecordRequest { index };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_record(request).await }).await?)
+    }
+
+    pub async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::BucketKey { bucket: encode_bytes(&bucket) };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_bucket(request).await }).await?)
+    }
+
+    pub async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::ProveAnchorRequest { provider: encode_bytes(&provider), root: encode_bytes(&root) };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_anchor(request).await }).await?)
+    }
+
+    /// Returns the status of any node that answers.
+    pub async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
+        self.call(proto::Empty {}, |mut node, request| async move { node.get_status(request).await }).await
+    }
+
+    /// Returns the status of node `node_index`, without failover.
+    pub async fn get_node_status(&self, node_index: usize) -> Result<LedgerStatus, LedgerError> {
+        let node = self.nodes.get(node_index);
+        let mut node = node.ok_or_else(|| LedgerError::Rejected(format!("no node has index {node_index}")))?.clone();
+        let response = timeout(self.timeout, node.get_status(proto::Empty {})).await;
+        Ok(response.map_err(|_| self.report_timeout("no answer"))??.into_inner())
+    }
+
+    /// Streams the feed of `provider` from history index `from_index` on, without gaps or repeats across nodes.
+    /// The stream never ends. It is silent while no node has a leader.
+    pub fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, FeedBatch> {
+        // Providers start at different nodes, which spreads their feeds.
+        let node_index = usize::from(provider.0[0]);
+        let feed = Feed { nodes: self.nodes.clone(), node_index, provider, next_index: from_index, batches: None };
+        stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
+    }
+
+    /// Sends `request` until a node answers it. A node that is slow keeps its call while others are tried, and never
+    /// has two at once, so a paused leader costs `HEDGE_DELAY` and a busy one gets no extra load.
+    async fn call<Q: Clone, R, F>(&self, request: Q, send: impl Fn(NodeClient, Q) -> F) -> Result<R, LedgerError>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let node_count = self.nodes.len();
+        let deadline = Instant::now() + self.timeout;
+        let mut calls = FuturesUnordered::new();
+        let mut is_called = vec![false; node_count];
+        let mut next_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut next_call_time = None;
+        let mut failure_count = 0;
+        let mut last_failure = "no answer".to_owned();
+        loop {
+            if next_call_time.is_none() {
+                let mut indexes = (0..node_count).map(|offset| (next_index + offset) % node_count);
+                if let Some(index) = indexes.find(|index| !is_called[*index]) {
+                    is_called[index] = true;
+                    next_index = index + 1;
+                    let call = send(self.nodes[index].clone(), request.clone());
+                    calls.push(async move { (index, call.await) });
+                }
+                next_call_time = Some(Instant::now() + HEDGE_DELAY);
+            }
+            let (index, result) = tokio::select! {
+                biased;
+                Some(completion) = calls.next() => completion,
+                () = sleep_until(next_call_time.map_or(deadline, |time| time.min(deadline))) => {
+                    if Instant::now() >= deadline {
+                        return Err(self.report_timeout(&last_failure));
+                    }
+                    next_call_time = None;
+                    continue;
+                }
+            };
+            is_called[index] = false;
+            match result.map_err(LedgerError::from) {
+                Ok(response) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return Ok(response.into_inner());
+                }
+                Err(error @ LedgerError::Rejected(_)) => return Err(error),
+                Err(LedgerError::NotLeader { leader_index: Some(leader) }) if (leader as usize) < node_count => {
+                    last_failure = format!("node {index} redirects to node {leader}");
+                    if is_called[leader as usize] {
+                        continue;
+                    }
+                    next_index = leader as usize;
+                }
+                Err(LedgerError::NotLeader { .. }) => last_failure = format!("node {index} knows no leader"),
+                Err(LedgerError::Unavailable(reason)) => last_failure = format!("node {index}: {reason}"),
+            }
+            failure_count += 1;
+            if failure_count % node_count == 0 {
+                // Two nodes may keep sending this call back and forth, so the next pass starts elsewhere.
+                next_index += failure_count / node_count;
+                next_call_time = Some(Instant::now() + RETRY_DELAY);
+            } else {
+                next_call_time = None;
+            }
+        }
+    }
+
+    fn report_timeout(&self, last_failure: &str) -> LedgerError {
+        LedgerError::Unavailable(format!("timed out after {:?}: {last_failure}", self.timeout))
+    }
+}
+
+struct Feed {
+    nodes: Arc<[NodeClient]>,
+    node_index: usize,
+    provider: ProviderId,
+    next_index: u64,
+    batches: Option<Streaming<proto::FeedBatch>>,
+}
+
+impl Feed {
+    async fn receive_batch(&mut self) -> FeedBatch {
+        loop {
+            for _ in 0..self.nodes.len() {
+                match timeout(FEED_TIMEOUT, self.receive_from_node()).await {
+                    Ok(Ok(mut batch)) => {
+                        // A node that is behind must not move the cursor back.
+                        batch.is_current &= batch.next_index >= self.next_index;
+                        batch.records.retain(|record| record.index >= self.next_index);
+                        batch.next_index = batch.next_index.max(self.next_index);
+                        self.next_index = batch.next_index;
+                        return batch;
+                    }
+                    Ok(Err(error)) => tracing::debug!(%error, "the ledger feed failed"),
+                    Err(_) => tracing::debug!("the ledger feed timed out"),
+                }
+                self.batches = None;
+                self.node_index += 1;
+            }
+            sleep(2 * RETRY_DELAY).await;
+        }
+    }
+
+    async fn receive_from_node(&mut self) -> Result<FeedBatch, LedgerError> {
+        let batches = match &mut self.batches {
+            Some(batches) => batches,
+            None => {
+                let mut node = self.nodes[self.node_index % self.nodes.len()].clone();
+                let request =
+                    proto::FollowRequest { provider: encode_bytes(&self.provider), from_index: self.next_index };
+                self.batches.insert(node.follow(request).await?.into_inner())
+            }
+        };
+        let batch = batches.message().await?.ok_or_else(|| LedgerError::Unavailable("the feed ended".into()))?;
+        FeedBatch::from_proto(batch).map_err(report_malformed)
+    }
+}
+
+fn decode_proof(response: proto::RecordProofResponse) -> Result<Option<RecordProof>, LedgerError> {
+    decode_optional(response.proof).map_err(report_malformed)
+}
+
+fn report_malformed(error: VerifyError) -> LedgerError {
+    LedgerError::Unavailable(error.to_string())
+}

@@ -1,0 +1,131 @@
+//! The protobuf forms of the ledger's types.
+
+use bucketlog_proof::{VerifyError, decode};
+use tonic::{Code, Status};
+
+use super::{BucketEntry, FeedBatch, FeedRecord, LedgerError, Outcome, ProviderEntry};
+use crate::proto::{self, bucket_result, submit_response};
+use crate::wire::{decode_optional, require_field};
+use crate::{Wire, describe_status, encode_bytes};
+
+const LEADER_KEY: &str = "bucketlog-leader";
+
+impl From<LedgerError> for Status {
+    fn from(error: LedgerError) -> Self {
+        match error {
+            LedgerError::NotLeader { leader_index } => {
+                let mut status = Status::failed_precondition(error.to_string());
+                if let Some(index) = leader_index {
+                    status.metadata_mut().insert(LEADER_KEY, index.into());
+                }
+                status
+            }
+            LedgerError::Rejected(reason) => Status::invalid_argument(reason),
+            LedgerError::Unavailable(reason) => Status::unavailable(reason),
+        }
+    }
+}
+
+impl From<Status> for LedgerError {
+    fn from(status: Status) -> Self {
+        match status.code() {
+            Code::FailedPrecondition => {
+                let value = status.metadata().get(LEADER_KEY);
+                Self::NotLeader { leader_index: value.and_then(|value| value.to_str().ok()?.parse().ok()) }
+            }
+            // tonic reports an oversized message as `OutOfRange`.
+            Code::InvalidArgument | Code::OutOfRange => Self::Rejected(describe_status(&status)),
+            _ => Self::Unavailable(describe_status(&status)),
+        }
+    }
+}
+
+impl Wire for Outcome {
+    type Proto = proto::SubmitResponse;
+
+    fn into_proto(self) -> Self::Proto {
+        let encode_result = |result| proto::BucketResult {
+            result: Some(match result {
+                Ok(record) => bucket_result::Result::Record(encode_bytes(&record)),
+                Err(reason) => bucket_result::Result::Rejection(reason),
+            }),
+        };
+        let encode_decision = |value: &Option<_>| proto::Decision { value: value.as_ref().map(encode_bytes) };
+        let outcome = match self {
+            Self::Applied => submit_response::Outcome::Applied(proto::Empty {}),
+            Self::Buckets(results) => submit_response::Outcome::Buckets(proto::BucketResults {
+                results: results.into_iter().map(encode_result).collect(),
+            }),
+            Self::Decisions(decisions) => submit_response::Outcome::Decisions(proto::Decisions {
+                decisions: decisions.iter().map(encode_decision).collect(),
+            }),
+        };
+        proto::SubmitResponse { outcome: Some(outcome) }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let decode_result = |item: proto::BucketResult| match require_field(item.result, "BucketResult")? {
+            bucket_result::Result::Record(record) => decode(&record).map(Ok),
+            bucket_result::Result::Rejection(reason) => Ok(Err(reason)),
+        };
+        Ok(match require_field(message.outcome, "SubmitResponse")? {
+            submit_response::Outcome::Applied(_) => Self::Applied,
+            submit_response::Outcome::Buckets(list) => {
+                Self::Buckets(list.results.into_iter().map(decode_result).collect::<Result<_, _>>()?)
+            }
+            submit_response::Outcome::Decisions(list) => Self::Decisions(
+                list.decisions.into_iter().map(|item| decode_optional(item.value)).collect::<Result<_, _>>()?,
+            ),
+        })
+    }
+}
+
+impl Wire for BucketEntry {
+    type Proto = proto::BucketEntry;
+
+    fn into_proto(self) -> Self::Proto {
+        let decision = self.decision.as_ref().map(encode_bytes);
+        proto::BucketEntry { record: encode_bytes(&self.record), record_index: self.record_index, decision }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let decision = decode_optional(message.decision)?;
+        Ok(Self { record: decode(&message.record)?, record_index: message.record_index, decision })
+    }
+}
+
+impl Wire for ProviderEntry {
+    type Proto = proto::ProviderEntry;
+
+    fn into_proto(self) -> Self::Proto {
+        let position = self.position.as_ref().map(encode_bytes);
+        proto::ProviderEntry { record: encode_bytes(&self.record), record_index: self.record_index, position }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let position = decode_optional(message.position)?;
+        Ok(Self { record: decode(&message.record)?, record_index: message.record_index, position })
+    }
+}
+
+impl Wire for FeedBatch {
+    type Proto = proto::FeedBatch;
+
+    fn into_proto(self) -> Self::Proto {
+        let encode_record = |item: &FeedRecord| proto::FeedRecord {
+            index: item.index,
+            time_ms: item.time_ms,
+            record: encode_bytes(&item.record),
+        };
+        let records = self.records.iter().map(encode_record).collect();
+        proto::FeedBatch { records, next_index: self.next_index, is_current: self.is_current }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let decode_record = |item: &proto::FeedRecord| {
+            Ok(FeedRecord { index: item.index, time_ms: item.time_ms, record: decode(&item.record)? })
+        };
+        let records = message.records.iter().map(decode_record).collect::<Result<_, VerifyError>>()?;
+        Ok(Self { records, next_index: message.next_index, is_current: message.is_current })
+    }
+}

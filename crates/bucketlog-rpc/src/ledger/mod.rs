@@ -1,0 +1,73 @@
+//! The ledger's public interface.
+
+mod client;
+mod convert;
+mod server;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
+
+pub use client::LedgerClient;
+pub use server::{LedgerService, create_ledger_server};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    /// Only a single node returns this. [`LedgerClient`] follows the redirect.
+    #[error("the ledger node is not the leader")]
+    NotLeader { leader_index: Option<u32> },
+    /// The request is invalid, and a retry gets the same answer.
+    #[error("the ledger rejected the request: {0}")]
+    Rejected(String),
+    /// The request may or may not have taken effect, and is worth retrying.
+    #[error("the ledger is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// The result of a committed transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// The result of an operation that has no items.
+    Applied,
+    /// For each request of `CreateBuckets`: the bucket's record, new or existing, or the reason for its rejection.
+    Buckets(Vec<Result<BucketRecord, String>>),
+    /// For each submission of `SubmitRounds`: the latest decision of its bucket.
+    Decisions(Vec<Option<RoundValue>>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketEntry {
+    pub record: BucketRecord,
+    /// The index of `record` in the ledger's history.
+    pub record_index: u64,
+    /// The latest round that the ledger decided.
+    pub decision: Option<RoundValue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProviderEntry {
+    pub record: ProviderRecord,
+    /// The index of `record` in the ledger's history.
+    pub record_index: u64,
+    /// The position in the provider's latest anchor or heartbeat.
+    pub position: Option<BatchPosition>,
+}
+
+/// One message of a provider's feed. A node with a live leader sends one, possibly empty, about twice a second.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedBatch {
+    pub records: Vec<FeedRecord>,
+    /// The `from_index` that continues the feed after this batch.
+    pub next_index: u64,
+    /// True if the batch reaches the end of the node's history.
+    pub is_current: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedRecord {
+    pub index: u64,
+    pub time_ms: u64,
+    pub record: Record,
+}
+
+/// One node's view: `role` is `leader`, `follower`, `candidate` or `recovering`.
+pub use crate::proto::LedgerStatus;

@@ -1,0 +1,113 @@
+//! The interface that a ledger node implements.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderRecord, RecordProof, Transaction, decode};
+use futures::stream::{BoxStream, StreamExt};
+use tonic::{Request, Response, Status};
+
+use super::{BucketEntry, FeedBatch, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use crate::proto::ledger_server::{Ledger, LedgerServer};
+use crate::wire::encode_list;
+use crate::{Wire, encode_bytes, proto};
+
+/// The largest encoded transaction. It holds the most items that any operation allows.
+const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+
+/// One ledger node. A node that cannot answer returns [`LedgerError::NotLeader`] instead of forwarding the request.
+///
+/// `None` means that the item does not exist, so a node that may be behind must not return it.
+pub trait LedgerService: Send + Sync + 'static {
+    /// Returns once the transaction, whose signature is not yet verified, is committed and applied.
+    fn submit(&self, transaction: Transaction) -> impl Future<Output = Result<Outcome, LedgerError>> + Send;
+
+    /// Linearizable.
+    fn get_bucket(&self, bucket: BucketId) -> impl Future<Output = Result<Option<BucketEntry>, LedgerError>> + Send;
+
+    fn list_providers(&self) -> impl Future<Output = Result<Vec<ProviderRecord>, LedgerError>> + Send;
+
+    /// Linearizable.
+    fn get_provider(
+        &self,
+        provider: ProviderId,
+    ) -> impl Future<Output = Result<Option<ProviderEntry>, LedgerError>> + Send;
+
+    fn prove_record(&self, index: u64) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Proves the bucket's latest [`bucketlog_proof::BucketRecord`].
+    fn prove_bucket(&self, bucket: BucketId) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    fn prove_anchor(
+        &self,
+        provider: ProviderId,
+        root: Digest,
+    ) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Streams the feed of `provider`, which need not be registered, from history index `from_index` on.
+    fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>>;
+
+    fn get_status(&self) -> impl Future<Output = Result<LedgerStatus, LedgerError>> + Send;
+}
+
+/// Returns the gRPC service for [`crate::Routes`].
+pub fn create_ledger_server(service: Arc<impl LedgerService>) -> LedgerServer<impl Ledger> {
+    LedgerServer::new(Adapter(service)).max_decoding_message_size(MAX_TRANSACTION_BYTES)
+}
+
+struct Adapter<S>(Arc<S>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl<S: LedgerService> Ledger for Adapter<S> {
+    type FollowStream = BoxStream<'static, Result<proto::FeedBatch, Status>>;
+
+    async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::SubmitResponse> {
+        Ok(Response::new(self.0.submit(decode_argument(&request.get_ref().transaction)?).await?.into_proto()))
+    }
+
+    async fn get_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::GetBucketResponse> {
+        let entry = self.0.get_bucket(decode_argument(&request.get_ref().bucket)?).await?;
+        Ok(Response::new(proto::GetBucketResponse { entry: entry.map(Wire::into_proto) }))
+    }
+
+    async fn list_providers(&self, _: Request<proto::Empty>) -> Reply<proto::ListProvidersResponse> {
+        Ok(Response::new(proto::ListProvidersResponse { records: encode_list(&self.0.list_providers().await?) }))
+    }
+
+    async fn get_provider(&self, request: Request<proto::ProviderKey>) -> Reply<proto::GetProviderResponse> {
+        let entry = self.0.get_provider(decode_argument(&request.get_ref().provider)?).await?;
+        Ok(Response::new(proto::GetProviderResponse { entry: entry.map(Wire::into_proto) }))
+    }
+
+    async fn prove_record(&self, request: Request<proto::ProveRecordRequest>) -> Reply<proto::RecordProofResponse> {
+        Ok(encode_proof(self.0.prove_record(request.get_ref().index).await?))
+    }
+
+    async fn prove_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::RecordProofResponse> {
+        Ok(encode_proof(self.0.prove_bucket(decode_argument(&request.get_ref().bucket)?).await?))
+    }
+
+    async fn prove_anchor(&self, request: Request<proto::ProveAnchorRequest>) -> Reply<proto::RecordProofResponse> {
+        let proto::ProveAnchorRequest { provider, root } = request.into_inner();
+        Ok(encode_proof(self.0.prove_anchor(decode_argument(&provider)?, decode_argument(&root)?).await?))
+    }
+
+    async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {
+        let batches = self.0.follow(decode_argument(&request.get_ref().provider)?, request.get_ref().from_index);
+        Ok(Response::new(batches.map(|batch| Ok(batch?.into_proto())).boxed()))
+    }
+
+    async fn get_status(&self, _: Request<proto::Empty>) -> Reply<LedgerStatus> {
+        Ok(Response::new(self.0.get_status().await?))
+    }
+}
+
+fn decode_argument<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Status> {
+    decode(bytes).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+fn encode_proof(proof: Option<RecordProof>) -> Response<proto::RecordProofResponse> {
+    Response::new(proto::RecordProofResponse { proof: proof.as_ref().map(encode_bytes) })
+}

@@ -1,0 +1,223 @@
+//! The protobuf forms of a provider's types.
+
+use bucketlog_proof::{Entry, LogRange, SignedEntry, VerifyError, decode};
+use bucketlog_protocol::api::{AppendReply, Refusal};
+use prost::Message;
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use super::{
+    AnchorPath, AppendRequest, AppendResponse, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse,
+};
+use crate::proto::append_response::Reply;
+use crate::proto::refusal::Reason;
+use crate::wire::{decode_list, decode_optional, encode_list, require_field, sanitize_text};
+use crate::{Wire, describe_status, encode_bytes, proto};
+
+const REFUSAL_KEY: &str = "bucketlog-refusal-bin";
+
+/// Returns the status with which a provider refuses a call.
+pub fn encode_refusal(refusal: Refusal) -> Status {
+    let code = match refusal {
+        Refusal::UnknownBucket => Code::NotFound,
+        Refusal::Unauthorized => Code::PermissionDenied,
+        Refusal::Invalid(_) => Code::InvalidArgument,
+        Refusal::Overloaded => Code::ResourceExhausted,
+        Refusal::NoQuorum | Refusal::CatchingUp => Code::Unavailable,
+    };
+    let mut status = Status::new(code, refusal.to_string());
+    status.metadata_mut().insert_bin(REFUSAL_KEY, MetadataValue::from_bytes(&refusal.into_proto().encode_to_vec()));
+    status
+}
+
+impl From<Status> for ProviderError {
+    fn from(status: Status) -> Self {
+        let decode_refusal = || {
+            let bytes = status.metadata().get_bin(REFUSAL_KEY)?.to_bytes().ok()?;
+            Refusal::from_proto(proto::Refusal::decode(bytes).ok()?).ok()
+        };
+        decode_refusal().map_or_else(|| Self::Unavailable(describe_status(&status)), Self::Refused)
+    }
+}
+
+impl Wire for Refusal {
+    type Proto = proto::Refusal;
+
+    fn into_proto(self) -> Self::Proto {
+        let (reason, detail) = match self {
+            Self::Invalid(detail) => (Reason::Invalid, detail),
+            Self::UnknownBucket => (Reason::UnknownBucket, String::new()),
+            Self::Unauthorized => (Reason::Unauthorized, String::new()),
+            Self::Overloaded => (Reason::Overloaded, String::new()),
+            Self::NoQuorum => (Reason::NoQuorum, String::new()),
+            Self::CatchingUp => (Reason::CatchingUp, String::new()),
+        };
+        proto::Refusal { reason: reason.into(), detail }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        Ok(match require_field(Reason::try_from(message.reason).ok(), "Refusal")? {
+            Reason::Invalid => Self::Invalid(sanitize_text(&message.detail)),
+            Reason::UnknownBucket => Self::UnknownBucket,
+            Reason::Unauthorized => Self::Unauthorized,
+            Reason::Overloaded => Self::Overloaded,
+            Reason::NoQuorum => Self::NoQuorum,
+            Reason::CatchingUp => Self::CatchingUp,
+        })
+    }
+}
+
+impl Wire for AppendRequest {
+    type Proto = proto::AppendRequest;
+
+    fn into_proto(self) -> Self::Proto {
+        proto::AppendRequest {
+            request_id: self.request_id,
+            header: encode_bytes(&self.entry.entry.header),
+            blob: self.entry.entry.blob,
+            signature: encode_bytes(&self.entry.signature),
+            is_takeover: self.is_takeover,
+        }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let entry = Entry { header: decode(&message.header)?, blob: message.blob };
+        let entry = SignedEntry { entry, signature: decode(&message.signature)? };
+        Ok(Self { request_id: message.request_id, entry, is_takeover: message.is_takeover })
+    }
+}
+
+impl Wire for AppendResponse {
+    type Proto = proto::AppendResponse;
+
+    fn into_proto(self) -> Self::Proto {
+        let reply = match self.reply {
+            AppendReply::Acknowledged(receipt) => Reply::Receipt(encode_bytes(&receipt)),
+            AppendReply::Saved { checkpoint, proof } => {
+                Reply::Saved(proto::Saved { checkpoint: encode_bytes(&checkpoint), proof: encode_bytes(&proof) })
+            }
+            AppendReply::Refused(refusal) => Reply::Refusal(refusal.into_proto()),
+        };
+        proto::AppendResponse { request_id: self.request_id, reply: Some(reply) }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let reply = match require_field(message.reply, "AppendResponse")? {
+            Reply::Receipt(receipt) => AppendReply::Acknowledged(decode(&receipt)?),
+            Reply::Saved(saved) => {
+                AppendReply::Saved { checkpoint: decode(&saved.checkpoint)?, proof: decode(&saved.proof)? }
+            }
+            Reply::Refusal(refusal) => AppendReply::Refused(Refusal::from_proto(refusal)?),
+        };
+        Ok(Self { request_id: message.request_id, reply })
+    }
+}
+
+impl Wire for ReadRequest {
+    type Proto = proto::ReadRequest;
+
+    fn into_proto(self) -> Self::Proto {
+        let Self { bucket, grant, first_sequence, max_count, min_round, is_fresh, known_sizes } = self;
+        let (bucket, grant) = (encode_bytes(&bucket), grant.as_ref().map(encode_bytes));
+        proto::ReadRequest { bucket, grant, first_sequence, max_count, min_round, is_fresh, known_sizes }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let proto::ReadRequest { bucket, grant, first_sequence, max_count, min_round, is_fresh, known_sizes } = message;
+        let (bucket, grant) = (decode(&bucket)?, decode_optional(grant)?);
+        Ok(Self { bucket, grant, first_sequence, max_count, min_round, is_fresh, known_sizes })
+    }
+}
+
+impl Wire for ReadResponse {
+    type Proto = proto::ReadResponse;
+
+    fn into_proto(self) -> Self::Proto {
+        proto::ReadResponse {
+            checkpoint: self.checkpoint.as_ref().map(encode_bytes),
+            range: self.range.map(Wire::into_proto),
+            consistency_paths: self
+                .consistency_paths
+                .iter()
+                .map(|path| proto::Path { hashes: encode_list(path) })
+                .collect(),
+        }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        Ok(Self {
+            checkpoint: decode_optional(message.checkpoint)?,
+            range: message.range.map(Wire::from_proto).transpose()?,
+            consistency_paths: message
+                .consistency_paths
+                .into_iter()
+                .map(|path| decode_list(path.hashes))
+                .collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+impl Wire for LogRange {
+    type Proto = proto::LogRange;
+
+    fn into_proto(self) -> Self::Proto {
+        let encode_entry = |entry: Entry| proto::Entry { header: encode_bytes(&entry.header), blob: entry.blob };
+        let entries = self.entries.into_iter().map(encode_entry).collect();
+        proto::LogRange { start: encode_bytes(&self.start), entries, path: encode_list(&self.path) }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let decode_entry = |entry: proto::Entry| Ok(Entry { header: decode(&entry.header)?, blob: entry.blob });
+        let entries = message.entries.into_iter().map(decode_entry).collect::<Result<_, VerifyError>>()?;
+        Ok(Self { start: decode(&message.start)?, entries, path: decode_list(message.path)? })
+    }
+}
+
+impl Wire for ProveRequest {
+    type Proto = proto::ProveRequest;
+
+    fn into_proto(self) -> Self::Proto {
+        let Self { bucket, grant, sequence, is_earliest, min_round } = self;
+        proto::ProveRequest {
+            bucket: encode_bytes(&bucket),
+            grant: encode_bytes(&grant),
+            sequence,
+            is_earliest,
+            min_round,
+        }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let proto::ProveRequest { bucket, grant, sequence, is_earliest, min_round } = message;
+        Ok(Self { bucket: decode(&bucket)?, grant: decode(&grant)?, sequence, is_earliest, min_round })
+    }
+}
+
+impl Wire for ProveResponse {
+    type Proto = proto::ProveResponse;
+
+    fn into_proto(self) -> Self::Proto {
+        let encode_anchor = |anchor: AnchorPath| proto::AnchorPath {
+            root: encode_bytes(&anchor.root),
+            inclusion: encode_bytes(&anchor.inclusion),
+        };
+        proto::ProveResponse {
+            header: encode_bytes(&self.header),
+            proof: encode_bytes(&self.proof),
+            checkpoint: encode_bytes(&self.checkpoint),
+            anchor: self.anchor.map(encode_anchor),
+        }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        let decode_anchor = |anchor: proto::AnchorPath| {
+            Ok::<_, VerifyError>(AnchorPath { root: decode(&anchor.root)?, inclusion: decode(&anchor.inclusion)? })
+        };
+        Ok(Self {
+            header: decode(&message.header)?,
+            proof: decode(&message.proof)?,
+            checkpoint: decode(&message.checkpoint)?,
+            anchor: message.anchor.map(decode_anchor).transpose()?,
+        })
+    }
+}

@@ -1,0 +1,209 @@
+//! TLS 1.3 with Ed25519 identities.
+//!
+//! Stock gRPC libraries do not accept Ed25519 certificates, so each process creates a self-signed ECDSA P-256
+//! certificate. An extension holds the identity key and its signature over the network ID and the certificate's key.
+
+use std::sync::Arc;
+
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{
+    Digest, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey, decode,
+    encode,
+};
+use rcgen::{CertificateParams, CustomExtension, KeyPair, PublicKeyData};
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
+use x509_parser::oid_registry::Oid;
+
+/// The DNS name in every certificate. It carries no meaning.
+pub(crate) const SERVER_NAME: &str = "bucketlog";
+/// The identity extension. The arc 2.25 (ITU-T X.667) needs no registration.
+const EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
+/// The DER header of an OCTET STRING that holds a 32-byte key and a 64-byte signature.
+const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
+
+/// A certificate that is bound to an identity key and a network. Clones share it.
+#[derive(Clone, Debug)]
+pub struct TlsIdentity {
+    public_key: PublicKey,
+    network: NetworkId,
+    certificate: Arc<SingleCertAndKey>,
+    crypto: Arc<CryptoProvider>,
+}
+
+impl TlsIdentity {
+    pub fn new(key: &SigningKey, network: NetworkId) -> Self {
+        let crypto = Arc::new(aws_lc_rs::default_provider());
+        let pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("aws-lc-rs supports P-256");
+        let signature = key.sign_digest(&hash_binding(&network, &pair.subject_public_key_info()));
+        let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
+        let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()]).expect("SERVER_NAME is a DNS name");
+        parameters.custom_extensions.push(CustomExtension::from_oid_content(&EXTENSION_OID, extension));
+        let chain = vec![parameters.self_signed(&pair).expect("the certificate parameters are valid").into()];
+        let certificate = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(pair.serialize_der()).into(), &crypto)
+            .expect("the key matches the certificate");
+        Self { public_key: key.public_key(), network, certificate: Arc::new(certificate.into()), crypto }
+    }
+
+    /// Creates an identity with a random session key, for a client.
+    pub fn generate(network: NetworkId) -> Self {
+        Self::new(&SigningKey::generate(), network)
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub(crate) fn build_client_config(&self, server: PublicKey) -> ClientConfig {
+        let mut config = ClientConfig::builder_with_provider(self.crypto.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(self.build_verifier(Some(server)))
+            .with_client_cert_resolver(self.certificate.clone());
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.resumption = Resumption::disabled();
+        config
+    }
+
+    pub(crate) fn build_server_config(&self) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(self.crypto.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .with_client_cert_verifier(self.build_verifier(None))
+            .with_cert_resolver(self.certificate.clone());
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.send_tls13_tickets = 0;
+        config
+    }
+
+    fn build_verifier(&self, expected_key: Option<PublicKey>) -> Arc<IdentityVerifier> {
+        Arc::new(IdentityVerifier { network: self.network, expected_key, crypto: self.crypto.clone() })
+    }
+}
+
+/// Returns the identity that `certificate` claims, as the signature check that proves the claim.
+pub(crate) fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDigest, Error> {
+    let parse = || {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let extension = certificate.get_extension_unique(&Oid::from(&EXTENSION_OID).ok()?).ok()??;
+        let (signer, signature): (PublicKey, Signature) =
+            decode(extension.value.strip_prefix(&EXTENSION_HEADER)?).ok()?;
+        Some(SignedDigest { signer, digest: hash_binding(network, certificate.public_key().raw), signature })
+    };
+    parse().ok_or_else(|| Error::General("the certificate has no valid identity extension".into()))
+}
+
+fn hash_binding(network: &NetworkId, subject_public_key_info: &[u8]) -> Digest {
+    hash_tagged("bucketlog/tls-certificate/1", &(network, subject_public_key_info))
+}
+
+#[derive(Debug)]
+struct IdentityVerifier {
+    network: NetworkId,
+    /// `None` accepts any identity.
+    expected_key: Option<PublicKey>,
+    crypto: Arc<CryptoProvider>,
+}
+
+impl IdentityVerifier {
+    fn verify_certificate(&self, certificate: &[u8]) -> Result<(), Error> {
+        let binding = parse_binding(certificate, &self.network)?;
+        if let Some(expected) = self.expected_key.filter(|expected| *expected != binding.signer) {
+            return Err(Error::General(format!("identity mismatch: expected {expected}, actual {}", binding.signer)));
+        }
+        DirectVerifier
+            .verify_signature(&binding)
+            .map_err(|_| Error::General(format!("the certificate is not signed for network {}", self.network)))
+    }
+}
+
+/// The methods that rustls requires, with equal signatures, of both verifier traits.
+macro_rules! define_handshake_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _certificate: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(Error::General("TLS 1.2 is not supported".into()))
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_tls13_signature(message, certificate, signature, &self.crypto.signature_verification_algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+        }
+    };
+}
+
+impl ServerCertVerifier for IdentityVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.verify_certificate(certificate).map(|()| ServerCertVerified::assertion())
+    }
+
+    define_handshake_checks!();
+}
+
+impl ClientCertVerifier for IdentityVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.verify_certificate(certificate).map(|()| ClientCertVerified::assertion())
+    }
+
+    define_handshake_checks!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extension_copied_to_another_certificate_is_rejected() {
+        let network = NetworkId([1; 32]);
+        let key = SigningKey::generate();
+        let signed_pair = KeyPair::generate().unwrap();
+        let signature = key.sign_digest(&hash_binding(&network, &signed_pair.subject_public_key_info()));
+        let mut parameters = CertificateParams::default();
+        let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
+        parameters.custom_extensions.push(CustomExtension::from_oid_content(&EXTENSION_OID, extension));
+        let verifier = TlsIdentity::generate(network).build_verifier(Some(key.public_key()));
+
+        assert!(verifier.verify_certificate(parameters.self_signed(&signed_pair).unwrap().der()).is_ok());
+        let other_pair = KeyPair::generate().unwrap();
+        assert!(verifier.verify_certificate(parameters.self_signed(&other_pair).unwrap().der()).is_err());
+        assert!(verifier.verify_certificate(b"not a certificate").is_err());
+    }
+}
