@@ -1,0 +1,138 @@
+//! Blob encryption: AES-256-GCM under a key that is used for one blob only.
+//!
+//! Each blob's key is derived from the data key and a random 256-bit salt. No counter is stored, so devices need no
+//! coordination and a profile restored from a backup cannot repeat a nonce.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bucketlog_proof::BucketId;
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
+
+use crate::keys::derive_key;
+use crate::{BucketAccess, DataKey};
+
+/// The largest plaintext of one blob.
+pub const MAX_PLAINTEXT_BYTES: usize = 1 << 20;
+/// The difference in length between a blob and its plaintext.
+pub const ENVELOPE_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+
+const VERSION: u8 = 1;
+const SALT_BYTES: usize = 32;
+const HEADER_BYTES: usize = 1 + SALT_BYTES;
+const TAG_BYTES: usize = 16;
+
+const _: () = assert!(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES <= MAX_BLOB_BYTES);
+
+/// Encrypts and decrypts the blobs of one bucket.
+#[derive(Clone, Debug)]
+pub struct BlobCipher {
+    bucket: BucketId,
+    data_key: DataKey,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CipherError {
+    #[error("the plaintext exceeds the limit of {MAX_PLAINTEXT_BYTES} bytes for one blob; split it into several blobs")]
+    PlaintextTooLarge,
+    #[error("the blob has {length} bytes, fewer than the {ENVELOPE_OVERHEAD_BYTES} of an encryption envelope")]
+    Truncated { length: usize },
+    #[error("the blob's envelope version is {actual}, expected {VERSION}; another program or version wrote it")]
+    UnknownVersion { actual: u8 },
+    #[error("authentication failed: the blob was not encrypted with this bucket's data key")]
+    Authentication,
+}
+
+impl BlobCipher {
+    pub fn new(access: &BucketAccess) -> Self {
+        Self::from_key(access.bucket(), access.data_key.clone())
+    }
+
+    pub(crate) fn from_key(bucket: BucketId, data_key: DataKey) -> Self {
+        Self { bucket, data_key }
+    }
+
+    /// Returns `version || salt || ciphertext || tag`.
+    pub fn encrypt_blob(&self, plaintext: &[u8]) -> Result<Vec<u8>, CipherError> {
+        if plaintext.len() > MAX_PLAINTEXT_BYTES {
+            return Err(CipherError::PlaintextTooLarge);
+        }
+        let mut blob = Vec::with_capacity(plaintext.len() + ENVELOPE_OVERHEAD_BYTES);
+        blob.push(VERSION);
+        blob.extend(rand::random::<[u8; SALT_BYTES]>());
+        blob.extend(plaintext);
+        let (header, body) = blob.split_at_mut(HEADER_BYTES);
+        let (key, nonce) = self.derive_blob_key(&header[1..]);
+        let tag = key
+            .seal_in_place_separate_tag(nonce, Aad::from(&*header), body)
+            .expect("the plaintext length is within the AES-GCM limit");
+        blob.extend(tag.as_ref());
+        Ok(blob)
+    }
+
+    pub fn decrypt_blob(&self, blob: &[u8]) -> Result<Vec<u8>, CipherError> {
+        if blob.len() < ENVELOPE_OVERHEAD_BYTES {
+            return Err(CipherError::Truncated { length: blob.len() });
+        }
+        let (header, body) = blob.split_at(HEADER_BYTES);
+        if header[0] != VERSION {
+            return Err(CipherError::UnknownVersion { actual: header[0] });
+        }
+        let (key, nonce) = self.derive_blob_key(&header[1..]);
+        let mut plaintext = body.to_vec();
+        key.open_in_place(nonce, Aad::from(header), &mut plaintext).map_err(|_| CipherError::Authentication)?;
+        plaintext.truncate(body.len() - TAG_BYTES);
+        Ok(plaintext)
+    }
+
+    /// The nonce is constant because the key encrypts one message.
+    fn derive_blob_key(&self, salt: &[u8]) -> (LessSafeKey, Nonce) {
+        let key = derive_key(&self.data_key.0, salt, &[b"bucketlog/blob-key/1", &self.bucket.0]);
+        let key = UnboundKey::new(&AES_256_GCM, &key).expect("an AES-256 key has 32 bytes");
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_cipher(bucket_byte: u8, key_byte: u8) -> BlobCipher {
+        BlobCipher::from_key(BucketId([bucket_byte; 32]), DataKey([key_byte; 32]))
+    }
+
+    #[test]
+    fn plaintext_round_trips_up_to_the_limit() {
+        let cipher = create_cipher(1, 1);
+        for length in [0, 1, 15, 16, 17, 256 << 10, MAX_PLAINTEXT_BYTES] {
+            let plaintext = vec![7; length];
+            let blob = cipher.encrypt_blob(&plaintext).unwrap();
+            assert_eq!(blob.len(), length + ENVELOPE_OVERHEAD_BYTES);
+            assert_eq!(cipher.decrypt_blob(&blob).unwrap(), plaintext);
+        }
+        assert_eq!(cipher.encrypt_blob(&vec![0; MAX_PLAINTEXT_BYTES + 1]), Err(CipherError::PlaintextTooLarge));
+    }
+
+    #[test]
+    fn equal_plaintexts_have_different_ciphertexts() {
+        let [first, second] = [(); 2].map(|()| create_cipher(1, 1).encrypt_blob(&[0; 32]).unwrap());
+        assert_ne!(first[HEADER_BYTES..], second[HEADER_BYTES..]);
+    }
+
+    #[test]
+    fn altered_or_truncated_blob_is_rejected() {
+        let cipher = create_cipher(1, 1);
+        let blob = cipher.encrypt_blob(b"note").unwrap();
+        for index in 0..blob.len() {
+            let mut altered = blob.clone();
+            altered[index] ^= 1;
+            assert!(cipher.decrypt_blob(&altered).is_err(), "byte {index}");
+            assert!(cipher.decrypt_blob(&blob[..index]).is_err(), "length {index}");
+        }
+    }
+
+    #[test]
+    fn blob_is_bound_to_bucket_and_key() {
+        let blob = create_cipher(1, 1).encrypt_blob(b"note").unwrap();
+        assert_eq!(create_cipher(2, 1).decrypt_blob(&blob), Err(CipherError::Authentication));
+        assert_eq!(create_cipher(1, 2).decrypt_blob(&blob), Err(CipherError::Authentication));
+    }
+}

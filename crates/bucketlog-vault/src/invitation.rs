@@ -1,0 +1,156 @@
+//! Transfers a bucket's data key from its owner to another profile, over any untrusted channel.
+//!
+//! The data key is encrypted to the X25519 form of the recipient's Ed25519 key, and the owner signs the result.
+
+use std::fmt;
+use std::str::FromStr;
+
+use aws_lc_rs::digest::{SHA512, digest};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{
+    BucketId, Canonical, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode,
+    encode,
+};
+use curve25519_dalek::MontgomeryPoint;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use crate::keys::derive_key;
+use crate::{BlobCipher, BucketAccess, DataKey, Keys};
+
+const TEXT_PREFIX: &str = "bucketlog-invitation-1-";
+
+/// A bucket's data key, readable by one recipient. Its text form is a prefix and hex digits.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    body: InvitationBody,
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct InvitationBody {
+    owner: PublicKey,
+    bucket_index: u32,
+    recipient: PublicKey,
+    ephemeral_key: [u8; 32],
+    encrypted_data_key: Vec<u8>,
+}
+
+impl Canonical for InvitationBody {
+    const DOMAIN: &'static str = "bucketlog/invitation/1";
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvitationError {
+    #[error("key {0} is not a valid Ed25519 public key")]
+    InvalidRecipient(PublicKey),
+    #[error("the invitation is malformed: expected `{TEXT_PREFIX}` and the hex digits that `bucketlog grant` printed")]
+    Malformed,
+    #[error("the invitation is for key {expected}, but this profile's key is {actual}")]
+    WrongRecipient { expected: PublicKey, actual: PublicKey },
+    #[error("the invitation's signature is invalid: it was altered, or was created for another network")]
+    InvalidSignature,
+}
+
+impl Invitation {
+    /// Invites `recipient` to the bucket that `owner` owns.
+    pub fn create(owner: &Keys, network: &NetworkId, recipient: PublicKey) -> Result<Self, InvitationError> {
+        let recipient_point = CompressedEdwardsY(recipient.0)
+            .decompress()
+            .filter(|point| !point.is_small_order())
+            .ok_or(InvitationError::InvalidRecipient(recipient))?;
+        let access = owner.derive_owner_access();
+        let ephemeral_secret = rand::random();
+        let shared_secret = recipient_point.to_montgomery().mul_clamped(ephemeral_secret);
+        let mut body = InvitationBody {
+            owner: access.owner,
+            bucket_index: access.bucket_index,
+            recipient,
+            ephemeral_key: MontgomeryPoint::mul_base_clamped(ephemeral_secret).0,
+            encrypted_data_key: Vec::new(),
+        };
+        body.encrypted_data_key =
+            body.derive_cipher(&shared_secret).encrypt_blob(&access.data_key.0).expect("a key fits in one blob");
+        Ok(Self { signature: owner.signing_key().sign_digest(&body.signing_digest(network)), body })
+    }
+
+    /// Verifies the owner's signature and decrypts the data key.
+    pub fn accept(&self, recipient: &Keys, network: &NetworkId) -> Result<BucketAccess, InvitationError> {
+        let body = &self.body;
+        let signed = SignedDigest { signer: body.owner, digest: body.signing_digest(network), signature: self.signature };
+        DirectVerifier.verify_signature(&signed).map_err(|_| InvitationError::InvalidSignature)?;
+        let actual = recipient.signing_key().public_key();
+        if body.recipient != actual {
+            return Err(InvitationError::WrongRecipient { expected: body.recipient, actual });
+        }
+        // RFC 8032: the secret scalar is the clamped first half of SHA-512(seed).
+        let expanded_seed = digest(&SHA512, &recipient.derive_signing_seed());
+        let secret = *expanded_seed.as_ref().first_chunk().expect("SHA-512 yields 64 bytes");
+        let cipher = body.derive_cipher(&MontgomeryPoint(body.ephemeral_key).mul_clamped(secret));
+        let data_key = cipher.decrypt_blob(&body.encrypted_data_key).ok().and_then(|key| key.try_into().ok());
+        let data_key = DataKey(data_key.ok_or(InvitationError::Malformed)?);
+        Ok(BucketAccess { owner: body.owner, bucket_index: body.bucket_index, data_key })
+    }
+}
+
+impl InvitationBody {
+    fn derive_cipher(&self, shared_secret: &MontgomeryPoint) -> BlobCipher {
+        let info: [&[u8]; 3] = [b"bucketlog/invitation-key/1", &self.ephemeral_key, &self.recipient.0];
+        let key = DataKey(derive_key(&shared_secret.0, &[], &info));
+        BlobCipher::from_key(BucketId::derive(&self.owner, self.bucket_index), key)
+    }
+}
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{TEXT_PREFIX}{}", hex::encode(encode(self)))
+    }
+}
+
+/// Ignores letter case and the white space that mail programs insert.
+impl FromStr for Invitation {
+    type Err = InvitationError;
+
+    fn from_str(text: &str) -> Result<Self, InvitationError> {
+        let text = text.split_whitespace().collect::<String>().to_lowercase();
+        let bytes = text.strip_prefix(TEXT_PREFIX).and_then(|digits| hex::decode(digits).ok());
+        bytes.and_then(|bytes| decode(&bytes).ok()).ok_or(InvitationError::Malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RecoveryPhrase;
+
+    const NETWORK: NetworkId = NetworkId([1; 32]);
+
+    #[test]
+    fn only_the_recipient_obtains_the_data_key() {
+        let [owner, recipient, other] = [(); 3].map(|()| Keys::derive(&RecoveryPhrase::generate()));
+        let text = Invitation::create(&owner, &NETWORK, recipient.signing_key().public_key()).unwrap().to_string();
+        assert!(!text.contains(&hex::encode(owner.derive_owner_access().data_key.0)));
+        let invitation: Invitation = format!(" {}\r\n{}\n", &text[..70], text[70..].to_uppercase()).parse().unwrap();
+        assert_eq!(invitation.accept(&recipient, &NETWORK), Ok(owner.derive_owner_access()));
+        assert!(matches!(invitation.accept(&other, &NETWORK), Err(InvitationError::WrongRecipient { .. })));
+        assert_eq!(invitation.accept(&recipient, &NetworkId([2; 32])), Err(InvitationError::InvalidSignature));
+    }
+
+    #[test]
+    fn altered_invitation_is_rejected() {
+        let [owner, recipient] = [(); 2].map(|()| Keys::derive(&RecoveryPhrase::generate()));
+        let bytes = encode(&Invitation::create(&owner, &NETWORK, recipient.signing_key().public_key()).unwrap());
+        for index in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[index] ^= 1;
+            let parsed = format!("{TEXT_PREFIX}{}", hex::encode(altered)).parse::<Invitation>();
+            assert!(parsed.and_then(|invitation| invitation.accept(&recipient, &NETWORK)).is_err(), "byte {index}");
+        }
+    }
+
+    #[test]
+    fn small_order_recipient_is_rejected() {
+        let key = PublicKey([0; 32]);
+        let result = Invitation::create(&Keys::derive(&RecoveryPhrase::generate()), &NETWORK, key);
+        assert_eq!(result.unwrap_err(), InvitationError::InvalidRecipient(key));
+    }
+}

@@ -1,0 +1,81 @@
+//! Key derivation with HKDF-SHA-256.
+
+use std::fmt;
+
+use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
+use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use crate::RecoveryPhrase;
+
+/// The index of the bucket that a recovery phrase owns.
+const BUCKET_INDEX: u32 = 0;
+
+/// The keys of one profile.
+pub struct Keys {
+    entropy: Vec<u8>,
+    signing_key: SigningKey,
+}
+
+/// The key from which the keys of one bucket's blobs are derived.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataKey(#[serde(with = "hex")] pub(crate) [u8; 32]);
+
+/// What a profile needs to use a bucket: its own, or one that it joined by an [`crate::Invitation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BucketAccess {
+    pub owner: PublicKey,
+    pub bucket_index: u32,
+    pub data_key: DataKey,
+}
+
+impl Keys {
+    pub fn derive(phrase: &RecoveryPhrase) -> Self {
+        let entropy = phrase.to_entropy();
+        Self { signing_key: SigningKey::from_seed(&derive_signing_seed(&entropy)), entropy }
+    }
+
+    pub fn signing_key(&self) -> &SigningKey {
+        &self.signing_key
+    }
+
+    /// Returns the access to the bucket that these keys own.
+    pub fn derive_owner_access(&self) -> BucketAccess {
+        let owner = self.signing_key.public_key();
+        let bucket = BucketId::derive(&owner, BUCKET_INDEX);
+        let data_key = DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/data-key/1", &bucket.0]));
+        BucketAccess { owner, bucket_index: BUCKET_INDEX, data_key }
+    }
+
+    pub(crate) fn derive_signing_seed(&self) -> [u8; 32] {
+        derive_signing_seed(&self.entropy)
+    }
+}
+
+impl BucketAccess {
+    pub fn bucket(&self) -> BucketId {
+        BucketId::derive(&self.owner, self.bucket_index)
+    }
+}
+
+impl fmt::Debug for DataKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("DataKey(<redacted>)")
+    }
+}
+
+fn derive_signing_seed(entropy: &[u8]) -> [u8; 32] {
+    derive_key(entropy, &[], &[b"bucketlog/signing-key/1"])
+}
+
+/// Returns 32 bytes of HKDF-SHA-256 output. The parts of `info` are concatenated.
+pub(crate) fn derive_key(secret: &[u8], salt: &[u8], info: &[&[u8]]) -> [u8; 32] {
+    let mut key = [0; 32];
+    Salt::new(HKDF_SHA256, salt)
+        .extract(secret)
+        .expand(info, HKDF_SHA256)
+        .and_then(|output| output.fill(&mut key))
+        .expect("32 bytes is a valid HKDF-SHA-256 output length");
+    key
+}

@@ -1,0 +1,16 @@
+//! The client's secrets: the recovery phrase, the keys derived from it, blob encryption and the profile directory.
+//!
+//! Nothing in this crate is sent to a provider except ciphertext. `docs/encryption.md` specifies the formats.
+
+pub mod atomic_file;
+mod cipher;
+mod invitation;
+mod keys;
+mod phrase;
+mod profile;
+
+pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
+pub use invitation::{Invitation, InvitationError};
+pub use keys::{BucketAccess, DataKey, Keys};
+pub use phrase::{PhraseError, RecoveryPhrase};
+pub use profile::{Profile, ProfileError};

@@ -1,0 +1,95 @@
+//! The BIP-39 recovery phrase, from which every key of a profile is derived.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bip39::{Language, Mnemonic};
+
+const WORD_COUNT: usize = 24;
+
+/// 24 English words that encode 256 random bits and a checksum.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RecoveryPhrase(Mnemonic);
+
+/// The messages name a word's position and never the word, because they may reach a log.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PhraseError {
+    #[error("the recovery phrase has {actual} words, expected {WORD_COUNT}")]
+    WordCount { actual: usize },
+    #[error("word {position} of the recovery phrase is not in the BIP-39 English word list; check its spelling")]
+    UnknownWord { position: usize },
+    #[error("the recovery phrase's checksum is invalid; check each word and their order")]
+    Checksum,
+}
+
+impl RecoveryPhrase {
+    pub fn generate() -> Self {
+        Self(Mnemonic::from_entropy(&rand::random::<[u8; 32]>()).expect("256 bits is a valid entropy length"))
+    }
+
+    /// Returns the words in lowercase, separated by single spaces.
+    pub fn expose_words(&self) -> String {
+        self.0.to_string()
+    }
+
+    pub(crate) fn to_entropy(&self) -> Vec<u8> {
+        self.0.to_entropy()
+    }
+}
+
+/// Ignores letter case and everything that is not a letter: spaces, line ends, punctuation and word numbers.
+impl FromStr for RecoveryPhrase {
+    type Err = PhraseError;
+
+    fn from_str(text: &str) -> Result<Self, PhraseError> {
+        let text = text.to_lowercase();
+        let words: Vec<&str> =
+            text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect();
+        if words.len() != WORD_COUNT {
+            return Err(PhraseError::WordCount { actual: words.len() });
+        }
+        Mnemonic::parse_in(Language::English, words.join(" ")).map(Self).map_err(|error| match error {
+            bip39::Error::UnknownWord(index) => PhraseError::UnknownWord { position: index + 1 },
+            _ => PhraseError::Checksum,
+        })
+    }
+}
+
+impl fmt::Debug for RecoveryPhrase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RecoveryPhrase(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parsing_ignores_case_separators_and_numbering() {
+        let phrase = RecoveryPhrase::generate();
+        let words = phrase.expose_words();
+        let numbered: String =
+            words.split(' ').enumerate().map(|(index, word)| format!("{}. {word}\r\n", index + 1)).collect();
+        let variants = [
+            words.to_uppercase(),
+            format!("\u{feff}  {}\r\n\r\n", words.replace(' ', " \t ")),
+            format!("\"{}\"", words.replace(' ', ", ")),
+            words.replace(' ', "\u{a0}"),
+            words.replace(' ', "-"),
+            numbered,
+        ];
+        for variant in variants {
+            assert_eq!(variant.parse().as_ref(), Ok(&phrase), "{variant:?}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_cause() {
+        let parse_with_suffix = |suffix: &str| ("abandon ".repeat(23) + suffix).parse::<RecoveryPhrase>();
+        assert_eq!(parse_with_suffix("art").unwrap().to_entropy(), [0; 32]);
+        assert_eq!(parse_with_suffix(""), Err(PhraseError::WordCount { actual: 23 }));
+        assert_eq!(parse_with_suffix("artt"), Err(PhraseError::UnknownWord { position: 24 }));
+        assert_eq!(parse_with_suffix("abandon"), Err(PhraseError::Checksum));
+    }
+}

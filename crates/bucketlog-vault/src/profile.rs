@@ -1,0 +1,179 @@
+//! The profile directory.
+//!
+//! ```text
+//! recovery-phrase                    written once
+//! networks/NETWORK_ID/bucket.json    written once, when the bucket is created, recovered or joined
+//! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
+//! ```
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use bucketlog_proof::NetworkId;
+
+use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory};
+use crate::{BucketAccess, RecoveryPhrase};
+
+/// One device's secrets and state. No method overwrites a key.
+#[derive(Clone, Debug)]
+pub struct Profile {
+    directory: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProfileError {
+    #[error("cannot access {}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{} is damaged: {reason}; run `bucketlog init --recover` with a new --profile directory", path.display())]
+    Damaged { path: PathBuf, reason: String },
+    #[error("{} already holds different keys and is never overwritten; use another --profile directory", path.display())]
+    Conflict { path: PathBuf },
+}
+
+impl Profile {
+    /// Performs no I/O. The directory is created by the first write.
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn load_phrase(&self) -> Result<Option<RecoveryPhrase>, ProfileError> {
+        load_value(&self.get_phrase_path(), parse_phrase)
+    }
+
+    /// Returns the stored phrase, after generating and storing one if there is none.
+    pub fn load_or_create_phrase(&self) -> Result<RecoveryPhrase, ProfileError> {
+        loop {
+            if let Some(phrase) = self.load_phrase()? {
+                return Ok(phrase);
+            }
+            match self.save_phrase(&RecoveryPhrase::generate()) {
+                // A concurrent process may have stored its phrase first.
+                Ok(()) | Err(ProfileError::Conflict { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Stores `phrase` durably. Storing the same phrase again has no effect.
+    pub fn save_phrase(&self, phrase: &RecoveryPhrase) -> Result<(), ProfileError> {
+        save_value(&self.get_phrase_path(), phrase, phrase.expose_words(), parse_phrase)
+    }
+
+    pub fn load_access(&self, network: &NetworkId) -> Result<Option<BucketAccess>, ProfileError> {
+        load_value(&self.get_access_path(network), parse_access)
+    }
+
+    /// Makes `access` the profile's bucket on `network`. Storing the same value again has no effect.
+    pub fn save_access(&self, network: &NetworkId, access: &BucketAccess) -> Result<(), ProfileError> {
+        let text = serde_json::to_string_pretty(access).expect("every field serializes to JSON");
+        save_value(&self.get_access_path(network), access, text, parse_access)
+    }
+
+    /// Creates and returns the directory for the SDK's state on `network`.
+    pub fn create_state_directory(&self, network: &NetworkId) -> Result<PathBuf, ProfileError> {
+        let path = self.get_network_directory(network).join("state");
+        create_private_directory(&path).map_err(|source| ProfileError::Io { path: path.clone(), source })?;
+        Ok(path)
+    }
+
+    fn get_phrase_path(&self) -> PathBuf {
+        self.directory.join("recovery-phrase")
+    }
+
+    fn get_access_path(&self, network: &NetworkId) -> PathBuf {
+        self.get_network_directory(network).join("bucket.json")
+    }
+
+    fn get_network_directory(&self, network: &NetworkId) -> PathBuf {
+        self.directory.join("networks").join(network.to_string())
+    }
+}
+
+type Parser<T> = fn(&str) -> Result<T, String>;
+
+fn parse_phrase(text: &str) -> Result<RecoveryPhrase, String> {
+    text.parse().map_err(|error: crate::PhraseError| error.to_string())
+}
+
+fn parse_access(text: &str) -> Result<BucketAccess, String> {
+    serde_json::from_str(text).map_err(|error| error.to_string())
+}
+
+fn load_value<T>(path: &Path, parse: Parser<T>) -> Result<Option<T>, ProfileError> {
+    match fs::read_to_string(path) {
+        Ok(text) => parse(&text).map(Some).map_err(|reason| ProfileError::Damaged { path: path.into(), reason }),
+        // A dangling symbolic link is an error and not an absent key.
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
+        Err(source) => Err(ProfileError::Io { path: path.into(), source }),
+    }
+}
+
+fn save_value<T: PartialEq>(path: &Path, value: &T, text: String, parse: Parser<T>) -> Result<(), ProfileError> {
+    let to_error = |source| ProfileError::Io { path: path.into(), source };
+    create_private_directory(path.parent().expect("the path is inside the profile directory")).map_err(to_error)?;
+    match create_file(path, (text + "\n").as_bytes(), PRIVATE_MODE) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => match load_value(path, parse)? {
+            Some(stored) if stored == *value => Ok(()),
+            _ => Err(ProfileError::Conflict { path: path.into() }),
+        },
+        result => result.map_err(to_error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+    use crate::Keys;
+
+    const NETWORK: NetworkId = NetworkId([1; 32]);
+
+    #[test]
+    fn keys_are_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::new(directory.path().join("profile"));
+        assert_eq!(profile.load_phrase().unwrap(), None);
+        let phrase = profile.load_or_create_phrase().unwrap();
+        let access = Keys::derive(&phrase).derive_owner_access();
+        profile.save_phrase(&phrase).unwrap();
+        profile.save_access(&NETWORK, &access).unwrap();
+
+        let other_phrase = RecoveryPhrase::generate();
+        let other_access = Keys::derive(&other_phrase).derive_owner_access();
+        assert!(matches!(profile.save_phrase(&other_phrase), Err(ProfileError::Conflict { .. })));
+        assert!(matches!(profile.save_access(&NETWORK, &other_access), Err(ProfileError::Conflict { .. })));
+        assert_eq!(profile.load_phrase().unwrap(), Some(phrase));
+        assert_eq!(profile.load_access(&NETWORK).unwrap(), Some(access));
+        assert_eq!(profile.load_access(&NetworkId([2; 32])).unwrap(), None);
+
+        let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+        assert_eq!(get_mode(profile.directory()), 0o700);
+        assert_eq!(get_mode(&profile.get_phrase_path()), 0o600);
+        assert_eq!(get_mode(&profile.get_access_path(&NETWORK)), 0o600);
+    }
+
+    #[test]
+    fn concurrent_creation_yields_one_phrase() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::new(directory.path().join("profile"));
+        let phrases = std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(|| profile.load_or_create_phrase().unwrap())).map(|task| task.join().unwrap())
+        });
+        assert!(phrases.iter().all(|phrase| *phrase == phrases[0]));
+    }
+
+    #[test]
+    fn damaged_phrase_is_reported_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::new(directory.path().into());
+        fs::write(profile.get_phrase_path(), "abandon").unwrap();
+        assert!(matches!(profile.load_or_create_phrase(), Err(ProfileError::Damaged { .. })));
+        assert_eq!(fs::read_to_string(profile.get_phrase_path()).unwrap(), "abandon");
+    }
+}
