@@ -76,7 +76,8 @@ impl Invitation {
     /// Verifies the owner's signature and decrypts the data key.
     pub fn accept(&self, recipient: &Keys, network: &NetworkId) -> Result<BucketAccess, InvitationError> {
         let body = &self.body;
-        let signed = SignedDigest { signer: body.owner, digest: body.signing_digest(network), signature: self.signature };
+        let signed =
+            SignedDigest { signer: body.owner, digest: body.signing_digest(network), signature: self.signature };
         DirectVerifier.verify_signature(&signed).map_err(|_| InvitationError::InvalidSignature)?;
         let actual = recipient.signing_key().public_key();
         if body.recipient != actual {

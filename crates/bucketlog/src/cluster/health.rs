@@ -1,0 +1,54 @@
+//! Observes a starting node through its HTTP address and its log.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::Node;
+use crate::files::read_bounded;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_TAIL_BYTES: usize = 4096;
+const LOG_TAIL_LINES: usize = 5;
+
+/// A node's answer to `GET /health`, in order of progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Unreachable,
+    NotReady,
+    Ready,
+}
+
+impl Node {
+    pub async fn check_health(&self) -> Health {
+        let request = async {
+            let mut stream = TcpStream::connect(self.http_address).await?;
+            stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
+            let mut status_line = [0; b"HTTP/1.0 200".len()];
+            stream.read_exact(&mut status_line).await?;
+            io::Result::Ok(status_line.ends_with(b" 200"))
+        };
+        match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+            Ok(Ok(true)) => Health::Ready,
+            Ok(Ok(false)) => Health::NotReady,
+            Ok(Err(_)) | Err(_) => Health::Unreachable,
+        }
+    }
+
+    /// Returns the log's path and last lines, for an error message.
+    pub(super) fn describe_log(&self) -> String {
+        let read_tail = || {
+            let mut file = File::open(self.log_file())?;
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES as u64)))?;
+            read_bounded(file, LOG_TAIL_BYTES)
+        };
+        let tail = String::from_utf8_lossy(&read_tail().unwrap_or_default()).into_owned();
+        let lines: Vec<&str> = tail.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n  ");
+        format!("{} ends with:\n  {last_lines}", self.log_file().display())
+    }
+}

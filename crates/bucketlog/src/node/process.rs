@@ -1,0 +1,48 @@
+//! Process-wide settings of a node.
+
+use std::io::IsTerminal;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getppid, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
+use tracing_subscriber::EnvFilter;
+
+/// If set, the node is killed when its parent, which has this process ID, exits.
+pub(crate) const PARENT_PID_VARIABLE: &str = "BUCKETLOG_PARENT_PID";
+
+const MAX_THREADS: usize = 1024;
+
+/// Starts logging to stderr, binds the process to its parent if requested, and raises the open-file limit.
+pub fn prepare_process() -> Result<()> {
+    if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
+        #[cfg(target_os = "linux")]
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+        let is_parent_running = getppid().is_some_and(|pid| pid.as_raw_pid().to_string() == parent_pid);
+        ensure!(is_parent_running, "parent process {parent_pid} has exited");
+    }
+    let filter = EnvFilter::try_from_env("BUCKETLOG_LOG").unwrap_or_else(|_| "warn,bucketlog=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // The default reports a failed write with `eprintln!`, which panics when the log's disk is full.
+        .log_internal_errors(false)
+        .init();
+    if let Err(error) = raise_open_file_limit() {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    Ok(())
+}
+
+/// Raises the soft limit on open files, which is often 1,024, to the hard limit.
+pub fn raise_open_file_limit() -> std::io::Result<()> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// With one thread, tasks run on the calling thread and never wake another.
+pub fn build_runtime(thread_count: usize) -> Result<Runtime> {
+    ensure!((1..=MAX_THREADS).contains(&thread_count), "threads is {thread_count}, expected 1 to {MAX_THREADS}");
+    let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
+}
