@@ -4,8 +4,8 @@
 //! coordination and a profile restored from a backup cannot repeat a nonce.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use bucketlog_proof::BucketId;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::{BucketId, Digest};
 
 use crate::keys::derive_key;
 use crate::{BucketAccess, DataKey};
@@ -81,6 +81,12 @@ impl BlobCipher {
         key.open_in_place(nonce, Aad::from(header), &mut plaintext).map_err(|_| CipherError::Authentication)?;
         plaintext.truncate(body.len() - TAG_BYTES);
         Ok(plaintext)
+    }
+
+    /// Returns a keyed hash that identifies `plaintext` in the profile without revealing it.
+    pub fn compute_fingerprint(&self, plaintext: &[u8]) -> Digest {
+        let key = derive_key(&self.data_key.0, &[], &[b"bucketlog/fingerprint-key/1"]);
+        Digest(blake3::keyed_hash(&key, plaintext).into())
     }
 
     /// The nonce is constant because the key encrypts one message.

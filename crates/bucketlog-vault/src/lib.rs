@@ -13,4 +13,4 @@ pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT
 pub use invitation::{Invitation, InvitationError};
 pub use keys::{BucketAccess, DataKey, Keys};
 pub use phrase::{PhraseError, RecoveryPhrase};
-pub use profile::{Profile, ProfileError};
+pub use profile::{Profile, ProfileError, UnconfirmedWrite};

@@ -3,6 +3,7 @@
 //! ```text
 //! recovery-phrase                    written once
 //! networks/NETWORK_ID/bucket.json    written once, when the bucket is created, recovered or joined
+//! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
 
@@ -10,15 +11,23 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use bucketlog_proof::NetworkId;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{Digest, NetworkId, WriteId, decode, encode};
 
-use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory};
+use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory, replace_file};
 use crate::{BucketAccess, RecoveryPhrase};
 
 /// One device's secrets and state. No method overwrites a key.
 #[derive(Clone, Debug)]
 pub struct Profile {
     directory: PathBuf,
+}
+
+/// A write that may or may not be saved. Submitting it again appends it at most once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UnconfirmedWrite {
+    pub write_id: WriteId,
+    pub blob: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +88,50 @@ impl Profile {
         let path = self.get_network_directory(network).join("state");
         create_private_directory(&path).map_err(|source| ProfileError::Io { path: path.clone(), source })?;
         Ok(path)
+    }
+
+    /// Stores `write` under the [`crate::BlobCipher::compute_fingerprint`] of its plaintext.
+    pub fn keep_unconfirmed_write(
+        &self,
+        network: &NetworkId,
+        fingerprint: &Digest,
+        write: &UnconfirmedWrite,
+    ) -> Result<(), ProfileError> {
+        let directory = self.get_unconfirmed_directory(network);
+        let path = directory.join(fingerprint.to_string());
+        let bytes = encode(&(blake3::hash(&write.blob).as_bytes(), write));
+        create_private_directory(&directory)
+            .and_then(|()| replace_file(&path, &bytes, PRIVATE_MODE))
+            .map_err(|source| ProfileError::Io { path, source })
+    }
+
+    /// Removes and returns the write kept under `fingerprint`. Of concurrent callers, only one receives it.
+    ///
+    /// A damaged file is discarded, because the caller has the plaintext and can encrypt it again.
+    pub fn take_unconfirmed_write(
+        &self,
+        network: &NetworkId,
+        fingerprint: &Digest,
+    ) -> Result<Option<UnconfirmedWrite>, ProfileError> {
+        let directory = self.get_unconfirmed_directory(network);
+        let path = directory.join(fingerprint.to_string());
+        let take_file = || {
+            let bytes = fs::read(&path)?;
+            fs::remove_file(&path)?;
+            fs::File::open(&directory)?.sync_all().map(|()| bytes)
+        };
+        match take_file() {
+            Ok(bytes) => {
+                let stored = decode::<([u8; 32], UnconfirmedWrite)>(&bytes).ok();
+                Ok(stored.filter(|(hash, write)| blake3::hash(&write.blob) == *hash).map(|(_, write)| write))
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(source) => Err(ProfileError::Io { path, source }),
+        }
+    }
+
+    fn get_unconfirmed_directory(&self, network: &NetworkId) -> PathBuf {
+        self.get_network_directory(network).join("unconfirmed")
     }
 
     fn get_phrase_path(&self) -> PathBuf {
@@ -166,6 +219,23 @@ mod tests {
             [(); 8].map(|()| scope.spawn(|| profile.load_or_create_phrase().unwrap())).map(|task| task.join().unwrap())
         });
         assert!(phrases.iter().all(|phrase| *phrase == phrases[0]));
+    }
+
+    #[test]
+    fn unconfirmed_write_is_returned_once_and_only_if_intact() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::new(directory.path().into());
+        let (fingerprint, write) = (Digest([3; 32]), UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5; 9] });
+        profile.keep_unconfirmed_write(&NETWORK, &fingerprint, &write).unwrap();
+        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), Some(write.clone()));
+        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), None);
+
+        profile.keep_unconfirmed_write(&NETWORK, &fingerprint, &write).unwrap();
+        let path = profile.get_unconfirmed_directory(&NETWORK).join(fingerprint.to_string());
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), None);
     }
 
     #[test]
