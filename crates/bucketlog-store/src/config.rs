@@ -1,0 +1,51 @@
+//! A store's location, owner and limits.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bucketlog_proof::{NetworkId, ProviderId};
+
+use crate::{DiskLayer, FileLayer};
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// Created if it does not exist.
+    pub directory: PathBuf,
+    pub network: NetworkId,
+    pub provider: ProviderId,
+    /// The size of the index's block cache.
+    pub cache_bytes: u64,
+    /// `has_capacity` is false while the file system has less free space than this.
+    pub min_free_bytes: u64,
+    /// `has_capacity` is false while more journal bytes than this wait for a sync.
+    pub max_unsynced_bytes: u64,
+    /// The size at which the journal starts a new segment file.
+    pub segment_bytes: u64,
+    /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
+    pub zero_fill_bytes: u64,
+    /// The index is flushed when its unflushed rows reach this size.
+    pub memtable_bytes: usize,
+    /// The index is flushed when the journal has grown by this much, which bounds the replay at startup.
+    pub replay_bytes: u64,
+    /// Writes the journal. Tests wrap it to inject faults.
+    pub file_layer: Arc<dyn FileLayer>,
+}
+
+impl StoreConfig {
+    /// Returns the default settings.
+    pub fn new(directory: impl Into<PathBuf>, network: NetworkId, provider: ProviderId) -> Self {
+        Self {
+            directory: directory.into(),
+            network,
+            provider,
+            cache_bytes: 16 << 20,
+            min_free_bytes: 1 << 30,
+            max_unsynced_bytes: 64 << 20,
+            segment_bytes: 1 << 30,
+            zero_fill_bytes: 1 << 20,
+            memtable_bytes: 16 << 20,
+            replay_bytes: 192 << 20,
+            file_layer: Arc::new(DiskLayer),
+        }
+    }
+}

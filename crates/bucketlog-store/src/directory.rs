@@ -1,0 +1,206 @@
+//! The data directory: its lock, its identity and its marker files.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{NetworkId, ProviderId, decode, encode};
+use bucketlog_protocol::StorageError;
+use parking_lot::Mutex;
+
+use crate::StoreConfig;
+use crate::journal::frame::HEADER_BYTES;
+use crate::journal::segments::Segments;
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("data directory {directory:?} is in use by another process")]
+    Locked { directory: PathBuf },
+    #[error("data directory {directory:?} has {field} {actual}, but this provider has {field} {expected}")]
+    IdentityMismatch { directory: PathBuf, field: &'static str, expected: String, actual: String },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error.into())
+    }
+}
+
+/// Stored in the `identity` file, and again as the first record of each segment.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DiskIdentity {
+    version: u32,
+    network: NetworkId,
+    provider: ProviderId,
+    /// Keys the record header checksums and the index's hashes, so that a client can forge neither.
+    pub secret: [u8; 32],
+}
+
+/// An identity followed by its CRC-32, which can be checked without knowing the secret.
+pub(crate) type EncodedIdentity = [u8; 104];
+
+impl DiskIdentity {
+    pub fn to_bytes(self) -> EncodedIdentity {
+        let bytes = encode(&(self, crc32fast::hash(&encode(&self))));
+        bytes.try_into().expect("an identity has a fixed length")
+    }
+
+    pub fn get_frame_seed(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.secret)
+    }
+
+    fn read(path: &Path, offset: usize) -> io::Result<Option<Self>> {
+        let mut bytes: EncodedIdentity = [0; _];
+        match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset as u64)) {
+            Err(error) if crate::progress::is_data_unreadable(&error) => return Ok(None),
+            result => result?,
+        }
+        let decoded = decode::<(Self, u32)>(&bytes).ok();
+        Ok(decoded.map(|(identity, _)| identity).filter(|identity| identity.to_bytes() == bytes))
+    }
+
+    fn check_owner(&self, config: &StoreConfig) -> Result<(), OpenError> {
+        let fields = [
+            ("format version", FORMAT_VERSION.to_string(), self.version.to_string()),
+            ("network", config.network.to_string(), self.network.to_string()),
+            ("key", config.provider.to_string(), self.provider.to_string()),
+        ];
+        match fields.into_iter().find(|(_, expected, actual)| expected != actual) {
+            Some((field, expected, actual)) => {
+                Err(OpenError::IdentityMismatch { directory: config.directory.clone(), field, expected, actual })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// An empty file whose existence is a durable flag.
+#[derive(Clone, Copy)]
+pub(crate) enum Marker {
+    /// Durable records were lost, and the provider has not acknowledged it.
+    LostState,
+    /// The next start must discard the index.
+    RebuildIndex,
+}
+
+pub(crate) struct Directory {
+    path: PathBuf,
+    lock_file: Mutex<Option<File>>,
+}
+
+impl Directory {
+    pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        let describe = |error: io::Error| io::Error::new(error.kind(), format!("data directory {path:?}: {error}"));
+        let path = std::path::absolute(path).map_err(describe)?;
+        create_directory(&path.join("journal")).map_err(describe)?;
+        let lock_file = File::options().create(true).append(true).open(path.join("lock")).map_err(describe)?;
+        match lock_file.try_lock() {
+            Ok(()) => Ok(Self { path, lock_file: Mutex::new(Some(lock_file)) }),
+            Err(TryLockError::WouldBlock) => Err(OpenError::Locked { directory: path }),
+            Err(TryLockError::Error(error)) => Err(describe(error).into()),
+        }
+    }
+
+    pub fn unlock(&self) {
+        // A child process may hold a copy of the descriptor between fork and exec, so closing it is not enough.
+        if let Some(Err(error)) = self.lock_file.lock().take().map(|file| file.unlock()) {
+            tracing::warn!(%error, "cannot unlock the data directory");
+        }
+    }
+
+    pub fn get_journal_path(&self) -> PathBuf {
+        self.path.join("journal")
+    }
+
+    pub fn get_index_path(&self) -> PathBuf {
+        self.path.join("index")
+    }
+
+    /// Reads the identity from any intact copy or creates one, checks it against `config`, and restores its file.
+    pub fn load_identity(&self, config: &StoreConfig, segments: &Segments) -> Result<DiskIdentity, OpenError> {
+        let path = self.path.join("identity");
+        let file_copy = DiskIdentity::read(&path, 0)?;
+        let starts = segments.list_starts();
+        let read_copy = |&start| DiskIdentity::read(&segments.get_path(start), HEADER_BYTES).transpose();
+        let segment_copy = starts.iter().rev().find_map(read_copy).transpose()?;
+        for copy in file_copy.iter().chain(&segment_copy) {
+            copy.check_owner(config)?;
+        }
+        let identity = match segment_copy.or(file_copy) {
+            Some(identity) => identity,
+            None => {
+                if !starts.is_empty() {
+                    self.set_marker(Marker::LostState)?;
+                }
+                let (network, provider) = (config.network, config.provider);
+                DiskIdentity { version: FORMAT_VERSION, network, provider, secret: rand::random() }
+            }
+        };
+        if file_copy != Some(identity) {
+            let mut file = File::create(&path)?;
+            file.write_all(&identity.to_bytes())?;
+            file.sync_all()?;
+            sync_directory(&self.path)?;
+        }
+        Ok(identity)
+    }
+
+    pub fn has_marker(&self, marker: Marker) -> io::Result<bool> {
+        self.get_marker_path(marker).try_exists()
+    }
+
+    pub fn set_marker(&self, marker: Marker) -> io::Result<()> {
+        let _lock_file = self.hold_lock()?;
+        File::create(self.get_marker_path(marker))?.sync_all()?;
+        sync_directory(&self.path)
+    }
+
+    pub fn clear_marker(&self, marker: Marker) -> io::Result<()> {
+        let _lock_file = self.hold_lock()?;
+        ignore_missing(fs::remove_file(self.get_marker_path(marker)))?;
+        sync_directory(&self.path)
+    }
+
+    /// Deletes the index. The marker stays until all of it is gone, so a partial index is never opened.
+    pub fn remove_index(&self) -> io::Result<()> {
+        self.set_marker(Marker::RebuildIndex)?;
+        ignore_missing(fs::remove_dir_all(self.get_index_path()))?;
+        sync_directory(&self.path)?;
+        self.clear_marker(Marker::RebuildIndex)
+    }
+
+    /// Keeps a handle of a closed store from changing a directory that has been opened again.
+    fn hold_lock(&self) -> io::Result<impl Sized> {
+        let guard = self.lock_file.lock();
+        if guard.is_some() { Ok(guard) } else { Err(io::Error::other("the store is closed")) }
+    }
+
+    fn get_marker_path(&self, marker: Marker) -> PathBuf {
+        self.path.join(match marker {
+            Marker::LostState => "lost-state",
+            Marker::RebuildIndex => "rebuild-index",
+        })
+    }
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Creates `path` and its missing ancestors durably.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    fs::create_dir_all(path)?;
+    sync_directory(parent)
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,12 @@
+//! Maps buckets, entries and anchors to journal locations and MMR nodes.
+//!
+//! New rows collect in a [`Memtable`]. They reach the [`Tree`] only once the records behind them are durable,
+//! together with a snapshot of the state that says where replay starts.
+
+mod memtable;
+mod rows;
+mod tree;
+
+pub(crate) use memtable::Memtable;
+pub(crate) use rows::{BucketKey, EntryRow, HeadRow, Key, KeyHasher, Table};
+pub(crate) use tree::Tree;

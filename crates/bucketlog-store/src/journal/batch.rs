@@ -1,0 +1,108 @@
+//! The records of one group commit, in memory that is aligned for direct I/O.
+
+use std::io;
+
+use borsh::BorshSerialize;
+
+use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
+
+/// Batches start and end on a block boundary, so a write never touches a block that is already durable.
+pub(crate) const BLOCK_BYTES: usize = 4096;
+const MIN_CAPACITY_BYTES: usize = 64 << 10;
+
+/// A growable buffer whose contents start at a multiple of [`BLOCK_BYTES`].
+#[derive(Default)]
+pub(crate) struct AlignedBuffer {
+    storage: Vec<u8>,
+    offset: usize,
+}
+
+impl AlignedBuffer {
+    pub fn as_slice(&self) -> &[u8] {
+        &self.storage[self.offset..]
+    }
+
+    pub fn clear(&mut self) {
+        self.storage.truncate(self.offset);
+    }
+
+    pub fn append_zeros(&mut self, length: usize) {
+        self.reserve(length);
+        self.storage.resize(self.storage.len() + length, 0);
+    }
+
+    #[inline]
+    fn reserve(&mut self, additional_bytes: usize) {
+        if self.storage.capacity() - self.storage.len() < additional_bytes {
+            self.grow(additional_bytes);
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self, additional_bytes: usize) {
+        let capacity = (self.as_slice().len() + additional_bytes).next_power_of_two().max(MIN_CAPACITY_BYTES);
+        let mut storage = Vec::<u8>::with_capacity(capacity + BLOCK_BYTES);
+        let offset = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        storage.resize(offset, 0);
+        storage.extend_from_slice(self.as_slice());
+        *self = Self { storage, offset };
+    }
+}
+
+impl io::Write for AlignedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.reserve(bytes.len());
+        self.storage.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(crate) struct Batch {
+    pub start: u64,
+    /// The position at which the batch's segment starts.
+    pub segment_start: u64,
+    pub buffer: AlignedBuffer,
+}
+
+impl Batch {
+    pub fn get_end(&self) -> u64 {
+        self.start + self.buffer.as_slice().len() as u64
+    }
+
+    pub fn get_bytes(&self, location: Location) -> Option<&[u8]> {
+        let offset = usize::try_from(location.position.checked_sub(self.start)?).ok()?;
+        self.buffer.as_slice().get(offset..)?.get(..location.length as usize)
+    }
+
+    pub fn append_record(&mut self, seed: u64, kind: RecordKind, body: &impl BorshSerialize) -> Location {
+        self.append_frame(seed, kind, |buffer| body.serialize(buffer).expect("writing to memory cannot fail"))
+    }
+
+    /// Appends the record that ends the batch on a block boundary.
+    pub fn append_commit(&mut self, seed: u64) {
+        let start = self.start;
+        self.append_frame(seed, RecordKind::Commit, |buffer| {
+            start.serialize(buffer).expect("writing to memory cannot fail");
+            buffer.append_zeros(buffer.as_slice().len().wrapping_neg() % BLOCK_BYTES);
+        });
+    }
+
+    fn append_frame(&mut self, seed: u64, kind: RecordKind, write_body: impl FnOnce(&mut AlignedBuffer)) -> Location {
+        let position = self.get_end();
+        self.buffer.append_zeros(HEADER_BYTES);
+        write_body(&mut self.buffer);
+        let record = &mut self.buffer.storage[self.buffer.offset + (position - self.start) as usize..];
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&Header::new(kind, body).to_bytes(seed, position));
+        Location { position, length: record.len() as u32 }
+    }
+}

@@ -1,0 +1,87 @@
+//! The file operations that write the journal. Tests wrap them to inject faults.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::batch::BLOCK_BYTES;
+use crate::directory::sync_directory;
+
+pub trait FileLayer: Debug + Send + Sync {
+    /// Creates an empty file at `path`, replacing any other, and makes its directory entry durable.
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>>;
+
+    /// Returns the free space of the file system that holds `directory`.
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64>;
+}
+
+/// The store reads bytes from the file only after `sync` has covered them, so a wrapper may hold writes until then.
+pub trait SegmentFile: Send {
+    /// Writes all of `bytes`. The store repeats a write that fails with [`io::ErrorKind::StorageFull`], and stops
+    /// after any other error.
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Makes all earlier writes durable. The store stops after any error.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// The real disk. It uses direct I/O where the file system supports it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskLayer;
+
+impl FileLayer for DiskLayer {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        let buffered = File::create(path)?;
+        path.parent().map_or(Ok(()), sync_directory)?;
+        Ok(Box::new(DiskFile { buffered, direct: open_direct(path) }))
+    }
+
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+struct DiskFile {
+    buffered: File,
+    direct: Option<File>,
+}
+
+impl SegmentFile for DiskFile {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let is_aligned = (bytes.as_ptr().addr() | bytes.len() | offset as usize).is_multiple_of(BLOCK_BYTES);
+        self.direct.as_ref().filter(|_| is_aligned).unwrap_or(&self.buffered).write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.buffered.sync_data()
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> Option<File> {
+    use rustix::fs::{Mode, OFlags};
+    rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_path: &Path) -> Option<File> {
+    None
+}
+
+/// Turns off read-ahead, which could cache blocks that a direct write is about to replace.
+pub(crate) fn disable_read_ahead(_file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::Random)?;
+    Ok(())
+}
+
+/// Syncs `file` and drops its cached pages. After a failed sync they may hold bytes that the disk does not.
+pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! The header that frames each journal record.
+//!
+//! Little-endian: `kind << 28 | body length` (4 bytes), the body's CRC-32 (4), and an XXH3 of those 8 bytes (8). The
+//! XXH3 is seeded with the disk's secret and the record's position, so a scan can find the next record after a
+//! damaged region without being misled by stale data or by the contents of a blob.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) const HEADER_BYTES: usize = 16;
+const LENGTH_BITS: u32 = 28;
+pub(crate) const MAX_BODY_BYTES: usize = (1 << LENGTH_BITS) - 1;
+
+/// The bodies are defined in [`crate::record`]. Kind 0 is invalid, so zeros are never a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    /// Starts a segment: a copy of the disk's identity.
+    Identity = 1,
+    /// Ends a batch: the position at which the batch starts, then padding.
+    Commit,
+    Entry,
+    Update,
+    Repair,
+    Metadata,
+    Boot,
+    AnchorChunk,
+    Anchor,
+    AnchorConfirmation,
+    IndexSnapshot,
+}
+
+impl RecordKind {
+    const ALL: [Self; 11] = [
+        Self::Identity,
+        Self::Commit,
+        Self::Entry,
+        Self::Update,
+        Self::Repair,
+        Self::Metadata,
+        Self::Boot,
+        Self::AnchorChunk,
+        Self::Anchor,
+        Self::AnchorConfirmation,
+        Self::IndexSnapshot,
+    ];
+}
+
+/// The bytes of one or more adjacent records, headers included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Location {
+    pub position: u64,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn get_end(self) -> u64 {
+        self.position.saturating_add(self.length.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    pub kind: RecordKind,
+    body_length: u32,
+    body_checksum: u32,
+}
+
+impl Header {
+    pub fn new(kind: RecordKind, body: &[u8]) -> Self {
+        assert!(body.len() <= MAX_BODY_BYTES, "{kind:?} record of {} bytes exceeds MAX_BODY_BYTES", body.len());
+        Self { kind, body_length: body.len() as u32, body_checksum: crc32fast::hash(body) }
+    }
+
+    /// Returns the header that `bytes` starts with, if its checksum is valid at `position`.
+    pub fn parse(bytes: &[u8], seed: u64, position: u64) -> Option<Self> {
+        let bytes = bytes.first_chunk::<HEADER_BYTES>()?;
+        let fields = u128::from_le_bytes(*bytes);
+        let kind = *RecordKind::ALL.get(((fields as u32 >> LENGTH_BITS) as usize).checked_sub(1)?)?;
+        let body_length = fields as u32 & MAX_BODY_BYTES as u32;
+        let header = Self { kind, body_length, body_checksum: (fields >> 32) as u32 };
+        (header.to_bytes(seed, position) == *bytes).then_some(header)
+    }
+
+    pub fn to_bytes(self, seed: u64, position: u64) -> [u8; HEADER_BYTES] {
+        let fields =
+            u64::from((self.kind as u32) << LENGTH_BITS | self.body_length) | u64::from(self.body_checksum) << 32;
+        let checksum = xxh3_64_with_seed(&fields.to_le_bytes(), seed.wrapping_add(position));
+        (u128::from(fields) | u128::from(checksum) << 64).to_le_bytes()
+    }
+
+    pub fn get_record_length(self) -> usize {
+        HEADER_BYTES + self.body_length as usize
+    }
+
+    /// Returns the body of the record that `bytes` starts with, if it is complete and intact.
+    pub fn verify_body(self, bytes: &[u8]) -> Option<&[u8]> {
+        bytes.get(HEADER_BYTES..self.get_record_length()).filter(|body| crc32fast::hash(body) == self.body_checksum)
+    }
+}

@@ -1,0 +1,207 @@
+//! An append-only sequence of checksummed records, with group commit.
+//!
+//! A position is a byte offset into the concatenation of all segments. A record's [`JournalSequence`] is the
+//! position of its end.
+
+mod batch;
+pub(crate) mod file;
+pub(crate) mod frame;
+pub(crate) mod scan;
+pub(crate) mod segments;
+pub(crate) mod sync;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_protocol::StorageError;
+use bucketlog_protocol::storage::JournalSequence;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use self::batch::{AlignedBuffer, Batch};
+use self::frame::{Header, Location, RecordKind};
+use self::segments::Segments;
+use crate::directory::{DiskIdentity, EncodedIdentity};
+use crate::progress::{Progress, is_data_unreadable};
+
+/// A batch of this size is written without a request.
+const EAGER_BATCH_BYTES: u64 = 4 << 20;
+
+pub(crate) struct Journal {
+    pub progress: Progress,
+    pub seed: u64,
+    pub sync_count: AtomicU64,
+    /// The file system's free space at the last check.
+    pub available_bytes: AtomicU64,
+    /// True while a write is being repeated because the disk is full.
+    pub is_disk_full: AtomicBool,
+    identity: EncodedIdentity,
+    segments: Segments,
+    end: AtomicU64,
+    queue: Mutex<Queue>,
+    /// Wakes the sync thread.
+    work_available: Condvar,
+    /// Wakes threads in [`Journal::block_until_durable`].
+    sync_completed: Condvar,
+}
+
+/// The records that are not yet durable.
+struct Queue {
+    open_batch: Batch,
+    /// The batch that the sync thread is writing.
+    closed_batch: Option<Arc<Batch>>,
+    is_sync_requested: bool,
+    /// True while the sync thread waits without a timeout.
+    is_idle: bool,
+    is_closing: bool,
+}
+
+impl Journal {
+    /// Continues the journal in a new segment at `end`. Everything before `end` must be durable.
+    pub fn new(segments: Segments, identity: DiskIdentity, end: u64) -> Self {
+        let (seed, identity) = (identity.get_frame_seed(), identity.to_bytes());
+        let mut open_batch = Batch { start: end, segment_start: end, buffer: AlignedBuffer::default() };
+        open_batch.append_record(seed, RecordKind::Identity, &identity);
+        let progress = Progress::default();
+        progress.set_durable_sequence(end);
+        Self {
+            progress,
+            seed,
+            sync_count: AtomicU64::new(0),
+            available_bytes: AtomicU64::new(0),
+            is_disk_full: AtomicBool::new(false),
+            identity,
+            segments,
+            end: AtomicU64::new(open_batch.get_end()),
+            queue: Mutex::new(Queue {
+                open_batch,
+                closed_batch: None,
+                is_sync_requested: false,
+                is_idle: false,
+                is_closing: false,
+            }),
+            work_available: Condvar::new(),
+            sync_completed: Condvar::new(),
+        }
+    }
+
+    /// Locks the end of the journal. The records of one [`Appender`] are adjacent and in one batch.
+    pub fn start_append(&self) -> Result<Appender<'_>, StorageError> {
+        self.progress.check_failure()?;
+        Ok(Appender { journal: self, queue: self.queue.lock() })
+    }
+
+    pub fn get_end(&self) -> JournalSequence {
+        self.end.load(Ordering::Relaxed)
+    }
+
+    pub fn get_unsynced_bytes(&self) -> u64 {
+        self.get_end().saturating_sub(self.progress.get_durable_sequence())
+    }
+
+    pub fn request_sync(&self, sequence: JournalSequence) {
+        let mut queue = self.queue.lock();
+        if !queue.is_sync_requested && sequence.min(queue.open_batch.get_end()) > queue.open_batch.start {
+            queue.is_sync_requested = true;
+            drop(queue);
+            self.work_available.notify_one();
+        }
+    }
+
+    /// Syncs up to `sequence`. Fails with [`io::ErrorKind::StorageFull`] instead of waiting for free space.
+    pub fn block_until_durable(&self, sequence: JournalSequence) -> Result<(), StorageError> {
+        self.request_sync(sequence);
+        let mut queue = self.queue.lock();
+        while self.progress.get_durable_sequence() < sequence {
+            self.progress.check_failure()?;
+            if self.is_disk_full.load(Ordering::Relaxed) {
+                return Err(io::Error::new(io::ErrorKind::StorageFull, "the journal's disk is full").into());
+            }
+            self.sync_completed.wait(&mut queue);
+        }
+        Ok(())
+    }
+
+    /// Makes the sync thread write the remaining records and exit.
+    pub fn start_close(&self) {
+        self.queue.lock().is_closing = true;
+        self.work_available.notify_one();
+    }
+
+    /// Refuses all further appends, and ends all waits for durability.
+    pub fn set_failure(&self, error: StorageError) {
+        self.progress.set_failure(error);
+        self.wake_blocked_threads();
+    }
+
+    /// Returns the end of the durable part of the segment that contains `position`.
+    pub fn get_file_end(&self, position: u64) -> u64 {
+        self.progress.get_durable_sequence().min(self.segments.find_next_start(position).unwrap_or(u64::MAX))
+    }
+
+    /// Returns the unverified bytes at `location`, or `None` if they are unreadable. They must lie within one batch,
+    /// or end at or before [`Self::get_file_end`].
+    pub fn read_bytes(&self, location: Location) -> io::Result<Option<Vec<u8>>> {
+        if location.get_end() > self.progress.get_durable_sequence() {
+            let queue = self.queue.lock();
+            let mut batches = queue.closed_batch.as_deref().into_iter().chain([&queue.open_batch]);
+            if let Some(bytes) = batches.find_map(|batch| batch.get_bytes(location)) {
+                return Ok(Some(bytes.to_vec()));
+            }
+            if location.get_end() > self.progress.get_durable_sequence() {
+                return Ok(None);
+            }
+        }
+        match self.segments.read_bytes(location) {
+            Err(error) if is_data_unreadable(&error) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Reads, verifies and decodes one record.
+    pub fn read_record<T: BorshDeserialize>(&self, kind: RecordKind, location: Location) -> Result<T, StorageError> {
+        let bytes = self.read_bytes(location)?.unwrap_or_default();
+        let record =
+            verify_record(&bytes, self.seed, location.position, kind).and_then(|body| borsh::from_slice(body).ok());
+        record
+            .ok_or_else(|| StorageError::Damaged(format!("{kind:?} record at journal position {}", location.position)))
+    }
+
+    fn wake_blocked_threads(&self) {
+        // Taking the lock orders this call after the check of a thread that is about to wait.
+        drop(self.queue.lock());
+        self.sync_completed.notify_all();
+    }
+}
+
+/// Returns the body of the record that `bytes` starts with, if it is an intact record of `kind` at `position`.
+pub(crate) fn verify_record(bytes: &[u8], seed: u64, position: u64, kind: RecordKind) -> Option<&[u8]> {
+    Header::parse(bytes, seed, position).filter(|header| header.kind == kind)?.verify_body(bytes)
+}
+
+pub(crate) struct Appender<'a> {
+    journal: &'a Journal,
+    queue: MutexGuard<'a, Queue>,
+}
+
+impl Appender<'_> {
+    pub fn get_end(&self) -> u64 {
+        self.queue.open_batch.get_end()
+    }
+
+    pub fn append_record(&mut self, kind: RecordKind, body: &impl BorshSerialize) -> Location {
+        self.queue.open_batch.append_record(self.journal.seed, kind, body)
+    }
+}
+
+impl Drop for Appender<'_> {
+    fn drop(&mut self) {
+        let end = self.get_end();
+        self.journal.end.store(end, Ordering::Relaxed);
+        self.queue.is_sync_requested |= end - self.queue.open_batch.start >= EAGER_BATCH_BYTES;
+        if self.queue.is_idle || self.queue.is_sync_requested {
+            self.journal.work_available.notify_one();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Reads the journal at startup, and tells a torn tail from damage.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bucketlog_protocol::StorageError;
+
+use super::batch::BLOCK_BYTES;
+use super::file::sync_and_evict;
+use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
+use super::segments::Segments;
+use crate::progress::is_data_unreadable;
+
+const WINDOW_BYTES: usize = 2 << 20;
+/// The smallest unit that a disk writes atomically.
+const SECTOR_BYTES: u64 = 512;
+
+pub(crate) enum ScanItem<'a> {
+    Record {
+        kind: RecordKind,
+        location: Location,
+        body: &'a [u8],
+    },
+    /// Durable bytes that are damaged or missing, and that may have changed the store's state.
+    Gap(Range<u64>),
+}
+
+/// Makes the last segment's contents durable, and makes later reads return what the disk holds.
+pub(crate) fn sync_tail(segments: &Segments) -> io::Result<()> {
+    segments.list_starts().last().map_or(Ok(()), |&start| sync_and_evict(&File::open(segments.get_path(start))?))
+}
+
+/// Visits everything from the record at `position` on, and returns the position at which the journal ends.
+pub(crate) fn scan_journal(
+    segments: &Segments,
+    seed: u64,
+    mut position: u64,
+    mut visit_item: impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
+) -> Result<u64, StorageError> {
+    let starts = segments.list_starts();
+    for (index, &start) in starts.iter().enumerate() {
+        let next_start = starts.get(index + 1).copied();
+        if next_start.is_some_and(|next_start| next_start <= position) {
+            continue;
+        }
+        if position < start {
+            visit_item(ScanItem::Gap(position..start))?;
+            position = start;
+        }
+        let file = File::open(segments.get_path(start))?;
+        let end = (start + file.metadata()?.len()).min(next_start.unwrap_or(u64::MAX));
+        let mut reader = SegmentReader { file, seed, start, end, window: Vec::new(), window_start: start };
+        while position < end {
+            let header = reader.read_header(position)?;
+            if let Some(header) = header
+                && let Some(body) = header.verify_body(reader.read_bytes(position, header.get_record_length())?)
+            {
+                let location = Location { position, length: header.get_record_length() as u32 };
+                visit_item(ScanItem::Record { kind: header.kind, location, body })?;
+                position = location.get_end();
+                continue;
+            }
+            let damage_end = match header {
+                Some(header) => end.min(position + header.get_record_length() as u64),
+                None => reader.find_header(position)?.map_or(end, |(next_position, _)| next_position),
+            };
+            if next_start.is_none() && reader.is_torn(position..damage_end)? {
+                return Ok(position);
+            }
+            // An entry is repaired when it is read, and the other two kinds carry no state.
+            use RecordKind::{Commit, Entry, Identity};
+            if !header.is_some_and(|header| matches!(header.kind, Commit | Entry | Identity)) {
+                visit_item(ScanItem::Gap(position..damage_end))?;
+            }
+            position = damage_end;
+        }
+    }
+    Ok(position)
+}
+
+struct SegmentReader {
+    file: File,
+    seed: u64,
+    start: u64,
+    end: u64,
+    window: Vec<u8>,
+    window_start: u64,
+}
+
+impl SegmentReader {
+    /// Returns true if the invalid bytes at `range` of the last segment belong to a write that never completed.
+    ///
+    /// A batch is written only after the previous one is durable, so they do not if any later batch has left a
+    /// record. In the last batch, an interrupted write leaves a sector of zeros or no commit record.
+    fn is_torn(&mut self, range: Range<u64>) -> io::Result<bool> {
+        let mut has_commit = false;
+        let mut position = range.start;
+        while let Some((record_position, header)) = self.find_header(position)? {
+            if has_commit {
+                return Ok(false);
+            }
+            if header.kind == RecordKind::Commit {
+                has_commit = true;
+                let body = header.verify_body(self.read_bytes(record_position, header.get_record_length())?);
+                if body.and_then(<[u8]>::first_chunk).is_some_and(|start| u64::from_le_bytes(*start) > range.start) {
+                    return Ok(false);
+                }
+            }
+            position = record_position + header.get_record_length() as u64;
+        }
+        if !has_commit || position > self.end {
+            return Ok(true);
+        }
+        let first_sector = range.start - (range.start - self.start) % SECTOR_BYTES;
+        for sector in (first_sector..range.end).step_by(SECTOR_BYTES as usize) {
+            if self.read_bytes(sector, SECTOR_BYTES as usize)?.iter().all(|&byte| byte == 0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the first valid header at or after `first_position`.
+    fn find_header(&mut self, first_position: u64) -> io::Result<Option<(u64, Header)>> {
+        for position in first_position..self.end {
+            if let Some(header) = self.read_header(position)? {
+                return Ok(Some((position, header)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_header(&mut self, position: u64) -> io::Result<Option<Header>> {
+        let seed = self.seed;
+        Ok(Header::parse(self.read_bytes(position, HEADER_BYTES)?, seed, position))
+    }
+
+    /// Returns `length` bytes, or fewer at the end of the segment. Requires `position < self.end`.
+    #[inline]
+    fn read_bytes(&mut self, position: u64, length: usize) -> io::Result<&[u8]> {
+        let end = self.end.min(position + length as u64);
+        if position < self.window_start || end > self.window_start + self.window.len() as u64 {
+            self.move_window(position, length)?;
+        }
+        Ok(&self.window[(position - self.window_start) as usize..(end - self.window_start) as usize])
+    }
+
+    fn move_window(&mut self, position: u64, length: usize) -> io::Result<()> {
+        self.window_start = position - (position - self.start) % BLOCK_BYTES as u64;
+        let offset = self.window_start - self.start;
+        let window_bytes = WINDOW_BYTES.max(length + BLOCK_BYTES) as u64;
+        self.window.resize(window_bytes.min(self.end - self.window_start) as usize, 0);
+        if self.file.read_exact_at(&mut self.window, offset).is_ok() {
+            return Ok(());
+        }
+        for (index, block) in self.window.chunks_mut(BLOCK_BYTES).enumerate() {
+            match self.file.read_exact_at(block, offset + (index * BLOCK_BYTES) as u64) {
+                // Not zeros, which would suggest a torn write.
+                Err(error) if is_data_unreadable(&error) => block.fill(0xff),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! The thread that writes and syncs batches.
+
+use std::io;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use super::Journal;
+use super::batch::{AlignedBuffer, BLOCK_BYTES, Batch};
+use super::frame::RecordKind;
+use crate::progress::is_disk_full;
+use crate::{SegmentFile, StoreConfig};
+
+/// The longest wait of a record whose sync nobody requests, and the interval between checks of the free space.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+/// The free space is also checked after this many written bytes.
+const SPACE_CHECK_BYTES: u64 = 32 << 20;
+/// Zero fill doubles the bytes written, so it is used only while the mean batch is at most this large.
+const MAX_ZERO_FILL_BATCH_BYTES: u64 = 32 << 10;
+const MIN_ZERO_FILL_BYTES: u64 = 64 << 10;
+
+pub(crate) struct SyncWorker<'a> {
+    journal: &'a Journal,
+    config: &'a StoreConfig,
+    file: Option<Box<dyn SegmentFile>>,
+    file_length: u64,
+    spare_buffer: AlignedBuffer,
+    zeros: AlignedBuffer,
+    mean_batch_bytes: u64,
+    /// True if the last batch has records. An empty batch then follows it, which shows recovery that it was
+    /// complete, so that damage to it is not taken for a torn write.
+    needs_trailer: bool,
+    space_check_time: Instant,
+    space_check_position: u64,
+}
+
+impl<'a> SyncWorker<'a> {
+    /// Runs until the journal is closed or a write fails.
+    pub fn run(journal: &'a Journal, config: &'a StoreConfig) {
+        let mut worker = Self {
+            journal,
+            config,
+            file: None,
+            file_length: 0,
+            spare_buffer: AlignedBuffer::default(),
+            zeros: AlignedBuffer::default(),
+            mean_batch_bytes: 0,
+            needs_trailer: false,
+            space_check_time: Instant::now(),
+            space_check_position: 0,
+        };
+        worker.check_space();
+        while let Some(batch) = worker.wait_for_batch() {
+            if let Err(error) = worker.commit_batch(batch) {
+                tracing::error!(%error, "cannot write the journal");
+                return journal.set_failure(io::Error::new(error.kind(), format!("journal write: {error}")).into());
+            }
+        }
+    }
+
+    /// Closes the open batch once it is due, or returns `None` when the journal is closed and empty.
+    fn wait_for_batch(&mut self) -> Option<Arc<Batch>> {
+        let journal = self.journal;
+        let mut queue = journal.queue.lock();
+        let mut is_timer_expired = false;
+        let has_records = loop {
+            let has_records = !queue.open_batch.buffer.as_slice().is_empty();
+            if has_records || self.needs_trailer {
+                if queue.is_sync_requested || queue.is_closing || is_timer_expired {
+                    break has_records;
+                }
+                is_timer_expired = journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out();
+            } else if queue.is_closing {
+                return None;
+            } else if journal.available_bytes.load(Ordering::Relaxed) < self.config.min_free_bytes {
+                journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
+                parking_lot::MutexGuard::unlocked(&mut queue, || self.check_space());
+            } else {
+                queue.open_batch.buffer = AlignedBuffer::default();
+                (self.spare_buffer, self.zeros) = Default::default();
+                queue.is_idle = true;
+                journal.work_available.wait(&mut queue);
+                queue.is_idle = false;
+            }
+        };
+        self.needs_trailer = has_records;
+        queue.is_sync_requested = false;
+        queue.open_batch.append_commit(journal.seed);
+        let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
+        let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
+        if has_records && start - segment_start >= self.config.segment_bytes {
+            next_batch.segment_start = start;
+            next_batch.append_record(journal.seed, RecordKind::Identity, &journal.identity);
+        }
+        journal.end.store(next_batch.get_end(), Ordering::Relaxed);
+        let batch = Arc::new(mem::replace(&mut queue.open_batch, next_batch));
+        queue.closed_batch = Some(Arc::clone(&batch));
+        Some(batch)
+    }
+
+    fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
+        let journal = self.journal;
+        if batch.start == batch.segment_start {
+            (self.file, self.file_length) = (None, 0);
+        }
+        self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
+        // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
+        while let Err(error) = self.write_batch(&batch) {
+            if !is_disk_full(&error) || journal.queue.lock().is_closing {
+                return Err(error);
+            }
+            if !journal.is_disk_full.swap(true, Ordering::Relaxed) {
+                tracing::warn!(%error, "the journal waits for free disk space");
+                journal.wake_blocked_threads();
+            }
+            std::thread::sleep(SYNC_INTERVAL);
+        }
+        journal.is_disk_full.store(false, Ordering::Relaxed);
+        self.file.as_mut().expect("write_batch opens the file").sync()?;
+        journal.sync_count.fetch_add(1, Ordering::Relaxed);
+        journal.progress.set_durable_sequence(batch.get_end());
+        journal.queue.lock().closed_batch = None;
+        journal.sync_completed.notify_all();
+        if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
+            || self.space_check_time.elapsed() >= SYNC_INTERVAL
+        {
+            self.check_space();
+        }
+        if let Some(batch) = Arc::into_inner(batch) {
+            self.spare_buffer = batch.buffer;
+            self.spare_buffer.clear();
+        }
+        Ok(())
+    }
+
+    fn write_batch(&mut self, batch: &Batch) -> io::Result<()> {
+        let segments = &self.journal.segments;
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let file = self.config.file_layer.create_segment(&segments.get_path(batch.segment_start))?;
+                segments.add_segment(batch.segment_start);
+                self.file.insert(file)
+            }
+        };
+        file.write_at(batch.buffer.as_slice(), batch.start - batch.segment_start)?;
+        let end_offset = batch.get_end() - batch.segment_start;
+        if end_offset <= self.file_length {
+            return Ok(());
+        }
+        self.file_length = end_offset;
+        let remaining_bytes = self.config.segment_bytes.saturating_sub(end_offset);
+        let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
+        let fill_length = (fill_bytes as usize).next_multiple_of(BLOCK_BYTES);
+        if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
+            self.zeros.append_zeros(fill_length.saturating_sub(self.zeros.as_slice().len()));
+            match file.write_at(&self.zeros.as_slice()[..fill_length], end_offset) {
+                Ok(()) => self.file_length += fill_length as u64,
+                Err(error) if is_disk_full(&error) => (),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn check_space(&mut self) {
+        (self.space_check_time, self.space_check_position) = (Instant::now(), self.journal.get_end());
+        let available_bytes = self.config.file_layer.get_available_bytes(self.journal.segments.directory());
+        let available_bytes = available_bytes.inspect_err(|error| tracing::warn!(%error, "cannot read the free space"));
+        self.journal.available_bytes.store(available_bytes.unwrap_or(0), Ordering::Relaxed);
+    }
+}

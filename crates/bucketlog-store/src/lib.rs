@@ -1,0 +1,24 @@
+//! A provider's disk: one checksummed journal for all buckets, and an index that can be rebuilt from it.
+//!
+//! [`Store`] implements [`bucketlog_protocol::Storage`]. `docs/storage.md` describes the layout and the recovery rules.
+
+mod anchor;
+mod config;
+mod directory;
+mod index;
+mod journal;
+mod maintenance;
+mod progress;
+mod reader;
+mod record;
+mod recovery;
+mod state;
+mod store;
+mod writer;
+
+pub use anchor::{Anchor, AnchorProof};
+pub use config::StoreConfig;
+pub use directory::OpenError;
+pub use journal::file::{DiskLayer, FileLayer, SegmentFile};
+pub use reader::StoredCheckpoint;
+pub use store::{Store, StoreStatistics};

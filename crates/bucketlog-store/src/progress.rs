@@ -1,0 +1,80 @@
+//! The store's first fatal error, and the durable sequence number that stops advancing with it.
+
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bucketlog_protocol::StorageError;
+use bucketlog_protocol::storage::JournalSequence;
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    durable_sequence: AtomicU64,
+    durable_sender: watch::Sender<JournalSequence>,
+    failure: OnceLock<StorageError>,
+    /// Separate from `durable_sender`, so that a task that waits for a failure is not woken by every sync.
+    failure_sender: watch::Sender<bool>,
+}
+
+impl Progress {
+    pub fn get_durable_sequence(&self) -> JournalSequence {
+        self.durable_sequence.load(Ordering::Acquire)
+    }
+
+    pub fn set_durable_sequence(&self, sequence: JournalSequence) {
+        self.durable_sequence.store(sequence, Ordering::Release);
+        self.durable_sender.send_replace(sequence);
+    }
+
+    pub fn subscribe_durable(&self) -> watch::Receiver<JournalSequence> {
+        self.durable_sender.subscribe()
+    }
+
+    /// Keeps `error` unless there is an earlier one, and wakes all subscribers.
+    pub fn set_failure(&self, error: StorageError) {
+        if self.failure.set(error).is_ok() {
+            self.failure_sender.send_replace(true);
+            self.durable_sender.send_modify(|_| ());
+        }
+    }
+
+    pub fn check_failure(&self) -> Result<(), StorageError> {
+        self.failure.get().map_or(Ok(()), |error| Err(clone_error(error)))
+    }
+
+    pub async fn wait_for_failure(&self) -> StorageError {
+        let mut receiver = self.failure_sender.subscribe();
+        loop {
+            if let Err(error) = self.check_failure() {
+                return error;
+            }
+            // `self` owns the sender, so the channel cannot close.
+            let _ = receiver.changed().await;
+        }
+    }
+}
+
+pub(crate) fn clone_error(error: &StorageError) -> StorageError {
+    match error {
+        StorageError::Io(error) => io::Error::new(error.kind(), error.to_string()).into(),
+        StorageError::Damaged(reason) => StorageError::Damaged(reason.clone()),
+        &StorageError::DamagedEntry { bucket, sequence } => StorageError::DamagedEntry { bucket, sequence },
+    }
+}
+
+/// Returns the error for a call that breaks a documented requirement.
+pub(crate) fn build_input_error(message: String) -> StorageError {
+    io::Error::new(io::ErrorKind::InvalidInput, message).into()
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Returns true if a read failed because of the stored data, and not because of a limit such as `EMFILE`.
+pub(crate) fn is_data_unreadable(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}

@@ -1,0 +1,252 @@
+//! Reads of buckets, entries, MMR nodes and checkpoints.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::Ordering;
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{BucketId, Digest, Leaf, NodeId, SignedCheckpoint, SignedEntry};
+use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
+use bucketlog_protocol::{LogReader, Pending, StorageError};
+use bytes::Bytes;
+use foldhash::HashMap;
+
+use crate::Store;
+use crate::directory::Marker;
+use crate::index::{BucketKey, EntryRow, HeadRow, Key, Table};
+use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
+use crate::journal::verify_record;
+use crate::progress::build_input_error;
+use crate::record::{UpdateRecord, decode_entry};
+use crate::state::decode_row;
+use crate::store::Shared;
+
+/// Two entries of a range are fetched by one read if at most this many other bytes lie between them.
+const MAX_READ_GAP_BYTES: u64 = 4096;
+const MAX_READ_BYTES: u64 = 4 << 20;
+
+/// A checkpoint whose anchor [`Store::prove_anchor`] can find.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredCheckpoint {
+    pub signed: SignedCheckpoint,
+    pub(crate) position: u64,
+}
+
+impl LogReader for Store {
+    fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
+        let Some(head) = self.shared.get_head(bucket)? else { return Ok(None) };
+        let pending = self.shared.get_pending(bucket)?;
+        Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
+    }
+
+    fn get_checkpoint(&self, bucket: &BucketId) -> Result<Option<SignedCheckpoint>, StorageError> {
+        Ok(self.get_latest_checkpoint(bucket)?.map(|stored| stored.signed))
+    }
+
+    fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
+        let shared = &*self.shared;
+        let bucket_key = shared.hasher.hash_bucket(bucket);
+        let Some(sequence) = shared.get_row(&shared.hasher.build_entry_id_key(bucket_key, entry_id))? else {
+            return Ok(None);
+        };
+        Ok((shared.get_entry_row(bucket, bucket_key, sequence)?.id == *entry_id).then_some(sequence))
+    }
+
+    fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
+        let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
+        let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
+        let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
+        let row = self.shared.get_entry_row(bucket, self.shared.hasher.hash_bucket(bucket), sequence)?;
+        match usize::from(node.level).checked_sub(1) {
+            Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),
+            None => Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id }.hash()),
+        }
+    }
+
+    /// Also stops early before a damaged entry, unless that entry is the first.
+    fn read_entries(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>, StorageError> {
+        let (shared, journal) = (&*self.shared, &self.shared.journal);
+        let rows = shared.list_entry_rows(bucket, sequences.clone(), max_bytes)?;
+        let mut entries = Vec::with_capacity(rows.len());
+        while entries.len() < rows.len() {
+            let (span, span_rows) = shared.find_read_span(&rows[entries.len()..]);
+            let bytes = Bytes::from(journal.read_bytes(span)?.unwrap_or_default());
+            for row in span_rows {
+                let decode_row_entry = |buffer: &Bytes, start: u64| {
+                    let record = buffer.get((row.location.position - start) as usize..)?;
+                    let body = verify_record(record, journal.seed, row.location.position, RecordKind::Entry)?;
+                    decode_entry(buffer, body).map(|(entry, _)| entry).filter(|entry| entry.header.id() == row.id)
+                };
+                let mut entry = decode_row_entry(&bytes, span.position);
+                if bytes.is_empty() && span_rows.len() > 1 {
+                    // The unreadable block may belong to another record of the span.
+                    let bytes = Bytes::from(journal.read_bytes(row.location)?.unwrap_or_default());
+                    entry = decode_row_entry(&bytes, row.location.position);
+                }
+                match entry {
+                    Some(entry) => entries.push(StoredEntry { byte_offset: row.byte_offset, entry }),
+                    None if entries.is_empty() => {
+                        shared.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
+                        return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
+                    }
+                    None => return Ok(entries),
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
+        self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, &[Marker::LostState]))
+    }
+}
+
+impl Store {
+    pub fn get_latest_checkpoint(&self, bucket: &BucketId) -> Result<Option<StoredCheckpoint>, StorageError> {
+        let location = self.shared.get_head(bucket)?.and_then(|head| head.checkpoint_location);
+        let checkpoint = location.map(|location| self.shared.read_checkpoint(location)).transpose();
+        // The rebuild takes the bucket back to its last intact update, from which it can catch up.
+        checkpoint.map_err(|error| self.shared.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex]))
+    }
+
+    /// Returns the earliest intact stored checkpoint that includes the entry at `sequence`, if there is one.
+    pub fn find_earliest_checkpoint(
+        &self,
+        bucket: &BucketId,
+        sequence: u64,
+    ) -> Result<Option<StoredCheckpoint>, StorageError> {
+        let shared = &*self.shared;
+        let bucket_key = shared.hasher.hash_bucket(bucket);
+        let Some(row) = shared.get_row::<EntryRow>(&Key::for_entry(bucket_key, sequence))? else { return Ok(None) };
+        let build_key = |size| Key::for_catch_up_checkpoint(bucket_key, size);
+        let location = match row.checkpoint_location {
+            Some(location) => Some(location),
+            None => shared.find_first_row(build_key(sequence + 1)..=build_key(u64::MAX))?,
+        };
+        match location.map(|location| shared.read_checkpoint(location)).transpose() {
+            Err(StorageError::Damaged(reason)) => {
+                tracing::warn!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
+                self.get_latest_checkpoint(bucket)
+            }
+            result => result,
+        }
+    }
+
+    /// Lists the buckets whose `info.incarnation` is below `incarnation`. Reads every bucket's row, and blocks.
+    pub fn list_buckets_below_incarnation(&self, incarnation: u32) -> Result<Vec<BucketId>, StorageError> {
+        let decode_head = |value: &[u8]| {
+            decode_row(value).map(|HeadRow { info, .. }| (info.record.bucket, info.incarnation < incarnation))
+        };
+        let mut unflushed_heads = HashMap::default();
+        for (_, value) in self.shared.state.read().list_memtables().flat_map(|table| table.list_rows(Table::Heads)) {
+            let (bucket, is_below) = decode_head(value)?;
+            unflushed_heads.entry(bucket).or_insert(is_below);
+        }
+        let mut buckets = Vec::new();
+        for value in self.shared.tree.list_values(Table::Heads) {
+            let head = value.and_then(|value| decode_head(&value));
+            let (bucket, is_below) = head.map_err(|error| self.shared.handle_index_error(error))?;
+            buckets.extend((is_below && !unflushed_heads.contains_key(&bucket)).then_some(bucket));
+        }
+        buckets.extend(unflushed_heads.into_iter().filter_map(|(bucket, is_below)| is_below.then_some(bucket)));
+        Ok(buckets)
+    }
+}
+
+impl Shared {
+    pub fn get_row<T: BorshDeserialize>(&self, key: &Key) -> Result<Option<T>, StorageError> {
+        // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
+        if let Some(row) = self.state.read().get_unflushed_row(key) {
+            return row.map(Some);
+        }
+        let row = self.tree.get_value(key).and_then(|value| value.as_deref().map(decode_row).transpose());
+        row.map_err(|error| self.handle_index_error(error))
+    }
+
+    /// Returns the value with the lowest key in `range`, in a table whose rows never change.
+    pub fn find_first_row(&self, range: RangeInclusive<Key>) -> Result<Option<Location>, StorageError> {
+        let state = self.state.read();
+        let unflushed_row = state.list_memtables().filter_map(|memtable| memtable.find_first_row(&range)).min();
+        let unflushed_row = unflushed_row.map(|(key, value)| (key.as_slice().into(), value.into()));
+        drop(state);
+        let flushed_row = self.tree.find_first_row(&range).map_err(|error| self.handle_index_error(error))?;
+        flushed_row.into_iter().chain(unflushed_row).min().map(|(_, value)| decode_row(&value)).transpose()
+    }
+
+    pub fn get_head(&self, bucket: &BucketId) -> Result<Option<HeadRow<'static>>, StorageError> {
+        self.get_row(&Key::for_head(self.hasher.hash_bucket(bucket)))
+    }
+
+    pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {
+        self.state.read().summary.pending.get(bucket).map(|bytes| decode_row(bytes)).transpose()
+    }
+
+    pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
+        let location = Location { position: staged.position, length: staged.length };
+        let bytes = Bytes::from(self.journal.read_bytes(location)?.unwrap_or_default());
+        let decode_staged = |offset: usize| {
+            let position = staged.position + offset as u64;
+            let body = verify_record(bytes.get(offset..)?, self.journal.seed, position, RecordKind::Entry)?;
+            let (entry, signature) = decode_entry(&bytes, body)?;
+            Some((SignedEntry { entry, signature: borsh::from_slice(signature).ok()? }, HEADER_BYTES + body.len()))
+        };
+        let (mut entries, mut offset) = (Vec::new(), 0);
+        while offset < staged.length as usize {
+            let (entry, length) = decode_staged(offset)
+                .ok_or_else(|| StorageError::Damaged(format!("entry {} of {staged:?}", entries.len())))?;
+            entries.push(entry);
+            offset += length;
+        }
+        Ok(entries)
+    }
+
+    fn get_entry_row(&self, bucket: &BucketId, bucket_key: BucketKey, sequence: u64) -> Result<EntryRow, StorageError> {
+        self.get_row(&Key::for_entry(bucket_key, sequence))?
+            .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
+    }
+
+    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`.
+    fn list_entry_rows(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<EntryRow>, StorageError> {
+        let bucket_key = self.hasher.hash_bucket(bucket);
+        let mut rows: Vec<EntryRow> = Vec::new();
+        for sequence in sequences {
+            let row = self.get_entry_row(bucket, bucket_key, sequence)?;
+            if rows.first().is_some_and(|first_row| row.byte_offset - first_row.byte_offset >= max_bytes as u64) {
+                break;
+            }
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    /// Returns the longest prefix of `rows` that one read fetches, and that read's location.
+    fn find_read_span<'a>(&self, rows: &'a [EntryRow]) -> (Location, &'a [EntryRow]) {
+        let position = rows[0].location.position;
+        // Adjacent records are in one batch. Others may be read together only from one file.
+        let file_end = self.journal.get_file_end(position);
+        let is_near = |pair: &&[EntryRow]| {
+            let (previous, next) = (pair[0].location, pair[1].location);
+            let max_gap_bytes = if next.get_end() <= file_end { MAX_READ_GAP_BYTES } else { 0 };
+            next.position.checked_sub(previous.get_end()).is_some_and(|gap_bytes| gap_bytes <= max_gap_bytes)
+                && next.get_end() - position <= MAX_READ_BYTES
+        };
+        let last_index = rows.windows(2).take_while(is_near).count();
+        (Location { position, length: (rows[last_index].location.get_end() - position) as u32 }, &rows[..=last_index])
+    }
+
+    fn read_checkpoint(&self, location: Location) -> Result<StoredCheckpoint, StorageError> {
+        let position = location.position;
+        let record: UpdateRecord = self.journal.read_record(RecordKind::Update, location)?;
+        let build_error = || StorageError::Damaged(format!("update at journal position {position} has no checkpoint"));
+        Ok(StoredCheckpoint { signed: record.checkpoint.ok_or_else(build_error)?.into_owned(), position })
+    }
+}

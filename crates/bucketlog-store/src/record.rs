@@ -1,0 +1,87 @@
+//! The bodies of journal records, in Borsh.
+//!
+//! An `Entry` record holds an [`Entry`], followed by its `WriterSignature` if it was staged. An
+//! `AnchorChunk` holds leaf hashes, an `AnchorConfirmation` a root, and an `IndexSnapshot` a random `u64`.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BucketId, Digest, Entry, EntryHeader, SignedCheckpoint};
+use bucketlog_protocol::storage::BucketInfo;
+use bytes::Bytes;
+
+use crate::journal::frame::Location;
+
+/// One atomic change to a bucket.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct UpdateRecord<'a> {
+    pub bucket: BucketId,
+    /// With `previous_round`, lets replay skip the updates that follow a lost one.
+    pub previous_size: u64,
+    pub previous_round: u64,
+    /// `None` if unchanged.
+    pub info: Option<Cow<'a, BucketInfo>>,
+    pub entries: Vec<EntrySummary>,
+    pub checkpoint: Option<Cow<'a, SignedCheckpoint>>,
+    /// The encoded [`bucketlog_protocol::Pending`] after the update.
+    pub pending: Option<Box<[u8]>>,
+}
+
+impl UpdateRecord<'_> {
+    pub fn is_pending_only(&self) -> bool {
+        self.info.is_none() && self.entries.is_empty() && self.checkpoint.is_none()
+    }
+}
+
+/// What the index needs of an entry, so that the log's hashes survive damage to the entry's own record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct EntrySummary {
+    pub id: Digest,
+    pub blob_length: u32,
+    pub location: Location,
+}
+
+/// Points an entry at a new copy.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RepairRecord {
+    pub bucket: BucketId,
+    pub sequence: u64,
+    pub id: Digest,
+    pub location: Location,
+}
+
+/// New values by key. `None` deletes the key.
+pub(crate) type MetadataRecord = Vec<(String, Option<Vec<u8>>)>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BootRecord {
+    pub boot_id: u32,
+    /// The position at which recovery found the journal to end.
+    pub previous_end: u64,
+    /// The gaps that this boot reported as lost state. A later rebuild does not report them again.
+    pub reported_gaps: Vec<Range<u64>>,
+}
+
+/// Seals the checkpoints since the previous anchor.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AnchorRecord {
+    pub root: Digest,
+    pub chunks: Vec<AnchorChunk>,
+    /// The leaves after the last full chunk.
+    pub last_leaves: Vec<Digest>,
+}
+
+/// The subtree root and the location of an `AnchorChunk` record.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AnchorChunk {
+    pub root: Digest,
+    pub location: Location,
+}
+
+/// Decodes the entry at the start of `body`, a slice of `buffer`, without copying its blob. Returns the rest too.
+pub(crate) fn decode_entry<'a>(buffer: &Bytes, mut body: &'a [u8]) -> Option<(Entry, &'a [u8])> {
+    let (header, blob_length) = <(EntryHeader, u32)>::deserialize(&mut body).ok()?;
+    let (blob, rest) = body.split_at_checked(blob_length as usize)?;
+    Some((Entry { header, blob: buffer.slice_ref(blob) }, rest))
+}

@@ -1,0 +1,318 @@
+//! The store's handle: opening, closing, durability, boot history and metadata.
+
+use std::io;
+use std::ops::Bound;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+
+use bucketlog_proof::{BatchPosition, BucketId};
+use bucketlog_protocol::StorageError;
+use bucketlog_protocol::storage::JournalSequence;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::directory::{Directory, Marker};
+use crate::index::{KeyHasher, Tree};
+use crate::journal::Journal;
+use crate::journal::frame::RecordKind;
+use crate::journal::segments::Segments;
+use crate::journal::sync::SyncWorker;
+use crate::maintenance::Signal;
+use crate::progress::{build_input_error, clone_error};
+use crate::record::{BootRecord, MetadataRecord};
+use crate::recovery::{Recovery, recover_state};
+use crate::state::State;
+use crate::{OpenError, StoreConfig};
+
+/// The most bytes of keys and values in one [`Store::write_metadata`] call.
+const MAX_METADATA_WRITE_BYTES: usize = 16 << 20;
+
+/// A handle to a provider's disk. Clones share one journal, so each shard and each reader takes its own.
+///
+/// After a failed write or sync, or after damage to anything but an entry, the store refuses all writes. Closing it
+/// and opening it again recovers what is intact.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+    workers: Arc<Workers>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    pub bucket_count: u64,
+    pub pending_bucket_count: u64,
+    pub entry_count: u64,
+    pub blob_bytes: u64,
+    pub journal_bytes: u64,
+    pub unsynced_bytes: u64,
+    pub index_bytes: u64,
+    /// The file system's free space at the last check.
+    pub available_bytes: u64,
+    /// Journal syncs since the store was opened.
+    pub sync_count: u64,
+    /// Reads that found a damaged entry since the store was opened.
+    pub damaged_entry_count: u64,
+}
+
+impl Store {
+    /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
+    pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
+        let directory = Directory::lock(&config.directory)?;
+        let segments = Segments::open(directory.get_journal_path())?;
+        let identity = directory.load_identity(&config, &segments)?;
+        let Recovery { mut state, tree, end, .. } = recover_state(&config, &directory, &segments, &identity)?;
+        let journal = Journal::new(segments, identity, end);
+
+        let is_unused = |boot_id: &u32| state.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
+        let boot_id = std::iter::repeat_with(rand::random).find(is_unused).expect("the iterator is infinite");
+        let record = BootRecord { boot_id, previous_end: end, reported_gaps: state.summary.unreported_gaps.clone() };
+        let mut appender = journal.start_append()?;
+        appender.append_record(RecordKind::Boot, &record);
+        state.apply_boot(&record);
+        state.write_full_chunk(&mut appender);
+        drop(appender);
+
+        let shared = Arc::new(Shared {
+            has_lost_state: AtomicBool::new(directory.has_marker(Marker::LostState)?),
+            hasher: KeyHasher(identity.secret),
+            state: RwLock::new(state),
+            flush_signal: Signal::default(),
+            compaction_signal: Signal::default(),
+            is_flush_behind: AtomicBool::new(false),
+            is_compaction_behind: AtomicBool::new(false),
+            damaged_entry_count: AtomicU64::new(0),
+            config,
+            directory,
+            journal,
+            tree,
+            boot_id,
+        });
+        let store = Self { workers: Arc::new(Workers::start(&shared)?), shared };
+        store.drop_damaged_pending()?;
+        store.sync_journal()?;
+        store.shared.flush_signal.request_work();
+        store.shared.compaction_signal.request_work();
+        Ok(store)
+    }
+
+    /// Syncs the journal, stops the store's threads and releases the directory. Blocks. Remaining clones can no
+    /// longer write. Dropping the last clone has the same effect.
+    pub fn close(&self) {
+        self.workers.stop();
+    }
+
+    /// Returns the error that stopped the store, if any.
+    pub fn get_failure(&self) -> Option<StorageError> {
+        self.shared.journal.progress.check_failure().err()
+    }
+
+    /// Waits until the store fails or is closed.
+    pub async fn wait_for_failure(&self) -> StorageError {
+        self.shared.journal.progress.wait_for_failure().await
+    }
+
+    /// Returns a channel that holds the durable sequence number. It is also notified when the store fails.
+    pub fn subscribe_durable(&self) -> watch::Receiver<JournalSequence> {
+        self.shared.journal.progress.subscribe_durable()
+    }
+
+    /// Requests a sync, and waits until `sequence` is durable.
+    pub async fn wait_until_durable(&self, sequence: JournalSequence) -> Result<(), StorageError> {
+        let mut receiver = self.subscribe_durable();
+        self.shared.journal.request_sync(sequence);
+        while *receiver.borrow_and_update() < sequence {
+            self.shared.journal.progress.check_failure()?;
+            // `self` owns the sender, so the channel cannot close.
+            let _ = receiver.changed().await;
+        }
+        Ok(())
+    }
+
+    /// Makes every record that has been written durable. Blocks.
+    pub fn sync_journal(&self) -> Result<(), StorageError> {
+        self.shared.journal.block_until_durable(self.shared.journal.get_end())
+    }
+
+    /// Returns the random ID of this start.
+    pub fn boot_id(&self) -> u32 {
+        self.shared.boot_id
+    }
+
+    /// Returns true if the journal reaches as far as it did when a batch was signed at `position`. The incarnation
+    /// is not compared, and damage before the end is reported by [`Self::has_lost_state`] instead.
+    pub fn covers_position(&self, position: &BatchPosition) -> bool {
+        let state = self.shared.state.read();
+        let boot = state.summary.boots.iter().rev().find(|boot| boot.boot_id == position.boot_id);
+        let durable_sequence = self.shared.journal.progress.get_durable_sequence();
+        boot.is_some_and(|boot| position.journal_sequence <= boot.end.unwrap_or(durable_sequence))
+    }
+
+    /// Returns true if durable records were lost since the last [`Self::acknowledge_lost_state`].
+    pub fn has_lost_state(&self) -> bool {
+        self.shared.has_lost_state.load(Ordering::Relaxed)
+    }
+
+    /// Durably sets [`Self::has_lost_state`], for a loss that the provider has detected. Blocks.
+    pub fn report_lost_state(&self) -> Result<(), StorageError> {
+        Ok(self.shared.report_lost_state()?)
+    }
+
+    /// Syncs the journal, then durably clears [`Self::has_lost_state`]. Blocks.
+    pub fn acknowledge_lost_state(&self) -> Result<(), StorageError> {
+        self.sync_journal()?;
+        self.shared.directory.clear_marker(Marker::LostState)?;
+        self.shared.has_lost_state.store(false, Ordering::Relaxed);
+        // A loss that was found meanwhile is not the one being acknowledged.
+        if let Some(error) = self.get_failure() {
+            self.report_lost_state()?;
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Sets or, with `None`, deletes keys atomically, in order with all other records. All metadata stays in memory.
+    pub fn write_metadata(&self, changes: &[(&str, Option<&[u8]>)]) -> Result<JournalSequence, StorageError> {
+        let byte_count = borsh::object_length(changes)?;
+        if byte_count > MAX_METADATA_WRITE_BYTES {
+            let message = format!("metadata write of {byte_count} bytes exceeds {MAX_METADATA_WRITE_BYTES}");
+            return Err(build_input_error(message));
+        }
+        let record: MetadataRecord = changes.iter().map(|&(key, value)| (key.into(), value.map(Vec::from))).collect();
+        let mut state = self.shared.state.write();
+        let location = self.shared.journal.start_append()?.append_record(RecordKind::Metadata, &record);
+        state.apply_metadata(record);
+        self.shared.schedule_flush(&state);
+        Ok(location.get_end())
+    }
+
+    pub fn get_metadata(&self, key: &str) -> Option<Vec<u8>> {
+        self.shared.state.read().summary.metadata.get(key).cloned()
+    }
+
+    /// Lists the keys that start with `prefix`, in order, with their values.
+    pub fn list_metadata(&self, prefix: &str) -> Vec<(String, Vec<u8>)> {
+        let state = self.shared.state.read();
+        let rows = state.summary.metadata.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        rows.take_while(|(key, _)| key.starts_with(prefix)).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    pub fn list_pending_buckets(&self) -> Vec<BucketId> {
+        self.shared.state.read().summary.pending.keys().copied().collect()
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let Shared { journal, tree, state, damaged_entry_count, .. } = &*self.shared;
+        let index_bytes = tree.get_disk_bytes();
+        let summary = &state.read().summary;
+        StoreStatistics {
+            bucket_count: summary.bucket_count,
+            pending_bucket_count: summary.pending.len() as u64,
+            entry_count: summary.entry_count,
+            blob_bytes: summary.blob_bytes,
+            journal_bytes: journal.get_end(),
+            unsynced_bytes: journal.get_unsynced_bytes(),
+            index_bytes,
+            available_bytes: journal.available_bytes.load(Ordering::Relaxed),
+            sync_count: journal.sync_count.load(Ordering::Relaxed),
+            damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Store").field("directory", &self.shared.config.directory).finish_non_exhaustive()
+    }
+}
+
+/// What the handles and the store's threads share.
+pub(crate) struct Shared {
+    pub config: StoreConfig,
+    pub journal: Journal,
+    pub tree: Tree,
+    pub hasher: KeyHasher,
+    /// Locked before the journal's end, so that records change the state in journal order.
+    pub state: RwLock<State>,
+    pub flush_signal: Signal,
+    pub compaction_signal: Signal,
+    pub is_flush_behind: AtomicBool,
+    pub is_compaction_behind: AtomicBool,
+    pub damaged_entry_count: AtomicU64,
+    directory: Directory,
+    has_lost_state: AtomicBool,
+    boot_id: u32,
+}
+
+impl Shared {
+    pub fn report_lost_state(&self) -> io::Result<()> {
+        self.directory.set_marker(Marker::LostState)?;
+        self.has_lost_state.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// If `error` reports damage, stops the store and makes the next start rebuild the index. Returns `error`.
+    pub fn handle_index_error(&self, error: StorageError) -> StorageError {
+        self.handle_damage(error, &[Marker::RebuildIndex])
+    }
+
+    /// If `error` reports damage, sets `markers` for the next start and stops the store. Returns `error`.
+    pub fn handle_damage(&self, error: StorageError, markers: &[Marker]) -> StorageError {
+        if let StorageError::Damaged(reason) = &error {
+            tracing::error!(reason, "the store is damaged and must be opened again");
+            self.journal.set_failure(clone_error(&error));
+            if let Err(error) = markers.iter().try_for_each(|&marker| self.directory.set_marker(marker)) {
+                tracing::warn!(%error, "cannot record the damage for the next start");
+            }
+        }
+        error
+    }
+}
+
+/// The store's threads, which stop when the last handle is dropped.
+struct Workers {
+    shared: Arc<Shared>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Workers {
+    fn start(shared: &Arc<Shared>) -> io::Result<Self> {
+        let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
+        workers.spawn("store-sync", |shared| SyncWorker::run(&shared.journal, &shared.config))?;
+        workers.spawn("store-flush", Shared::run_flushes)?;
+        workers.spawn("store-compact", Shared::run_compactions)?;
+        Ok(workers)
+    }
+
+    fn spawn(&self, name: &'static str, run_worker: fn(&Shared)) -> io::Result<()> {
+        let shared = Arc::clone(&self.shared);
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            if catch_unwind(AssertUnwindSafe(|| run_worker(&shared))).is_err() {
+                shared.journal.set_failure(io::Error::other(format!("thread {name} panicked")).into());
+            }
+        })?;
+        self.threads.lock().push(thread);
+        Ok(())
+    }
+
+    fn stop(&self) {
+        let mut threads = self.threads.lock();
+        self.shared.flush_signal.request_stop();
+        self.shared.compaction_signal.request_stop();
+        self.shared.journal.start_close();
+        for thread in threads.drain(..) {
+            // A worker catches its own panic.
+            let _ = thread.join();
+            // The sync thread is first. Once it has exited, the flush thread must not wait for it.
+            self.shared.journal.set_failure(io::Error::other("the store is closed").into());
+        }
+        self.shared.directory.unlock();
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,174 @@
+//! Writes to buckets.
+
+use std::borrow::Cow;
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::{BucketId, Entry, SignedEntry, encode};
+use bucketlog_protocol::storage::{BucketUpdate, JournalSequence, NewEntries, StagedId};
+use bucketlog_protocol::{LogReader, Storage, StorageError};
+
+use crate::Store;
+use crate::anchor::hash_checkpoint;
+use crate::index::{EntryRow, HeadRow, Key};
+use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
+use crate::progress::build_input_error;
+use crate::record::{EntrySummary, RepairRecord, UpdateRecord};
+
+/// The most entries and blob bytes in one call. Both are far above the limits of a round.
+const MAX_WRITE_ENTRIES: usize = 1 << 20;
+const MAX_WRITE_BYTES: usize = 128 << 20;
+
+impl Storage for Store {
+    fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
+        check_write_size(entries.iter().map(|signed| &signed.entry))?;
+        let mut appender = self.shared.journal.start_append()?;
+        let position = appender.get_end();
+        for signed in entries {
+            appender.append_record(RecordKind::Entry, &(&signed.entry, &signed.signature));
+        }
+        Ok(StagedId { position, length: (appender.get_end() - position) as u32 })
+    }
+
+    fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
+        let shared = &*self.shared;
+        let record = UpdateRecord {
+            bucket: update.info.record.bucket,
+            previous_size: update.previous_end.frontier.size(),
+            previous_round: update.previous_checkpoint.round,
+            info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
+            entries: self.summarize_entries(update.entries)?,
+            checkpoint: update.checkpoint.map(Cow::Borrowed),
+            pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
+        };
+        // The common updates, a vote and a completed round, read nothing.
+        let needs_stored_head = record.info.is_some() || (record.checkpoint.is_none() && !record.entries.is_empty());
+        let stored_head = if needs_stored_head { shared.get_head(&record.bucket)? } else { None };
+        let is_new = record.info.is_some() && stored_head.is_none();
+        let head = (!record.is_pending_only()).then(|| HeadRow {
+            info: Cow::Borrowed(update.info),
+            end: update.previous_end.clone(),
+            checkpoint: *update.previous_checkpoint,
+            checkpoint_location: stored_head.and_then(|head| head.checkpoint_location),
+        });
+        let anchor_leaf = update.checkpoint.map(hash_checkpoint);
+
+        let mut state = shared.state.write();
+        let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
+        state.summary.bucket_count += u64::from(is_new);
+        match head {
+            Some(head) => state.apply_update(record, location, head, anchor_leaf),
+            None => state.apply_pending(record.bucket, record.pending),
+        }
+        if state.has_full_chunk() {
+            state.write_full_chunk(&mut shared.journal.start_append()?);
+        }
+        shared.schedule_flush(&state);
+        Ok(location.get_end())
+    }
+
+    fn request_sync(&mut self, sequence: JournalSequence) {
+        self.shared.journal.request_sync(sequence);
+    }
+
+    fn get_durable_sequence(&self) -> JournalSequence {
+        self.shared.journal.progress.get_durable_sequence()
+    }
+
+    fn has_capacity(&self) -> bool {
+        let (shared, journal) = (&*self.shared, &self.shared.journal);
+        let overload_flags = [&journal.is_disk_full, &shared.is_flush_behind, &shared.is_compaction_behind];
+        journal.available_bytes.load(Ordering::Relaxed) >= shared.config.min_free_bytes
+            && journal.get_unsynced_bytes() <= shared.config.max_unsynced_bytes
+            && !overload_flags.iter().any(|flag| flag.load(Ordering::Relaxed))
+            && journal.progress.check_failure().is_ok()
+    }
+}
+
+impl Store {
+    /// Replaces the stored copy of the bucket's entry at `sequence`. Returns false, and writes nothing, unless
+    /// `entry` is exactly the one that the log holds there.
+    pub fn repair_entry(&self, bucket: &BucketId, sequence: u64, entry: &Entry) -> Result<bool, StorageError> {
+        let shared = &*self.shared;
+        let key = Key::for_entry(shared.hasher.hash_bucket(bucket), sequence);
+        let id = entry.header.id();
+        let row = shared.get_row::<EntryRow>(&key)?;
+        let Some(row) = row.filter(|row| row.id == id && entry.verify_blob().is_ok()) else { return Ok(false) };
+        let mut state = shared.state.write();
+        let mut appender = shared.journal.start_append()?;
+        let location = appender.append_record(RecordKind::Entry, entry);
+        appender.append_record(RecordKind::Repair, &RepairRecord { bucket: *bucket, sequence, id, location });
+        drop(appender);
+        state.memtable.insert_row(key, &EntryRow { location, ..row });
+        shared.schedule_flush(&state);
+        Ok(true)
+    }
+
+    /// Forgets, as lost state, each pending value whose staged entries are damaged.
+    pub(crate) fn drop_damaged_pending(&self) -> Result<(), StorageError> {
+        for bucket in self.list_pending_buckets() {
+            let Some(pending) = self.shared.get_pending(&bucket)? else { continue };
+            match pending.list_staged().iter().try_for_each(|&staged| self.shared.read_staged(staged).map(drop)) {
+                Err(StorageError::Damaged(reason)) => tracing::error!(%bucket, reason, "a pending vote is lost"),
+                result => {
+                    result?;
+                    continue;
+                }
+            }
+            self.report_lost_state()?;
+            let Some(state) = self.load_bucket(&bucket)? else { continue };
+            self.clone().write_update(BucketUpdate {
+                info: &state.info,
+                is_info_changed: false,
+                previous_end: &state.end,
+                previous_checkpoint: &state.checkpoint,
+                entries: NewEntries::None,
+                checkpoint: None,
+                pending: None,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Journals copied entries, and locates staged ones.
+    fn summarize_entries(&self, entries: NewEntries<'_>) -> Result<Vec<EntrySummary>, StorageError> {
+        let summarize_entry = |entry: &Entry, location| EntrySummary {
+            id: entry.header.id(),
+            blob_length: entry.header.blob_length,
+            location,
+        };
+        match entries {
+            NewEntries::None => Ok(Vec::new()),
+            NewEntries::Copied(entries) => {
+                check_write_size(entries.iter())?;
+                let mut appender = self.shared.journal.start_append()?;
+                let append_entry = |entry| summarize_entry(entry, appender.append_record(RecordKind::Entry, entry));
+                Ok(entries.iter().map(append_entry).collect())
+            }
+            NewEntries::Staged(staged, entries) => {
+                let mut summaries = Vec::with_capacity(entries.len());
+                let mut position = staged.position;
+                for signed in entries {
+                    let length = (HEADER_BYTES + borsh::object_length(&(&signed.entry, &signed.signature))?) as u32;
+                    summaries.push(summarize_entry(&signed.entry, Location { position, length }));
+                    position += u64::from(length);
+                }
+                let length = position - staged.position;
+                if length != u64::from(staged.length) {
+                    return Err(build_input_error(format!("entries of {length} bytes are not those of {staged:?}")));
+                }
+                Ok(summaries)
+            }
+        }
+    }
+}
+
+fn check_write_size<'a>(entries: impl ExactSizeIterator<Item = &'a Entry>) -> Result<(), StorageError> {
+    let entry_count = entries.len();
+    let byte_count: usize = entries.map(|entry| entry.blob.len()).sum();
+    if entry_count > MAX_WRITE_ENTRIES || byte_count > MAX_WRITE_BYTES {
+        return Err(build_input_error(format!(
+            "{entry_count} entries of {byte_count} bytes exceed {MAX_WRITE_ENTRIES} entries or {MAX_WRITE_BYTES} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! A data directory with a file layer that injects faults.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bucketlog_proof::{NetworkId, PublicKey};
+use bucketlog_store::{DiskLayer, FileLayer, SegmentFile, Store, StoreConfig};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+#[derive(Debug, Default)]
+pub struct Faults {
+    /// Syncs fail after this many more. Of the unsynced writes, only the sectors that `tear_seed` selects persist.
+    pub remaining_sync_count: Option<u32>,
+    pub tear_seed: Option<u64>,
+    pub is_sync_blocked: bool,
+    pub write_error: Option<io::ErrorKind>,
+    pub available_bytes: Option<u64>,
+}
+
+/// Holds writes in memory until they are synced.
+#[derive(Clone, Debug, Default)]
+struct FaultLayer(Arc<Mutex<Faults>>);
+
+impl FileLayer for FaultLayer {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        Ok(Box::new(FaultFile { file: DiskLayer.create_segment(path)?, faults: self.0.clone(), writes: Vec::new() }))
+    }
+
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(self.0.lock().unwrap().available_bytes.unwrap_or(u64::MAX))
+    }
+}
+
+struct FaultFile {
+    file: Box<dyn SegmentFile>,
+    faults: Arc<Mutex<Faults>>,
+    writes: Vec<(Vec<u8>, u64)>,
+}
+
+impl SegmentFile for FaultFile {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if let Some(kind) = self.faults.lock().unwrap().write_error {
+            return Err(kind.into());
+        }
+        self.writes.push((bytes.to_vec(), offset));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        wait_until(|| !self.faults.lock().unwrap().is_sync_blocked);
+        let mut faults = self.faults.lock().unwrap();
+        if faults.remaining_sync_count != Some(0) {
+            faults.remaining_sync_count = faults.remaining_sync_count.map(|count| count - 1);
+            return self.writes.drain(..).try_for_each(|(bytes, offset)| self.file.write_at(&bytes, offset));
+        }
+        if let Some(mut random) = faults.tear_seed.map(StdRng::seed_from_u64) {
+            let probability = [0.5, 0.95, 1.0][random.random_range(0..3)];
+            for (bytes, offset) in &self.writes {
+                for (index, sector) in bytes.chunks(512).enumerate().filter(|_| random.random_bool(probability)) {
+                    self.file.write_at(sector, offset + 512 * index as u64)?;
+                }
+            }
+        }
+        self.writes.clear();
+        Err(io::Error::other("injected sync failure"))
+    }
+}
+
+pub struct TestDisk {
+    pub config: StoreConfig,
+    layer: FaultLayer,
+    _directory: TempDir,
+}
+
+impl TestDisk {
+    /// Uses small segments and frequent flushes.
+    pub fn new() -> Self {
+        let (directory, layer) = (TempDir::new().unwrap(), FaultLayer::default());
+        let config = StoreConfig {
+            segment_bytes: 128 << 10,
+            memtable_bytes: 24 << 10,
+            file_layer: Arc::new(layer.clone()),
+            ..StoreConfig::new(directory.path().join("data"), NetworkId([1; 32]), PublicKey([2; 32]))
+        };
+        Self { config, layer, _directory: directory }
+    }
+
+    /// Uses one segment for each boot, and never flushes the index.
+    pub fn without_flushes() -> Self {
+        let mut disk = Self::new();
+        (disk.config.segment_bytes, disk.config.memtable_bytes) = (1 << 30, 1 << 30);
+        disk
+    }
+
+    /// Clears all faults and opens the store.
+    pub fn open_store(&self) -> Store {
+        *self.lock_faults() = Faults::default();
+        Store::open(self.config.clone()).unwrap()
+    }
+
+    pub fn lock_faults(&self) -> MutexGuard<'_, Faults> {
+        self.layer.0.lock().unwrap()
+    }
+
+    /// Stops `store` and discards all of its unsynced writes.
+    pub fn cut_power(&self, store: &Store) {
+        self.lock_faults().remaining_sync_count = Some(0);
+        store.close();
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.config.directory.join(name)
+    }
+
+    /// Lists the files below `name`, in order.
+    pub fn list_files(&self, name: &str) -> Vec<PathBuf> {
+        list_files(&self.get_path(name))
+    }
+
+    /// Returns the contents of the files below `name`.
+    pub fn back_up(&self, name: &str) -> Backup {
+        let files = self.list_files(name).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+        Backup { directory: self.get_path(name), files }
+    }
+
+    /// Flips a bit of the last copy of `pattern` in the journal.
+    pub fn damage_pattern(&self, pattern: &[u8]) {
+        let find_pattern = |path: PathBuf| {
+            Some((fs::read(&path).unwrap().windows(pattern.len()).rposition(|window| window == pattern)?, path))
+        };
+        let (offset, path) = self.list_files("journal").into_iter().rev().find_map(find_pattern).unwrap();
+        flip_bit(&path, offset, 0);
+    }
+}
+
+pub struct Backup {
+    directory: PathBuf,
+    files: Vec<(Vec<u8>, PathBuf)>,
+}
+
+impl Backup {
+    pub fn restore(&self) {
+        fs::remove_dir_all(&self.directory).unwrap();
+        for (bytes, path) in &self.files {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+pub fn flip_bit(path: &Path, offset: usize, bit: u8) {
+    use std::os::unix::fs::FileExt;
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset as u64).unwrap();
+}
+
+#[track_caller]
+pub fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "the condition did not hold within 120 s");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    if !path.is_dir() {
+        return vec![path.to_owned()];
+    }
+    let mut paths: Vec<_> = fs::read_dir(path).unwrap().flat_map(|entry| list_files(&entry.unwrap().path())).collect();
+    paths.sort();
+    paths
+}

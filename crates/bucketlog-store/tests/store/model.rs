@@ -1,0 +1,196 @@
+//! An in-memory model of a bucket. It applies each change to itself and to a store, and compares the two.
+
+use bucketlog_proof::mmr::{prove_inclusion, verify_inclusion};
+use bucketlog_proof::*;
+use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId};
+use bucketlog_protocol::{LogReader, Pending, Storage, StorageError};
+use bucketlog_store::Store;
+
+#[derive(Clone)]
+pub struct ModelBucket {
+    pub id: BucketId,
+    pub state: BucketState,
+    pub entries: Vec<Entry>,
+    pub checkpoints: Vec<SignedCheckpoint>,
+    pub staged: Option<(StagedId, Vec<SignedEntry>)>,
+    pub is_created: bool,
+    /// The sequence number of the last update.
+    pub sequence: JournalSequence,
+}
+
+impl ModelBucket {
+    pub fn new(index: u32) -> Self {
+        let owner = PublicKey([9; 32]);
+        let id = BucketId::derive(&owner, index);
+        let primaries = Primaries([2, 3, 4].map(|byte| PublicKey([byte; 32])));
+        let record = BucketRecord { bucket: id, owner, epoch: 0, primaries };
+        let info = BucketInfo { record, policy: Policy::default(), incarnation: 1 };
+        let state =
+            BucketState { info, end: LogPosition::default(), checkpoint: Checkpoint::initial(id), pending: None };
+        Self { id, state, entries: Vec::new(), checkpoints: Vec::new(), staged: None, is_created: false, sequence: 0 }
+    }
+
+    /// Returns the next entries. Their contents depend only on the bucket, their sequence number and their length.
+    pub fn build_entries(&self, blob_lengths: &[usize]) -> Vec<Entry> {
+        let build_entry = |(sequence, &length): (usize, &usize)| {
+            let mut output = blake3::Hasher::new().update(&self.id.0).update(&sequence.to_le_bytes()).finalize_xof();
+            let (mut write_id, mut blob) = (WriteId([0; 16]), vec![0; length]);
+            output.fill(&mut write_id.0);
+            output.fill(&mut blob);
+            Entry::new(self.id, EntryKind::Blob, write_id, self.state.info.record.owner, blob.into()).unwrap()
+        };
+        (self.entries.len()..).zip(blob_lengths).map(build_entry).collect()
+    }
+
+    pub fn vote(&mut self, store: &mut Store, blob_lengths: &[usize]) -> Result<(), StorageError> {
+        let signature = WriterSignature { inclusion: build_path(1), signature: Signature([5; 64]) };
+        let sign_entry = |entry| SignedEntry { entry, signature: signature.clone() };
+        let entries: Vec<_> = self.build_entries(blob_lengths).into_iter().map(sign_entry).collect();
+        let staged = store.stage_entries(&self.id, &entries)?;
+        self.write_update(store, None, NewEntries::None, false, Some((staged, entries)))
+    }
+
+    /// Appends the staged entries, if any, with a checkpoint.
+    pub fn commit(&mut self, store: &mut Store) -> Result<(), StorageError> {
+        let staged = self.staged.clone();
+        let entries = staged.as_ref().map_or(NewEntries::None, |(id, entries)| NewEntries::Staged(*id, entries));
+        self.write_update(store, None, entries, true, None)
+    }
+
+    pub fn save(&mut self, store: &mut Store, blob_lengths: &[usize]) {
+        self.vote(store, blob_lengths).unwrap();
+        self.commit(store).unwrap();
+    }
+
+    pub fn copy(
+        &mut self,
+        store: &mut Store,
+        blob_lengths: &[usize],
+        has_checkpoint: bool,
+    ) -> Result<(), StorageError> {
+        self.write_update(store, None, NewEntries::Copied(&self.build_entries(blob_lengths)), has_checkpoint, None)
+    }
+
+    pub fn set_incarnation(&mut self, store: &mut Store, incarnation: u32) -> Result<(), StorageError> {
+        let info = BucketInfo { incarnation, ..self.state.info.clone() };
+        self.write_update(store, Some(info), NewEntries::None, false, self.staged.clone())
+    }
+
+    /// Forgets the entries and checkpoints that `state`, an earlier state of the bucket, does not have.
+    pub fn roll_back(&mut self, state: Option<BucketState>) {
+        self.is_created = state.is_some();
+        self.state = state.unwrap_or_else(|| BucketState {
+            info: self.state.info.clone(),
+            end: LogPosition::default(),
+            checkpoint: Checkpoint::initial(self.id),
+            pending: None,
+        });
+        self.entries.truncate(self.state.end.frontier.size() as usize);
+        self.checkpoints.truncate(self.state.checkpoint.round as usize);
+        self.staged = None;
+    }
+
+    /// Compares every read with the model. Panics on a wrong answer, and returns the first error.
+    pub fn verify(&self, store: &Store) -> Result<(), StorageError> {
+        assert_eq!(store.load_bucket(&self.id)?, self.is_created.then(|| self.state.clone()));
+        assert_eq!(store.get_checkpoint(&self.id)?.as_ref(), self.checkpoints.last());
+        assert_eq!(store.find_entry(&self.id, &self.build_entries(&[1])[0].header.id())?, None);
+        if let Some((staged, entries)) = &self.staged {
+            assert_eq!(&store.read_staged(*staged)?, entries);
+        }
+        let (size, root) = (self.entries.len() as u64, self.state.end.frontier.root());
+        let mut stored_entries = Vec::new();
+        while (stored_entries.len() as u64) < size {
+            stored_entries.extend(store.read_entries(&self.id, stored_entries.len() as u64..size, 20_000)?);
+        }
+        let mut byte_offset = 0;
+        for (sequence, (entry, stored)) in (0..).zip(self.entries.iter().zip(stored_entries)) {
+            assert_eq!((&stored.entry, stored.byte_offset), (entry, byte_offset));
+            let entry_id = entry.header.id();
+            assert_eq!(store.find_entry(&self.id, &entry_id)?, Some(sequence));
+            let leaf_hash = Leaf { bucket: self.id, sequence, byte_offset, entry_id }.hash();
+            let path = prove_inclusion(sequence, size, |node| store.get_node(&self.id, node))?;
+            verify_inclusion(leaf_hash, sequence, size, &path, &root).unwrap();
+            byte_offset += entry.blob.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub fn verify_earliest_checkpoints(&self, store: &Store) {
+        for sequence in 0..=self.entries.len() as u64 {
+            let expected = self.checkpoints.iter().find(|signed| signed.checkpoint.size > sequence);
+            let actual = store.find_earliest_checkpoint(&self.id, sequence).unwrap();
+            assert_eq!(actual.as_ref().map(|stored| &stored.signed), expected);
+        }
+    }
+
+    fn write_update(
+        &mut self,
+        store: &mut Store,
+        new_info: Option<BucketInfo>,
+        entries: NewEntries<'_>,
+        has_checkpoint: bool,
+        staged: Option<(StagedId, Vec<SignedEntry>)>,
+    ) -> Result<(), StorageError> {
+        let new_entries = match entries {
+            NewEntries::None => Vec::new(),
+            NewEntries::Staged(_, entries) => entries.iter().map(|signed| signed.entry.clone()).collect(),
+            NewEntries::Copied(entries) => entries.to_vec(),
+        };
+        let mut state = self.state.clone();
+        for entry in &new_entries {
+            state.end.append_entry(self.id, entry.header.id(), entry.header.blob_length, |_, _| ());
+        }
+        if has_checkpoint {
+            let (size, byte_count, root) = (state.end.frontier.size(), state.end.byte_count, state.end.frontier.root());
+            state.checkpoint =
+                Checkpoint { round: state.checkpoint.round + 1, size, byte_count, root, ..state.checkpoint };
+        }
+        let checkpoint = has_checkpoint.then(|| build_signed_checkpoint(state.checkpoint));
+        let is_info_changed = new_info.is_some() || !self.is_created;
+        state.info = new_info.unwrap_or(state.info);
+        state.pending = staged.as_ref().map(|(id, _)| Pending::from_staged(vec![*id]));
+        self.sequence = store.write_update(BucketUpdate {
+            info: &state.info,
+            is_info_changed,
+            previous_end: &self.state.end,
+            previous_checkpoint: &self.state.checkpoint,
+            entries,
+            checkpoint: checkpoint.as_ref(),
+            pending: state.pending.as_ref(),
+        })?;
+        (self.state, self.staged, self.is_created) = (state, staged, true);
+        self.entries.extend(new_entries);
+        self.checkpoints.extend(checkpoint);
+        Ok(())
+    }
+}
+
+/// Creates `bucket_count` buckets, and saves `round_count` durable rounds of two entries to each.
+pub fn fill_buckets(store: &mut Store, bucket_count: u32, round_count: usize) -> Vec<ModelBucket> {
+    let mut buckets: Vec<_> = (0..bucket_count).map(ModelBucket::new).collect();
+    for _ in 0..round_count {
+        buckets.iter_mut().for_each(|bucket| bucket.save(store, &[100, 700]));
+        store.sync_journal().unwrap();
+    }
+    buckets
+}
+
+pub fn verify_buckets(buckets: &[ModelBucket], store: &Store) -> Result<(), StorageError> {
+    buckets.iter().try_for_each(|bucket| bucket.verify(store))
+}
+
+/// The store does not verify signatures. These repeat the root, so that a test can find them in the journal.
+fn build_signed_checkpoint(checkpoint: Checkpoint) -> SignedCheckpoint {
+    let signatures = [2, 3].map(|byte| StatementSignature {
+        signer: PublicKey([byte; 32]),
+        position: BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: checkpoint.round },
+        inclusion: build_path(2),
+        signature: Signature(std::array::from_fn(|index| checkpoint.root.0[index % 32] ^ byte)),
+    });
+    SignedCheckpoint { checkpoint, signatures }
+}
+
+fn build_path(length: u32) -> InclusionPath {
+    InclusionPath { index: 0, size: 1 << length, path: vec![Digest([7; 32]); length as usize] }
+}
