@@ -36,7 +36,16 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, VerifyError> {
 
 /// Returns `SHA-256(domain || 0x00 || encoding of value)`.
 pub fn hash_tagged(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
-    let mut writer = HashWriter(Sha256::new_with_prefix(domain).chain_update([0]));
+    finish_hash(Sha256::new_with_prefix(domain).chain_update([0]), value)
+}
+
+/// Returns `hash_leaf(&encode(value))` without allocating.
+pub(crate) fn hash_encoded_leaf(value: &impl BorshSerialize) -> Digest {
+    finish_hash(Sha256::new_with_prefix([0]), value)
+}
+
+fn finish_hash(hasher: Sha256, value: &(impl BorshSerialize + ?Sized)) -> Digest {
+    let mut writer = HashWriter(hasher);
     value.serialize(&mut writer).expect("writing to a hasher cannot fail");
     Digest(writer.0.finalize().into())
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::hash_tagged;
+use crate::encoding::{hash_encoded_leaf, hash_tagged};
 use crate::error::{check_field, check_limit};
 use crate::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE};
 use crate::mmr::hash_leaf;
@@ -91,7 +91,8 @@ pub struct SignedEntry {
 }
 
 impl SignedEntry {
-    /// Signs `entries` with one signature. `key` must be the writer that each header names.
+    /// Signs up to [`MAX_ENTRIES_PER_SIGNATURE`] `entries` with one signature.
+    /// `key` must be the writer that each header names.
     pub fn sign_entries(entries: Vec<Entry>, key: &SigningKey, network: &NetworkId) -> Vec<Self> {
         let tree = build_entry_tree(entries.iter().map(|entry| entry.header.id()));
         let signature = key.sign_digest(&hash_entry_list(network, tree.size(), &tree.root()));
@@ -144,6 +145,6 @@ impl Leaf {
     }
 
     pub fn hash(&self) -> Digest {
-        hash_leaf(&self.to_bytes())
+        hash_encoded_leaf(&(Self::VERSION, self))
     }
 }

@@ -34,7 +34,7 @@ pub fn check_field<T: PartialEq + std::fmt::Debug>(
     if expected == actual {
         return Ok(());
     }
-    Err(VerifyError::FieldMismatch { field, expected: format!("{expected:?}"), actual: format!("{actual:?}") })
+    Err(VerifyError::FieldMismatch { field, expected: format!("{expected:#?}"), actual: format!("{actual:#?}") })
 }
 
 /// Returns [`VerifyError::LimitExceeded`] if `actual > limit`.

@@ -30,9 +30,10 @@ macro_rules! define_id {
             }
         }
 
+        /// Prints the first 12 digits, or all digits with `{:#?}`.
         impl fmt::Debug for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, "{self:.12}")
+                if formatter.alternate() { write!(formatter, "{self}") } else { write!(formatter, "{self:.12}") }
             }
         }
 

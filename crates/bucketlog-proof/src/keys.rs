@@ -1,14 +1,42 @@
 //! Ed25519 signing and verification. Every signature covers a 32-byte domain-separated digest.
 //!
-//! Verification follows ZIP-215, under which batch and single verification accept the same signatures.
+//! Verification follows ZIP-215, under which batch and single verification accept the same signatures. It also
+//! rejects small-order public keys, for which anyone can sign. `journal/signatures.md` compares the libraries.
 
 use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use hex_literal::hex;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter};
 
 use crate::{Digest, PublicKey, Signature, VerifyError};
+
+/// Larger batches are no cheaper per signature, and one invalid signature wastes the work of its whole batch.
+const MAX_BATCH_SIGNATURES: usize = 256;
+const CACHE_SHARD_COUNT: usize = 8;
+
+/// The y coordinates of the eight points of small order, and the two non-canonical encodings among them.
+const SMALL_ORDER_COORDINATES: [[u8; 32]; 7] = [
+    hex!("0000000000000000000000000000000000000000000000000000000000000000"),
+    hex!("0100000000000000000000000000000000000000000000000000000000000000"),
+    hex!("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"),
+    hex!("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"),
+    hex!("ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    hex!("edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    hex!("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+];
+
+impl PublicKey {
+    /// Returns true if the key has no secret. No signature by such a key is valid.
+    pub fn is_small_order(&self) -> bool {
+        let mut coordinate = self.0;
+        coordinate[31] &= 0x7f;
+        SMALL_ORDER_COORDINATES.contains(&coordinate)
+    }
+}
 
 /// A secret key. Clones share it.
 #[derive(Clone)]
@@ -62,32 +90,44 @@ pub struct DirectVerifier;
 
 impl SignatureVerifier for DirectVerifier {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
-        VerificationKey::try_from(signed.signer.0)
-            .and_then(|key| key.verify(&signed.signature.0.into(), &signed.digest.0))
-            .map_err(|_| VerifyError::InvalidSignature { signer: signed.signer })
+        let is_valid = !signed.signer.is_small_order()
+            && VerificationKey::try_from(signed.signer.0)
+                .is_ok_and(|key| key.verify(&signed.signature.0.into(), &signed.digest.0).is_ok());
+        if is_valid { Ok(()) } else { Err(VerifyError::InvalidSignature { signer: signed.signer }) }
     }
 }
 
 /// Remembers recent valid signatures, because one batch signature covers many statements.
 #[derive(Debug)]
 pub struct CachingVerifier {
-    valid: quick_cache::sync::Cache<SignedDigest, ()>,
+    valid: Cache<SignedDigest, ()>,
 }
 
 impl CachingVerifier {
+    /// Creates a verifier that remembers about the last `capacity` signatures.
     pub fn new(capacity: usize) -> Self {
-        Self { valid: quick_cache::sync::Cache::new(capacity) }
+        // Eviction must be first-in, first-out. By default, a full cache leaves 3% of its capacity to new items,
+        // and evicts preloaded signatures before they are used.
+        let options = OptionsBuilder::new()
+            .weight_capacity(capacity as u64)
+            .estimated_items_capacity(capacity)
+            .shards(CACHE_SHARD_COUNT)
+            .hot_allocation(0.0)
+            .ghost_allocation(0.0)
+            .build()
+            .expect("the capacity is set");
+        Self { valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()) }
     }
 
-    /// Verifies `signatures` as one batch and caches them if all are valid.
+    /// Verifies `signatures` in batches, caches each batch that is entirely valid, and clears the list.
     ///
     /// This is an optimization: callers still call `verify_signature`, which finds the invalid ones.
     pub fn preload_signatures(&self, signatures: &mut Vec<SignedDigest>) {
         signatures.retain(|signed| !self.valid.contains_key(signed));
         signatures.sort_unstable();
         signatures.dedup();
-        if signatures.len() > 1 && is_batch_valid(signatures) {
-            signatures.iter().for_each(|signed| self.insert_valid(*signed));
+        for batch in signatures.chunks(MAX_BATCH_SIGNATURES).filter(|batch| is_batch_valid(batch)) {
+            batch.iter().for_each(|signed| self.insert_valid(*signed));
         }
         signatures.clear();
     }
@@ -108,12 +148,47 @@ impl SignatureVerifier for CachingVerifier {
     }
 }
 
-/// Returns true if all of `signatures` are valid. It costs a fraction of checking each one.
+/// Returns true if all of `signatures` are valid. It costs 25% to 85% of checking each one.
 pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
+    if signatures.len() < 2 {
+        return signatures.iter().all(|signed| DirectVerifier.verify_signature(signed).is_ok());
+    }
     let mut verifier = batch::Verifier::new();
     for signed in signatures {
+        if signed.signer.is_small_order() {
+            return false;
+        }
         let signature = ed25519_zebra::Signature::from(signed.signature.0);
         verifier.queue((VerificationKeyBytes::from(signed.signer.0), signature, &signed.digest.0));
     }
     verifier.verify(rand::rng()).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sign_digests(count: usize) -> Vec<SignedDigest> {
+        let key = SigningKey::from_seed(&[1; 32]);
+        let sign = |digest| SignedDigest { signer: key.public_key(), digest, signature: key.sign_digest(&digest) };
+        (0..count).map(|index| sign(crate::mmr::hash_leaf(&index.to_le_bytes()))).collect()
+    }
+
+    #[test]
+    fn full_cache_keeps_preloaded_signatures() {
+        let verifier = CachingVerifier::new(4096);
+        for batch in sign_digests(8192).chunks(1024) {
+            verifier.preload_signatures(&mut batch.to_vec());
+            assert_eq!(batch.iter().filter(|signed| verifier.valid.contains_key(*signed)).count(), batch.len());
+        }
+    }
+
+    #[test]
+    fn invalid_signature_affects_only_its_own_batch() {
+        let verifier = CachingVerifier::new(4096);
+        let mut signatures = sign_digests(3 * MAX_BATCH_SIGNATURES);
+        signatures[0].signature.0[40] ^= 1;
+        verifier.preload_signatures(&mut signatures);
+        assert_eq!(verifier.valid.len(), 2 * MAX_BATCH_SIGNATURES);
+    }
 }

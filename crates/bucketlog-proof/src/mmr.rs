@@ -193,11 +193,14 @@ pub fn verify_consistency(
 
 /// Like [`verify_consistency`], but also accepts the empty tree, which is a prefix of every tree.
 pub fn verify_prefix(old: (u64, &Digest), new: (u64, &Digest), path: &[Digest]) -> Result<(), VerifyError> {
-    if old.0 == 0 {
-        verify_consistency((1, old.1), (1, &get_empty_root()), path)
-    } else {
-        verify_consistency(old, new, path)
+    if old.0 > 0 {
+        return verify_consistency(old, new, path);
     }
+    if !path.is_empty() {
+        return Err(VerifyError::PathLength { actual: path.len() });
+    }
+    check_root(old.1, get_empty_root())?;
+    if new.0 == 0 { check_root(new.1, get_empty_root()) } else { Ok(()) }
 }
 
 /// Returns [`VerifyError::RootMismatch`] unless the roots are equal.

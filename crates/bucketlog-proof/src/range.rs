@@ -40,15 +40,21 @@ pub struct LogRange {
 
 impl LogRange {
     /// Checks that `entries`, blobs included, are the log's entries from `first_sequence` on.
-    /// Returns the position after them.
+    /// Returns the position after them. Only a range that starts at the end of the log may be empty.
     pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
         check_field("first sequence", first_sequence, self.start.frontier.size())?;
         self.start.frontier.check_peak_count()?;
         let available_count = checkpoint.checkpoint().size.saturating_sub(first_sequence);
-        check_limit("entry count", self.entries.len(), available_count as usize)?;
+        check_limit("entry count", self.entries.len(), available_count.try_into().unwrap_or(usize::MAX))?;
+        // Leaves authenticate `start.byte_count`. Without a leaf, only the checkpoint can.
+        if self.entries.is_empty() {
+            check_field("first sequence of an empty range", checkpoint.checkpoint().size, first_sequence)?;
+            check_field("byte count", checkpoint.checkpoint().byte_count, self.start.byte_count)?;
+        }
         let bucket = checkpoint.checkpoint().bucket;
         let mut end = self.start.clone();
         for entry in &self.entries {
+            check_field("bucket", &bucket, &entry.header.bucket)?;
             entry.verify_blob()?;
             end.append_entry(bucket, entry.header.id(), entry.header.blob_length, |_, _| ());
         }

@@ -3,10 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::mmr::{hash_leaf, verify_inclusion};
+use crate::encoding::hash_encoded_leaf;
+use crate::mmr::verify_inclusion;
 use crate::{
     BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, ProviderId, PublicKey, RoundValue, Signature,
-    SignatureVerifier, SignedDigest, VerifyError, encode,
+    SignatureVerifier, SignedDigest, VerifyError,
 };
 
 /// The three providers that hold a bucket during one epoch.
@@ -85,7 +86,7 @@ impl Record {
 
     /// Returns the hash of the record's leaf in the ledger's history.
     pub fn hash_leaf(&self, time_ms: u64) -> Digest {
-        hash_leaf(&encode(&(Self::VERSION, time_ms, self)))
+        hash_encoded_leaf(&(Self::VERSION, time_ms, self))
     }
 }
 

@@ -3,11 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::hash_tagged;
-use crate::mmr::hash_leaf;
+use crate::encoding::{hash_encoded_leaf, hash_tagged};
 use crate::{
     Checkpoint, Digest, InclusionPath, MerkleTree, NetworkId, ProviderId, RoundValue, Signature, SignatureVerifier,
-    SignedDigest, SigningKey, VerifyError, encode,
+    SignedDigest, SigningKey, VerifyError,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -22,7 +21,7 @@ pub enum Statement {
 
 impl Statement {
     fn hash(&self) -> Digest {
-        hash_leaf(&encode(self))
+        hash_encoded_leaf(self)
     }
 }
 

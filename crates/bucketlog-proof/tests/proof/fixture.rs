@@ -1,0 +1,133 @@
+//! A deterministic network with one bucket of seven entries.
+
+use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::mmr::{hash_leaf, prove_consistency};
+use bucketlog_proof::record::LedgerHead;
+use bucketlog_proof::*;
+
+pub const ENTRY_COUNT: usize = 7;
+pub const TIME_MS: u64 = 1_800_000_000_000;
+pub const POSITION: BatchPosition = BatchPosition { incarnation: 1, boot_id: 77, journal_sequence: 12 };
+
+pub fn derive_key(seed: u8) -> SigningKey {
+    SigningKey::from_seed(&[seed; 32])
+}
+
+pub struct Fixture {
+    pub genesis: Genesis,
+    pub network: NetworkId,
+    pub owner: SigningKey,
+    pub providers: [SigningKey; 3],
+    pub record: BucketRecord,
+    pub entries: Vec<Entry>,
+    pub checkpoint: Checkpoint,
+    /// The position before each entry, and after the last.
+    positions: Vec<LogPosition>,
+    tree: MerkleTree,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let create_node =
+            |seed| LedgerNode { key: derive_key(seed).public_key(), address: format!("ledger-{seed}:7000") };
+        let genesis = Genesis { ledger_nodes: (0..5).map(create_node).collect(), window: WindowConfig::default() };
+        let (owner, providers) = (derive_key(20), [10, 11, 12].map(derive_key));
+        let bucket = BucketId::derive(&owner.public_key(), 0);
+        let primaries = Primaries(providers.each_ref().map(SigningKey::public_key));
+        let create_entry = |index: u8| {
+            let blob = vec![index; usize::from(index)].into();
+            Entry::new(bucket, EntryKind::Blob, WriteId([index; 16]), owner.public_key(), blob).unwrap()
+        };
+        let entries: Vec<Entry> = (0..ENTRY_COUNT as u8).map(create_entry).collect();
+        let (mut end, mut positions, mut leaf_hashes) = (LogPosition::default(), Vec::new(), Vec::new());
+        for Entry { header, .. } in &entries {
+            positions.push(end.clone());
+            let collect_leaf = |node: NodeId, hash| leaf_hashes.extend((node.level == 0).then_some(hash));
+            end.append_entry(bucket, header.id(), header.blob_length, collect_leaf);
+        }
+        let (size, root, byte_count) = (end.frontier.size(), end.frontier.root(), end.byte_count);
+        positions.push(end);
+        Self {
+            network: genesis.network_id(),
+            genesis,
+            record: BucketRecord { bucket, owner: owner.public_key(), epoch: 0, primaries },
+            owner,
+            providers,
+            entries,
+            checkpoint: Checkpoint { round: 1, size, root, byte_count, ..Checkpoint::initial(bucket) },
+            positions,
+            tree: MerkleTree::new(leaf_hashes),
+        }
+    }
+
+    /// Signs `statement` as the second of a batch of three.
+    pub fn sign_statement(&self, statement: Statement, key: &SigningKey) -> StatementSignature {
+        let other = Statement::Checkpoint(Checkpoint::initial(BucketId([9; 32])));
+        StatementSignature::sign_statements([other, statement, other].iter(), key, &self.network, POSITION).remove(1)
+    }
+
+    pub fn sign_checkpoint(&self, signers: [&SigningKey; 2]) -> SignedCheckpoint {
+        let signatures = signers.map(|key| self.sign_statement(Statement::Checkpoint(self.checkpoint), key));
+        SignedCheckpoint { checkpoint: self.checkpoint, signatures }
+    }
+
+    pub fn get_signed_checkpoint(&self) -> SignedCheckpoint {
+        self.sign_checkpoint([&self.providers[0], &self.providers[2]])
+    }
+
+    pub fn verify_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, VerifyError> {
+        signed.verify(&self.network, &self.record.bucket, &self.record.primaries, &DirectVerifier)
+    }
+
+    /// Commits `record` as the third of five records.
+    pub fn prove_record(&self, record: Record) -> RecordProof {
+        let hash_record = |index| if index == 2 { record.hash_leaf(TIME_MS) } else { hash_leaf(&[index]) };
+        let tree = MerkleTree::new((0..5).map(hash_record).collect());
+        let head = LedgerHead { size: tree.size().into(), root: tree.root() };
+        let signature = derive_key(3).sign_digest(&head.signing_digest(&self.network));
+        let path = tree.prove_inclusion(2).path;
+        RecordProof { record, time_ms: TIME_MS, index: 2, path, head, node_index: 3, signature }
+    }
+
+    pub fn prove_entry(&self, index: usize) -> EntryProof {
+        let byte_offset = self.positions[index].byte_count;
+        EntryProof { sequence: index as u64, byte_offset, path: self.tree.prove_inclusion(index).path }
+    }
+
+    pub fn prove_range(&self, start: usize, end: usize) -> LogRange {
+        let Ok(path) = prove_consistency(end as u64, ENTRY_COUNT as u64, |node| self.tree.get_node(node));
+        LogRange { start: self.positions[start].clone(), entries: self.entries[start..end].to_vec(), path }
+    }
+
+    pub fn sign_receipt(&self, index: usize, proposer: &SigningKey) -> Receipt {
+        let tree = build_entry_tree(self.entries.iter().map(|entry| entry.header.id()));
+        let proposal = Proposal {
+            bucket: self.record.bucket,
+            epoch: 0,
+            round: 1,
+            proposer: proposer.public_key(),
+            parent: Checkpoint::initial(self.record.bucket).digest(),
+            entry_count: tree.size(),
+            entries_root: tree.root(),
+            time_ms: TIME_MS,
+        };
+        let signature = self.sign_statement(Statement::Vote(proposal.to_value()), proposer);
+        Receipt { proposal, signature, inclusion: tree.prove_inclusion(index) }
+    }
+
+    pub fn build_proof_file(&self, index: usize) -> ProofFile {
+        let checkpoint = self.get_signed_checkpoint();
+        let tree = MerkleTree::new(vec![hash_leaf(&checkpoint.digest().0), hash_leaf(b"a"), hash_leaf(b"b")]);
+        let provider = self.providers[0].public_key();
+        let anchor = AnchorRecord { provider, position: POSITION, checkpoint_count: tree.size(), root: tree.root() };
+        let anchor =
+            AnchorProof { inclusion: tree.prove_inclusion(0), record: self.prove_record(Record::Anchor(anchor)) };
+        let (header, record) = (self.entries[index].header.clone(), self.prove_record(Record::Bucket(self.record)));
+        ProofFile::new(self.network, header, self.prove_entry(index), checkpoint, record, Some(anchor))
+    }
+
+    pub fn build_receipt_file(&self, index: usize) -> ReceiptFile {
+        let (header, record) = (self.entries[index].header.clone(), self.prove_record(Record::Bucket(self.record)));
+        ReceiptFile::new(self.network, header, self.sign_receipt(index, &self.providers[1]), record)
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the crate's public API.
+
+mod files;
+mod fixture;
+mod formats;
+mod mmr;
+mod signatures;
+mod vectors;
