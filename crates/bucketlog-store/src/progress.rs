@@ -76,5 +76,5 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
 pub(crate) fn is_data_unreadable(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+        || error.raw_os_error() == Some(nix::libc::EIO)
 }

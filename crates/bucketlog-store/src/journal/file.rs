@@ -6,6 +6,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+#[cfg(target_os = "linux")]
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
 use super::batch::BLOCK_BYTES;
 use crate::directory::sync_directory;
 
@@ -39,8 +42,8 @@ impl FileLayer for DiskLayer {
     }
 
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        let statistics = nix::sys::statvfs::statvfs(directory)?;
+        Ok((statistics.blocks_available() as u64).saturating_mul(statistics.fragment_size() as u64))
     }
 }
 
@@ -62,8 +65,8 @@ impl SegmentFile for DiskFile {
 
 #[cfg(target_os = "linux")]
 fn open_direct(path: &Path) -> Option<File> {
-    use rustix::fs::{Mode, OFlags};
-    rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
+    use std::os::unix::fs::OpenOptionsExt;
+    File::options().write(true).custom_flags(nix::libc::O_DIRECT).open(path).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -74,7 +77,7 @@ fn open_direct(_path: &Path) -> Option<File> {
 /// Turns off read-ahead, which could cache blocks that a direct write is about to replace.
 pub(crate) fn disable_read_ahead(_file: &File) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::Random)?;
+    posix_fadvise(_file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
     Ok(())
 }
 
@@ -82,6 +85,6 @@ pub(crate) fn disable_read_ahead(_file: &File) -> io::Result<()> {
 pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
     file.sync_data()?;
     #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
     Ok(())
 }

@@ -1,0 +1,264 @@
+//! Measures the storage calls of one replica write to an idle bucket, on real files with real syncs.
+//!
+//! `cargo bench -p bucketlog-store --bench write_path -- --help` lists the options.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bucketlog_proof::mmr::prove_inclusion;
+use bucketlog_proof::*;
+use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, NewEntries};
+use bucketlog_protocol::{LogReader, Pending, Storage};
+use bucketlog_store::{DiskLayer, FileLayer, SegmentFile, Store, StoreConfig, StoreStatistics};
+use bytes::Bytes;
+use clap::Parser;
+use nix::time::{ClockId, clock_gettime};
+use rand::RngExt;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const OWNER: PublicKey = PublicKey([2; 32]);
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 1)]
+    stores: usize,
+    /// Writer threads for each store.
+    #[arg(long, default_value_t = 1)]
+    shards: usize,
+    /// Buckets in each store.
+    #[arg(long, default_value_t = 150_000)]
+    buckets: usize,
+    /// Writes to each store.
+    #[arg(long, default_value_t = 500_000)]
+    writes: usize,
+    /// Writes between two waits for a sync.
+    #[arg(long, default_value_t = 256)]
+    batch: usize,
+    #[arg(long, default_value_t = 1)]
+    entries_per_write: usize,
+    #[arg(long, default_value_t = 256)]
+    blob_bytes: usize,
+    /// Request each sync without waiting for it, until `has_capacity` is false.
+    #[arg(long)]
+    pipelined: bool,
+    /// Write the journal through the page cache.
+    #[arg(long)]
+    buffered: bool,
+    #[arg(long)]
+    zero_fill_bytes: Option<u64>,
+    /// The parent of the temporary data directories.
+    #[arg(long, default_value = env!("CARGO_TARGET_TMPDIR"))]
+    directory: PathBuf,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn main() {
+    let options = Options::parse();
+    let directory = tempfile::tempdir_in(&options.directory).unwrap();
+    let build_config = |index: usize| {
+        let mut config = StoreConfig::new(directory.path().join(index.to_string()), NetworkId([1; 32]), OWNER);
+        config.zero_fill_bytes = options.zero_fill_bytes.unwrap_or(config.zero_fill_bytes);
+        if options.buffered {
+            config.file_layer = Arc::new(BufferedLayer);
+        }
+        config
+    };
+    let stores: Vec<_> = (0..options.stores).map(|index| Store::open(build_config(index)).unwrap()).collect();
+    let buckets: Vec<_> = (0..options.buckets as u32).map(|index| BucketId::derive(&OWNER, index)).collect();
+    run_shards(&stores, &buckets, &options, create_buckets);
+
+    let sum_statistics = |get_value: fn(&StoreStatistics) -> u64| {
+        stores.iter().map(|store| get_value(&store.get_statistics())).sum::<u64>() as f64
+    };
+    let first_byte_count = sum_statistics(|value| value.journal_bytes);
+    let first_sync_count = sum_statistics(|value| value.sync_count);
+    let thread_names = ["store-sync", "store-flush", "store-compact"];
+    let first_thread_seconds = thread_names.map(get_thread_seconds);
+    let (start, first_cpu_seconds) = (Instant::now(), get_cpu_seconds());
+    let run_shard = |store: &mut Store, buckets: &[BucketId]| write_entries(store, buckets, &options);
+    let mut latencies = run_shards(&stores, &buckets, &options, run_shard).concat();
+    let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), get_cpu_seconds() - first_cpu_seconds);
+    let write_count = (latencies.len() * options.batch) as f64;
+    let payload_bytes = (options.blob_bytes * options.entries_per_write) as f64;
+    latencies.sort();
+    println!(
+        "{:.0} writes/s, {:.0} MB/s of blobs, {:.0} syncs/s, batch latency p50 {:.1?} p99 {:.1?}",
+        write_count / seconds,
+        write_count * payload_bytes / seconds / 1e6,
+        (sum_statistics(|value| value.sync_count) - first_sync_count) / seconds,
+        latencies[latencies.len() / 2],
+        latencies[latencies.len() * 99 / 100],
+    );
+    print!("CPU per write: {:.1} us", cpu_seconds / write_count * 1e6);
+    for (name, first_seconds) in thread_names.into_iter().zip(first_thread_seconds) {
+        print!(", {name} {:.1}", (get_thread_seconds(name) - first_seconds) / write_count * 1e6);
+    }
+    println!(
+        "\nbytes per write beyond the blobs: journal {:.0}, index {:.0}; {}",
+        (sum_statistics(|value| value.journal_bytes) - first_byte_count) / write_count - payload_bytes,
+        sum_statistics(|value| value.index_bytes) / write_count,
+        read_memory_use(),
+    );
+
+    drop(stores);
+    let start = Instant::now();
+    let store = Store::open(build_config(0)).unwrap();
+    print!("reopening: {:.0?}; ", start.elapsed());
+    measure_reads(&store, &buckets);
+}
+
+fn run_shards<T: Send>(
+    stores: &[Store],
+    buckets: &[BucketId],
+    options: &Options,
+    run_shard: impl Fn(&mut Store, &[BucketId]) -> T + Sync,
+) -> Vec<T> {
+    let (chunks, run_shard) = (buckets.chunks(buckets.len().div_ceil(options.shards)), &run_shard);
+    let shards = stores.iter().flat_map(|store| chunks.clone().map(|chunk| (store.clone(), chunk)));
+    thread::scope(|scope| {
+        let threads: Vec<_> = shards.map(|(mut store, chunk)| scope.spawn(move || run_shard(&mut store, chunk))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+fn create_buckets(store: &mut Store, buckets: &[BucketId]) {
+    for &bucket in buckets {
+        let record = BucketRecord { bucket, owner: OWNER, epoch: 0, primaries: Primaries([OWNER; 3]) };
+        let update = BucketUpdate {
+            info: &BucketInfo { record, policy: Policy::default(), incarnation: 1 },
+            is_info_changed: true,
+            previous_end: &LogPosition::default(),
+            previous_checkpoint: &Checkpoint::initial(bucket),
+            entries: NewEntries::None,
+            checkpoint: None,
+            pending: None,
+        };
+        store.write_update(update).unwrap();
+    }
+    store.sync_journal().unwrap();
+}
+
+/// Returns the duration of each batch.
+fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> Vec<Duration> {
+    let mut random = rand::rng();
+    let blob: Bytes = (0..options.blob_bytes).map(|_| random.random::<u8>()).collect();
+    // The signatures have the size of one from a batch of 16.
+    let inclusion = InclusionPath { index: 0, size: 16, path: vec![Digest([7; 32]); 4] };
+    let position = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
+    let signature = StatementSignature { signer: OWNER, position, inclusion, signature: Signature([5; 64]) };
+    let mut signed = SignedCheckpoint { checkpoint: Checkpoint::initial(buckets[0]), signatures: [signature.clone(), signature] };
+    let entry = Entry::new(buckets[0], EntryKind::Blob, WriteId([0; 16]), OWNER, blob).unwrap();
+    let mut entries = SignedEntry::sign_entries(vec![entry], &SigningKey::from_seed(&[3; 32]), &NetworkId([1; 32]));
+    entries.resize(options.entries_per_write, entries[0].clone());
+    let mut write_batch = || {
+        let start = Instant::now();
+        for _ in 0..options.batch {
+            let bucket = buckets[random.random_range(0..buckets.len())];
+            let state = store.load_bucket(&bucket).unwrap().unwrap();
+            for SignedEntry { entry, .. } in &mut entries {
+                (entry.header.bucket, entry.header.write_id) = (bucket, WriteId(random.random()));
+                assert_eq!(store.find_entry(&bucket, &entry.header.id()).unwrap(), None);
+            }
+            let staged = store.stage_entries(&bucket, &entries).unwrap();
+            // The repetition gives it the size of a real vote, about 300 bytes.
+            let pending = Pending::from_staged(vec![staged; 24]);
+            let vote = BucketUpdate {
+                info: &state.info,
+                is_info_changed: false,
+                previous_end: &state.end,
+                previous_checkpoint: &state.checkpoint,
+                entries: NewEntries::None,
+                checkpoint: None,
+                pending: Some(&pending),
+            };
+            store.write_update(vote).unwrap();
+            store.write_update(vote).unwrap();
+            let (round, size) = (state.checkpoint.round + 1, state.checkpoint.size + entries.len() as u64);
+            signed.checkpoint = Checkpoint { round, size, ..state.checkpoint };
+            let entries = NewEntries::Staged(staged, &entries);
+            store.write_update(BucketUpdate { entries, checkpoint: Some(&signed), pending: None, ..vote }).unwrap();
+        }
+        if options.pipelined {
+            store.request_sync(u64::MAX);
+        } else {
+            store.sync_journal().unwrap();
+        }
+        while !store.has_capacity() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        start.elapsed()
+    };
+    let latencies = (0..options.writes / options.shards / options.batch).map(|_| write_batch()).collect();
+    store.sync_journal().unwrap();
+    latencies
+}
+
+fn measure_reads(store: &Store, buckets: &[BucketId]) {
+    let get_size = |bucket| store.load_bucket(bucket).unwrap().unwrap().checkpoint.size;
+    let sizes = buckets.iter().map(|bucket| (bucket, get_size(bucket)));
+    let sizes: Vec<_> = sizes.filter(|(_, size)| *size > 0).take(200).collect();
+    let start = Instant::now();
+    for &(bucket, size) in sizes.iter().cycle().take(200) {
+        prove_inclusion(rand::random_range(0..size), size, |node| store.get_node(bucket, node)).unwrap();
+    }
+    print!("inclusion proof: {:.0?}", start.elapsed() / 200);
+    let (start, mut entry_count) = (Instant::now(), 0);
+    for &(bucket, size) in sizes.iter().take(20) {
+        entry_count += store.read_entries(bucket, 0..size.min(100_000), 64 << 20).unwrap().len();
+    }
+    println!("; range reads: {:.0} entries/s", entry_count as f64 / start.elapsed().as_secs_f64());
+}
+
+fn get_cpu_seconds() -> f64 {
+    Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).unwrap()).as_secs_f64()
+}
+
+/// Returns the CPU time of all threads named `name`, or 0 without Linux's `/proc`.
+fn get_thread_seconds(name: &str) -> f64 {
+    let read_seconds = |path: PathBuf| {
+        fs::read_to_string(path.join("comm")).ok().filter(|comm| comm.trim() == name)?;
+        Some(fs::read_to_string(path.join("schedstat")).ok()?.split(' ').next()?.parse::<f64>().ok()? / 1e9)
+    };
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(|task| read_seconds(task.path())).sum()
+}
+
+fn read_memory_use() -> String {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let lines = status.lines().filter(|line| line.starts_with("VmRSS") || line.starts_with("VmHWM"));
+    lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ")
+}
+
+#[derive(Debug)]
+struct BufferedLayer;
+
+impl FileLayer for BufferedLayer {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        DiskLayer.create_segment(path)?;
+        Ok(Box::new(BufferedFile(File::options().write(true).open(path)?)))
+    }
+
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
+        DiskLayer.get_available_bytes(directory)
+    }
+}
+
+struct BufferedFile(File);
+
+impl SegmentFile for BufferedFile {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
