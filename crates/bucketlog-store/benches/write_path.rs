@@ -53,6 +53,10 @@ struct Options {
     buffered: bool,
     #[arg(long)]
     zero_fill_bytes: Option<u64>,
+    #[arg(long)]
+    memtable_bytes: Option<usize>,
+    #[arg(long)]
+    cache_bytes: Option<u64>,
     /// The parent of the temporary data directories.
     #[arg(long, default_value = env!("CARGO_TARGET_TMPDIR"))]
     directory: PathBuf,
@@ -67,6 +71,8 @@ fn main() {
     let build_config = |index: usize| {
         let mut config = StoreConfig::new(directory.path().join(index.to_string()), NetworkId([1; 32]), OWNER);
         config.zero_fill_bytes = options.zero_fill_bytes.unwrap_or(config.zero_fill_bytes);
+        config.memtable_bytes = options.memtable_bytes.unwrap_or(config.memtable_bytes);
+        config.cache_bytes = options.cache_bytes.unwrap_or(config.cache_bytes);
         if options.buffered {
             config.file_layer = Arc::new(BufferedLayer);
         }
@@ -125,7 +131,8 @@ fn run_shards<T: Send>(
     let (chunks, run_shard) = (buckets.chunks(buckets.len().div_ceil(options.shards)), &run_shard);
     let shards = stores.iter().flat_map(|store| chunks.clone().map(|chunk| (store.clone(), chunk)));
     thread::scope(|scope| {
-        let threads: Vec<_> = shards.map(|(mut store, chunk)| scope.spawn(move || run_shard(&mut store, chunk))).collect();
+        let threads: Vec<_> =
+            shards.map(|(mut store, chunk)| scope.spawn(move || run_shard(&mut store, chunk))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     })
 }
@@ -155,7 +162,8 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
     let inclusion = InclusionPath { index: 0, size: 16, path: vec![Digest([7; 32]); 4] };
     let position = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
     let signature = StatementSignature { signer: OWNER, position, inclusion, signature: Signature([5; 64]) };
-    let mut signed = SignedCheckpoint { checkpoint: Checkpoint::initial(buckets[0]), signatures: [signature.clone(), signature] };
+    let mut signed =
+        SignedCheckpoint { checkpoint: Checkpoint::initial(buckets[0]), signatures: [signature.clone(), signature] };
     let entry = Entry::new(buckets[0], EntryKind::Blob, WriteId([0; 16]), OWNER, blob).unwrap();
     let mut entries = SignedEntry::sign_entries(vec![entry], &SigningKey::from_seed(&[3; 32]), &NetworkId([1; 32]));
     entries.resize(options.entries_per_write, entries[0].clone());

@@ -13,7 +13,7 @@ pub struct StoreConfig {
     pub directory: PathBuf,
     pub network: NetworkId,
     pub provider: ProviderId,
-    /// The size of the index's block cache.
+    /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
     pub cache_bytes: u64,
     /// `has_capacity` is false while the file system has less free space than this.
     pub min_free_bytes: u64,
@@ -38,7 +38,7 @@ impl StoreConfig {
             directory: directory.into(),
             network,
             provider,
-            cache_bytes: 16 << 20,
+            cache_bytes: 64 << 20,
             min_free_bytes: 1 << 30,
             max_unsynced_bytes: 64 << 20,
             segment_bytes: 1 << 30,
@@ -47,5 +47,13 @@ impl StoreConfig {
             replay_bytes: 192 << 20,
             file_layer: Arc::new(DiskLayer),
         }
+    }
+
+    pub(crate) fn get_block_cache_bytes(&self) -> u64 {
+        self.cache_bytes / 8
+    }
+
+    pub(crate) fn get_head_cache_bytes(&self) -> u64 {
+        self.cache_bytes - self.get_block_cache_bytes()
     }
 }

@@ -1,23 +1,24 @@
 //! Reads of buckets, entries, MMR nodes and checkpoints.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, Digest, Leaf, NodeId, SignedCheckpoint, SignedEntry};
 use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
-use bucketlog_protocol::{LogReader, Pending, StorageError};
+use bucketlog_protocol::{LogReader, StorageError};
 use bytes::Bytes;
 use foldhash::HashMap;
 
 use crate::Store;
 use crate::directory::Marker;
-use crate::index::{BucketKey, EntryRow, HeadRow, Key, Table};
+use crate::index::{BucketKey, EntryRow, HeadPrefix, Key, Table, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
 use crate::progress::build_input_error;
 use crate::record::{UpdateRecord, decode_entry};
-use crate::state::decode_row;
+
 use crate::store::Shared;
 
 /// Two entries of a range are fetched by one read if at most this many other bytes lie between them.
@@ -33,8 +34,10 @@ pub struct StoredCheckpoint {
 
 impl LogReader for Store {
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
-        let Some(head) = self.shared.get_head(bucket)? else { return Ok(None) };
-        let pending = self.shared.get_pending(bucket)?;
+        let Some(row) = self.shared.get_head_row(self.shared.hasher.hash_bucket(bucket))? else { return Ok(None) };
+        let state = self.shared.state.read();
+        let head = state.summary.providers.decode_head(*bucket, &row)?;
+        let pending = state.summary.get_pending(bucket)?;
         Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
     }
 
@@ -45,7 +48,11 @@ impl LogReader for Store {
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
         let shared = &*self.shared;
         let bucket_key = shared.hasher.hash_bucket(bucket);
-        let Some(sequence) = shared.get_row(&shared.hasher.build_entry_id_key(bucket_key, entry_id))? else {
+        let id_key = shared.hasher.hash_entry_id(entry_id);
+        if !shared.get_head_prefix(bucket_key)?.is_some_and(|prefix| prefix.may_contain_entry(id_key)) {
+            return Ok(None);
+        }
+        let Some(sequence) = shared.get_row(&Key::for_entry_id(bucket_key, id_key))? else {
             return Ok(None);
         };
         Ok((shared.get_entry_row(bucket, bucket_key, sequence)?.id == *entry_id).then_some(sequence))
@@ -107,7 +114,8 @@ impl LogReader for Store {
 
 impl Store {
     pub fn get_latest_checkpoint(&self, bucket: &BucketId) -> Result<Option<StoredCheckpoint>, StorageError> {
-        let location = self.shared.get_head(bucket)?.and_then(|head| head.checkpoint_location);
+        let prefix = self.shared.get_head_prefix(self.shared.hasher.hash_bucket(bucket))?;
+        let location = prefix.and_then(|prefix| prefix.checkpoint_location);
         let checkpoint = location.map(|location| self.shared.read_checkpoint(location)).transpose();
         // The rebuild takes the bucket back to its last intact update, from which it can catch up.
         checkpoint.map_err(|error| self.shared.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex]))
@@ -138,33 +146,25 @@ impl Store {
 
     /// Lists the buckets whose `info.incarnation` is below `incarnation`. Reads every bucket's row, and blocks.
     pub fn list_buckets_below_incarnation(&self, incarnation: u32) -> Result<Vec<BucketId>, StorageError> {
-        let decode_head = |value: &[u8]| {
-            decode_row(value).map(|HeadRow { info, .. }| (info.record.bucket, info.incarnation < incarnation))
-        };
-        let mut unflushed_heads = HashMap::default();
-        for (_, value) in self.shared.state.read().list_memtables().flat_map(|table| table.list_rows(Table::Heads)) {
-            let (bucket, is_below) = decode_head(value)?;
-            unflushed_heads.entry(bucket).or_insert(is_below);
+        let mut incarnations: HashMap<BucketId, u32> = HashMap::default();
+        for (_, value) in self.shared.state.read().list_memtables().flat_map(|table| table.list_rows(Table::Buckets)) {
+            let (bucket, stored_incarnation) = decode_row(value)?;
+            incarnations.entry(bucket).or_insert(stored_incarnation);
         }
         let mut buckets = Vec::new();
-        for value in self.shared.tree.list_values(Table::Heads) {
-            let head = value.and_then(|value| decode_head(&value));
-            let (bucket, is_below) = head.map_err(|error| self.shared.handle_index_error(error))?;
-            buckets.extend((is_below && !unflushed_heads.contains_key(&bucket)).then_some(bucket));
+        for value in self.shared.tree.list_values(Table::Buckets) {
+            let row = value.and_then(|value| decode_row::<(BucketId, u32)>(&value));
+            let (bucket, stored_incarnation) = row.map_err(|error| self.shared.handle_index_error(error))?;
+            buckets.extend((stored_incarnation < incarnation && !incarnations.contains_key(&bucket)).then_some(bucket));
         }
-        buckets.extend(unflushed_heads.into_iter().filter_map(|(bucket, is_below)| is_below.then_some(bucket)));
+        buckets.extend(incarnations.into_iter().filter(|row| row.1 < incarnation).map(|(bucket, _)| bucket));
         Ok(buckets)
     }
 }
 
 impl Shared {
     pub fn get_row<T: BorshDeserialize>(&self, key: &Key) -> Result<Option<T>, StorageError> {
-        // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
-        if let Some(row) = self.state.read().get_unflushed_row(key) {
-            return row.map(Some);
-        }
-        let row = self.tree.get_value(key).and_then(|value| value.as_deref().map(decode_row).transpose());
-        row.map_err(|error| self.handle_index_error(error))
+        self.read_row(key, decode_row)
     }
 
     /// Returns the value with the lowest key in `range`, in a table whose rows never change.
@@ -177,12 +177,8 @@ impl Shared {
         flushed_row.into_iter().chain(unflushed_row).min().map(|(_, value)| decode_row(&value)).transpose()
     }
 
-    pub fn get_head(&self, bucket: &BucketId) -> Result<Option<HeadRow<'static>>, StorageError> {
-        self.get_row(&Key::for_head(self.hasher.hash_bucket(bucket)))
-    }
-
-    pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {
-        self.state.read().summary.pending.get(bucket).map(|bytes| decode_row(bytes)).transpose()
+    pub fn get_head_prefix(&self, bucket: BucketKey) -> Result<Option<HeadPrefix>, StorageError> {
+        self.get_head_row(bucket)?.as_deref().map(HeadPrefix::from_row).transpose()
     }
 
     pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -202,6 +198,25 @@ impl Shared {
             offset += length;
         }
         Ok(entries)
+    }
+
+    fn get_head_row(&self, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
+        // The cache discards the loaded row if a write inserts a newer one meanwhile.
+        let load_row = || self.read_row(&Key::for_head(bucket), |value| Ok(value.into())).map_err(Some)?.ok_or(None);
+        self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
+    }
+
+    fn read_row<T>(
+        &self,
+        key: &Key,
+        decode_value: impl Fn(&[u8]) -> Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
+        if let Some(value) = self.state.read().get_unflushed_value(key) {
+            return decode_value(value).map(Some);
+        }
+        let row = self.tree.get_value(key).and_then(|value| value.as_deref().map(decode_value).transpose());
+        row.map_err(|error| self.handle_index_error(error))
     }
 
     fn get_entry_row(&self, bucket: &BucketId, bucket_key: BucketKey, sequence: u64) -> Result<EntryRow, StorageError> {

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
 use bucketlog_proof::{Checkpoint, LogPosition};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
@@ -11,14 +10,14 @@ use bucketlog_protocol::storage::BucketInfo;
 use crate::StoreConfig;
 use crate::anchor::hash_checkpoint;
 use crate::directory::{Directory, DiskIdentity, Marker};
-use crate::index::{EntryRow, HeadRow, Key, KeyHasher, Table, Tree};
+use crate::index::{EntryRow, Head, HeadPrefix, Key, KeyHasher, Table, Tree, decode_row};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
 use crate::journal::segments::Segments;
 use crate::journal::verify_record;
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
-use crate::state::{SnapshotId, State, Summary, decode_row};
+use crate::state::{SnapshotId, State, Summary};
 
 pub(crate) struct Recovery {
     pub state: State,
@@ -64,7 +63,7 @@ fn replay_journal(
     identity: &DiskIdentity,
 ) -> Result<Recovery, StorageError> {
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
-    let tree = Tree::open(&directory.get_index_path(), config.cache_bytes)?;
+    let tree = Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?;
     let (start, summary) = match tree.get_value(&Key::for_table(Table::Snapshot))? {
         Some(row) => {
             let (id, summary): (SnapshotId, Summary) = decode_row(&row)?;
@@ -131,13 +130,14 @@ impl Recovery {
 
     /// Applies `record` if it continues the bucket's state, and returns whether it does.
     fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
-        let stored_head: Option<HeadRow> = self.get_row(&Key::for_head(self.hasher.hash_bucket(&record.bucket)))?;
+        let decode_head = |row: &[u8]| self.state.summary.providers.decode_head(record.bucket, row);
+        let stored_head = self.get_row(&Key::for_head(self.hasher.hash_bucket(&record.bucket)), decode_head)?;
         let is_new = stored_head.is_none();
-        let build_head = |info: &BucketInfo| HeadRow {
+        let build_head = |info: &BucketInfo| Head {
+            prefix: HeadPrefix::default(),
             info: Cow::Owned(info.clone()),
             end: LogPosition::default(),
             checkpoint: Checkpoint::initial(record.bucket),
-            checkpoint_location: None,
         };
         let Some(head) = stored_head.or_else(|| record.info.as_deref().map(build_head)) else { return Ok(false) };
         if (head.end.frontier.size(), head.checkpoint.round) != (record.previous_size, record.previous_round) {
@@ -155,7 +155,7 @@ impl Recovery {
 
     fn replay_repair(&mut self, record: RepairRecord) -> Result<(), StorageError> {
         let key = Key::for_entry(self.hasher.hash_bucket(&record.bucket), record.sequence);
-        if let Some(row) = self.get_row::<EntryRow>(&key)?.filter(|row| row.id == record.id) {
+        if let Some(row) = self.get_row(&key, decode_row::<EntryRow>)?.filter(|row| row.id == record.id) {
             self.state.memtable.insert_row(key, &EntryRow { location: record.location, ..row });
         }
         Ok(())
@@ -170,10 +170,14 @@ impl Recovery {
         }
     }
 
-    fn get_row<T: BorshDeserialize>(&self, key: &Key) -> Result<Option<T>, StorageError> {
-        match self.state.get_unflushed_row(key) {
-            Some(row) => row.map(Some),
-            None => self.tree.get_value(key)?.as_deref().map(decode_row).transpose(),
+    fn get_row<T>(
+        &self,
+        key: &Key,
+        decode_value: impl Fn(&[u8]) -> Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        match self.state.get_unflushed_value(key) {
+            Some(value) => decode_value(value).map(Some),
+            None => self.tree.get_value(key)?.as_deref().map(decode_value).transpose(),
         }
     }
 }

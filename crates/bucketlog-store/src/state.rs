@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest};
-use bucketlog_protocol::StorageError;
+
+use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
 use crate::anchor::AnchorState;
-use crate::index::{EntryRow, HeadRow, Key, KeyHasher, Memtable, Table};
+use crate::index::{EntryRow, Head, Key, KeyHasher, Memtable, ProviderTable, Table, decode_row};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord, UpdateRecord};
 
@@ -26,12 +27,19 @@ pub(crate) struct Summary {
     pub metadata: BTreeMap<String, Vec<u8>>,
     pub boots: VecDeque<Boot>,
     pub anchors: AnchorState,
+    pub providers: ProviderTable,
     /// Gaps that replay has found, and that no boot record has listed since.
     pub unreported_gaps: Vec<Range<u64>>,
     pub has_gaps: bool,
     pub bucket_count: u64,
     pub entry_count: u64,
     pub blob_bytes: u64,
+}
+
+impl Summary {
+    pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {
+        self.pending.get(bucket).map(|bytes| decode_row(bytes)).transpose()
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -68,15 +76,16 @@ impl State {
         [&self.memtable].into_iter().chain(self.frozen_memtable.as_deref())
     }
 
-    pub fn get_unflushed_row<T: BorshDeserialize>(&self, key: &Key) -> Option<Result<T, StorageError>> {
-        self.list_memtables().find_map(|memtable| memtable.get_value(key)).map(decode_row)
+    pub fn get_unflushed_value(&self, key: &Key) -> Option<&[u8]> {
+        self.list_memtables().find_map(|memtable| memtable.get_value(key))
     }
 
     /// Ends the memtable at the record of `id`, and returns it with the snapshot row added.
     pub fn take_memtable(&mut self, id: SnapshotId) -> Memtable {
+        let successor = self.memtable.build_successor();
         self.memtable.insert_row(Key::for_table(Table::Snapshot), &(id, &self.summary));
         self.memtable_start = id.location.get_end();
-        mem::take(&mut self.memtable)
+        mem::replace(&mut self.memtable, successor)
     }
 
     pub fn apply_pending(&mut self, bucket: BucketId, pending: Option<Box<[u8]>>) {
@@ -87,14 +96,14 @@ impl State {
     }
 
     /// Applies the update at `location` to `head`, the bucket's state before it. `anchor_leaf` is the hash of the
-    /// update's checkpoint.
+    /// update's checkpoint. Returns the new head row.
     pub fn apply_update<'a>(
         &mut self,
         record: UpdateRecord<'a>,
         location: Location,
-        mut head: HeadRow<'a>,
+        mut head: Head<'a>,
         anchor_leaf: Option<Digest>,
-    ) {
+    ) -> &[u8] {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
         let checkpoint_location = record.checkpoint.is_some().then_some(location);
         for entry in &record.entries {
@@ -105,7 +114,9 @@ impl State {
             });
             let row = EntryRow { id: entry.id, byte_offset, location: entry.location, checkpoint_location, nodes };
             self.memtable.insert_row(Key::for_entry(bucket_key, sequence), &row);
-            self.memtable.insert_row(self.hasher.build_entry_id_key(bucket_key, &entry.id), &sequence);
+            let entry_id = self.hasher.hash_entry_id(&entry.id);
+            self.memtable.insert_row(Key::for_entry_id(bucket_key, entry_id), &sequence);
+            head.prefix.add_entry(entry_id);
             self.summary.entry_count += 1;
             self.summary.blob_bytes += u64::from(entry.blob_length);
         }
@@ -113,14 +124,16 @@ impl State {
             if record.previous_size > head.checkpoint.size {
                 self.memtable.insert_row(Key::for_catch_up_checkpoint(bucket_key, signed.checkpoint.size), &location);
             }
-            (head.checkpoint, head.checkpoint_location) = (signed.checkpoint, checkpoint_location);
+            (head.checkpoint, head.prefix.checkpoint_location) = (signed.checkpoint, checkpoint_location);
         }
         if let Some(info) = record.info {
+            self.memtable.insert_row(Key::for_bucket(bucket_key), &(record.bucket, info.incarnation));
             head.info = info;
         }
-        self.memtable.insert_row(Key::for_head(bucket_key), &head);
         self.summary.anchors.open_leaves.extend(anchor_leaf);
         self.apply_pending(record.bucket, record.pending);
+        let row = self.summary.providers.build_row(head.prefix, &head.info, head.end, head.checkpoint);
+        self.memtable.insert_row(Key::for_head(bucket_key), &row)
     }
 
     pub fn apply_metadata(&mut self, record: MetadataRecord) {
@@ -147,8 +160,4 @@ impl State {
             record.reported_gaps.get(later_index).is_none_or(|reported| reported.start > gap.start)
         });
     }
-}
-
-pub(crate) fn decode_row<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, StorageError> {
-    bucketlog_proof::decode(bytes).map_err(|error| StorageError::Damaged(format!("index: {error}")))
 }

@@ -9,7 +9,7 @@ use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
 use crate::anchor::hash_checkpoint;
-use crate::index::{EntryRow, HeadRow, Key};
+use crate::index::{EntryRow, Head, Key};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::progress::build_input_error;
 use crate::record::{EntrySummary, RepairRecord, UpdateRecord};
@@ -40,25 +40,28 @@ impl Storage for Store {
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
         };
-        // The common updates, a vote and a completed round, read nothing.
-        let needs_stored_head = record.info.is_some() || (record.checkpoint.is_none() && !record.entries.is_empty());
-        let stored_head = if needs_stored_head { shared.get_head(&record.bucket)? } else { None };
-        let is_new = record.info.is_some() && stored_head.is_none();
-        let head = (!record.is_pending_only()).then(|| HeadRow {
+        if record.is_pending_only() {
+            let mut state = shared.state.write();
+            let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
+            state.apply_pending(record.bucket, record.pending);
+            shared.schedule_flush(&state);
+            return Ok(location.get_end());
+        }
+        let bucket_key = shared.hasher.hash_bucket(&record.bucket);
+        let stored_prefix = shared.get_head_prefix(bucket_key)?;
+        let head = Head {
+            prefix: stored_prefix.unwrap_or_default(),
             info: Cow::Borrowed(update.info),
             end: update.previous_end.clone(),
             checkpoint: *update.previous_checkpoint,
-            checkpoint_location: stored_head.and_then(|head| head.checkpoint_location),
-        });
+        };
         let anchor_leaf = update.checkpoint.map(hash_checkpoint);
 
         let mut state = shared.state.write();
         let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
-        state.summary.bucket_count += u64::from(is_new);
-        match head {
-            Some(head) => state.apply_update(record, location, head, anchor_leaf),
-            None => state.apply_pending(record.bucket, record.pending),
-        }
+        state.summary.bucket_count += u64::from(stored_prefix.is_none());
+        let head_row = state.apply_update(record, location, head, anchor_leaf);
+        shared.head_cache.insert(bucket_key, head_row.into());
         if state.has_full_chunk() {
             state.write_full_chunk(&mut shared.journal.start_append()?);
         }
@@ -106,7 +109,7 @@ impl Store {
     /// Forgets, as lost state, each pending value whose staged entries are damaged.
     pub(crate) fn drop_damaged_pending(&self) -> Result<(), StorageError> {
         for bucket in self.list_pending_buckets() {
-            let Some(pending) = self.shared.get_pending(&bucket)? else { continue };
+            let Some(pending) = self.shared.state.read().summary.get_pending(&bucket)? else { continue };
             match pending.list_staged().iter().try_for_each(|&staged| self.shared.read_staged(staged).map(drop)) {
                 Err(StorageError::Damaged(reason)) => tracing::error!(%bucket, reason, "a pending vote is lost"),
                 result => {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 
 use super::{Key, Table};
 
@@ -18,10 +18,18 @@ pub(crate) struct Memtable {
 }
 
 impl Memtable {
-    pub fn insert_row(&mut self, key: Key, value: &impl BorshSerialize) {
+    /// Returns an empty memtable that takes as many rows as this one without reallocating.
+    pub fn build_successor(&self) -> Self {
+        let build_table = |table: &HashMap<_, _>| HashMap::with_capacity(table.len());
+        Self { tables: self.tables.each_ref().map(build_table), arena: Vec::with_capacity(self.arena.len() * 9 / 8) }
+    }
+
+    /// Returns the encoded value.
+    pub fn insert_row(&mut self, key: Key, value: &impl BorshSerialize) -> &[u8] {
         let offset = self.arena.len();
         value.serialize(&mut self.arena).expect("writing to memory cannot fail");
         self.tables[key.get_table_index()].insert(key, (offset, (self.arena.len() - offset) as u32));
+        &self.arena[offset..]
     }
 
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {

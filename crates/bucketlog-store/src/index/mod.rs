@@ -3,10 +3,12 @@
 //! New rows collect in a [`Memtable`]. They reach the [`Tree`] only once the records behind them are durable,
 //! together with a snapshot of the state that says where replay starts.
 
+mod head;
 mod memtable;
 mod rows;
 mod tree;
 
+pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
 pub(crate) use memtable::Memtable;
-pub(crate) use rows::{BucketKey, EntryRow, HeadRow, Key, KeyHasher, Table};
+pub(crate) use rows::{BucketKey, EntryIdKey, EntryRow, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;

@@ -1,10 +1,8 @@
 //! The index's keys and values. Values are in Borsh.
 
-use std::borrow::Cow;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Checkpoint, Digest, LogPosition};
-use bucketlog_protocol::storage::BucketInfo;
+use bucketlog_proof::{BucketId, Digest};
+use bucketlog_protocol::StorageError;
 
 use crate::journal::frame::Location;
 
@@ -14,7 +12,9 @@ const HASH_BYTES: usize = 12;
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Table {
-    /// Bucket to [`HeadRow`].
+    /// Bucket to its ID and `info.incarnation`.
+    Buckets,
+    /// Bucket to [`super::Head`].
     Heads,
     /// Bucket and sequence number to [`EntryRow`].
     Entries,
@@ -32,8 +32,11 @@ impl Table {
     pub const COUNT: usize = Self::Snapshot as usize + 1;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BucketKey([u8; HASH_BYTES]);
+
+#[derive(Clone, Copy)]
+pub(crate) struct EntryIdKey(pub [u8; HASH_BYTES]);
 
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHasher(pub [u8; 32]);
@@ -43,8 +46,8 @@ impl KeyHasher {
         BucketKey(self.hash_bytes(&bucket.0))
     }
 
-    pub fn build_entry_id_key(&self, bucket: BucketKey, entry_id: &Digest) -> Key {
-        Key::new(Table::EntryIds, &bucket.0, &self.hash_bytes(&entry_id.0))
+    pub fn hash_entry_id(&self, entry_id: &Digest) -> EntryIdKey {
+        EntryIdKey(self.hash_bytes(&entry_id.0))
     }
 
     fn hash_bytes(&self, bytes: &[u8]) -> [u8; HASH_BYTES] {
@@ -64,6 +67,14 @@ impl Key {
     /// Returns the key that precedes all others of `table`.
     pub fn for_table(table: Table) -> Self {
         Self::new(table, &[], &[])
+    }
+
+    pub fn for_bucket(bucket: BucketKey) -> Self {
+        Self::new(Table::Buckets, &bucket.0, &[])
+    }
+
+    pub fn for_entry_id(bucket: BucketKey, entry_id: EntryIdKey) -> Self {
+        Self::new(Table::EntryIds, &bucket.0, &entry_id.0)
     }
 
     pub fn for_head(bucket: BucketKey) -> Self {
@@ -101,14 +112,8 @@ impl Key {
     }
 }
 
-/// A bucket's state apart from its pending votes, so that loading it reads nothing from the journal.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct HeadRow<'a> {
-    pub info: Cow<'a, BucketInfo>,
-    pub end: LogPosition,
-    pub checkpoint: Checkpoint,
-    /// The update that holds the checkpoint's signatures.
-    pub checkpoint_location: Option<Location>,
+pub(crate) fn decode_row<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, StorageError> {
+    bucketlog_proof::decode(bytes).map_err(|error| StorageError::Damaged(format!("index: {error}")))
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -62,7 +62,7 @@ impl Model {
         assert_eq!(sort_values(store.list_buckets_below_incarnation(2).unwrap()), old_buckets);
         let statistics = store.get_statistics();
         assert_eq!(statistics.bucket_count, list_ids(|bucket| bucket.is_created).len() as u64);
-        assert_eq!(statistics.entry_count, self.buckets.iter().map(|bucket| bucket.entries.len() as u64).sum());
+        assert_eq!(statistics.entry_count, self.buckets.iter().map(|bucket| bucket.entries.len() as u64).sum::<u64>());
         store.seal_anchor().unwrap();
         for bucket in &self.buckets {
             bucket.verify_earliest_checkpoints(store);
@@ -85,6 +85,7 @@ fn run_seed(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut disk = TestDisk::new();
     disk.config.memtable_bytes = [4 << 10, 24 << 10, 1 << 20][random.random_range(0..3)];
+    disk.config.cache_bytes = [0, 2000, 1 << 20][random.random_range(0..3)];
     let mut model = Model { buckets: (0..8).map(ModelBucket::new).collect(), metadata: BTreeMap::new(), sequence: 0 };
     let mut store = disk.open_store();
     let mut signed_positions = Vec::new();
