@@ -23,7 +23,7 @@ impl ProviderClient {
         let encode_batch = |batch: Vec<AppendRequest>| proto::AppendBatch {
             requests: batch.into_iter().map(Wire::into_proto).collect(),
         };
-        let replies = self.0.clone().append(batches.map(encode_batch).boxed()).await?.into_inner();
+        let replies = self.0.clone().append(batches.map(encode_batch)).await?.into_inner();
         Ok(replies
             .map(|batch| Ok(batch?.responses.into_iter().map(Wire::from_proto).collect::<Result<_, _>>()?))
             .boxed())

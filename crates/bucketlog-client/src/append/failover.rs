@@ -1,0 +1,96 @@
+//! Decides when a late append is also sent to another primary.
+//!
+//! An append is late only in comparison with what another primary would take. So a stalled provider loses its appends
+//! after the minimum timeout, while general overload, which delays every primary, causes no retries.
+
+use std::time::Duration;
+
+/// The wait after which an append is sent again whatever the other primaries' latency.
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// How much longer the wait is before a primary that is itself avoided is tried.
+const AVOIDED_TIMEOUT_FACTOR: u32 = 4;
+
+/// One primary of a late append.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Candidate {
+    pub is_available: bool,
+    /// True if it has the append and has not answered.
+    pub is_waiting: bool,
+    /// The result of [`crate::provider::Health::estimate_append_delay`].
+    pub delay: Option<Duration>,
+    /// Its recent average latency.
+    pub latency: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Failover {
+    pub rank: usize,
+    /// True if the current primary is late with all of its appends, and not only with this one.
+    pub is_current_degraded: bool,
+}
+
+/// The lower bounds on the wait for a primary.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Timeouts {
+    pub minimum: Duration,
+    /// An allowance for uploading the client's pending blobs. It applies if the other primary's delay is unknown.
+    pub upload: Duration,
+}
+
+/// Returns where to send an append that has waited for `wait` at the primary of `current_rank`, if anywhere.
+pub(super) fn select_failover(
+    candidates: &[Candidate; 3],
+    current_rank: usize,
+    wait: Duration,
+    timeouts: Timeouts,
+) -> Option<Failover> {
+    let current = &candidates[current_rank];
+    let failover = [1, 2].into_iter().map(|offset| (current_rank + offset) % 3).find_map(|rank| {
+        let candidate = &candidates[rank];
+        let timeout = match candidate.delay {
+            Some(delay) => timeouts.minimum.max(2 * delay),
+            None => timeouts.minimum.max(3 * current.latency.unwrap_or_default()) + timeouts.upload,
+        };
+        let timeout = if candidate.is_available { timeout } else { AVOIDED_TIMEOUT_FACTOR * timeout };
+        let is_current_degraded = current.delay >= Some(timeout);
+        (!candidate.is_waiting && wait >= timeout).then_some(Failover { rank, is_current_degraded })
+    });
+    let is_expired = wait >= MAX_ATTEMPT_TIMEOUT.max(timeouts.minimum);
+    failover.or(is_expired.then_some(Failover { rank: (current_rank + 1) % 3, is_current_degraded: false }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select(delays_ms: [u64; 3], wait_ms: u64) -> Option<(usize, bool)> {
+        let mut candidates = delays_ms.map(|delay_ms| Candidate {
+            is_available: true,
+            delay: Some(Duration::from_millis(delay_ms)),
+            ..Candidate::default()
+        });
+        candidates[0].is_waiting = true;
+        let timeouts = Timeouts { minimum: Duration::from_millis(180), upload: Duration::ZERO };
+        select_failover(&candidates, 0, Duration::from_millis(wait_ms), timeouts)
+            .map(|failover| (failover.rank, failover.is_current_degraded))
+    }
+
+    #[test]
+    fn stalled_provider_is_replaced_at_the_minimum_timeout() {
+        assert_eq!(select([179, 10, 10], 179), None);
+        assert_eq!(select([180, 10, 10], 180), Some((1, true)));
+        assert_eq!(select([180, 180, 10], 180), Some((2, true)));
+    }
+
+    #[test]
+    fn one_late_append_does_not_degrade_its_provider() {
+        assert_eq!(select([10, 10, 10], 180), Some((1, false)));
+    }
+
+    #[test]
+    fn general_overload_causes_no_retry_before_the_maximum_timeout() {
+        assert_eq!(select([900, 700, 800], 1_200), None);
+        assert_eq!(select([3_999, 3_999, 3_999], 3_999), None);
+        assert_eq!(select([4_000, 4_000, 4_000], 4_000), Some((1, false)));
+    }
+}

@@ -1,0 +1,127 @@
+//! One provider's append stream. Whatever is queued when the connection can send forms one message.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
+
+use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest};
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::job::Job;
+use super::replies::ReplyMessage;
+use super::table::fail_provider;
+use crate::client::Shared;
+use crate::failure::Failure;
+use crate::provider::Provider;
+
+/// A message ends with the request that reaches this size, so that the provider starts on it early.
+const TARGET_BATCH_BYTES: usize = 512 << 10;
+const _: () = assert!(
+    TARGET_BATCH_BYTES + bucketlog_proof::limits::MAX_BLOB_BYTES + 4 * APPEND_OVERHEAD_BYTES
+        <= bucketlog_rpc::provider::MAX_APPEND_BATCH_BYTES
+);
+
+/// The requests that wait for a provider's stream.
+#[derive(Default)]
+pub(crate) struct SendQueue(Mutex<QueueState>);
+
+#[derive(Default)]
+struct QueueState {
+    /// Bounded by the pending appends: requests of ended ones are removed before the queue grows.
+    requests: VecDeque<QueuedRequest>,
+    waker: Option<Waker>,
+    is_stream_open: bool,
+    /// Increases when a stream ends, so that a stream that the transport still polls takes no more requests.
+    generation: u64,
+}
+
+struct QueuedRequest {
+    request_id: u64,
+    is_takeover: bool,
+    /// Weak, so that a stalled provider's queue keeps no blob that another primary has saved.
+    job: Weak<Job>,
+}
+
+/// Queues a request, and opens the provider's stream if it has none.
+pub(super) fn queue_request(
+    shared: &Arc<Shared>,
+    provider: &Arc<Provider>,
+    request_id: u64,
+    is_takeover: bool,
+    job: &Arc<Job>,
+) {
+    let mut state = provider.send_queue.0.lock();
+    if state.requests.len() == state.requests.capacity() {
+        state.requests.retain(|request| request.job.strong_count() > 0);
+        let live_count = state.requests.len();
+        state.requests.reserve(live_count);
+    }
+    state.requests.push_back(QueuedRequest { request_id, is_takeover, job: Arc::downgrade(job) });
+    if !std::mem::replace(&mut state.is_stream_open, true) {
+        shared.spawn_task(run_stream(shared.clone(), provider.clone(), state.generation));
+    }
+    let waker = state.waker.take();
+    drop(state);
+    waker.into_iter().for_each(Waker::wake);
+}
+
+impl SendQueue {
+    fn poll_batch(&self, generation: u64, context: &mut Context<'_>) -> Poll<Option<Vec<AppendRequest>>> {
+        let mut state = self.0.lock();
+        if state.generation != generation {
+            return Poll::Ready(None);
+        }
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < TARGET_BATCH_BYTES
+            && let Some(QueuedRequest { request_id, is_takeover, job }) = state.requests.pop_front()
+        {
+            let Some(job) = job.upgrade() else { continue };
+            byte_count += job.entry.entry.blob.len() + APPEND_OVERHEAD_BYTES;
+            batch.push(AppendRequest { request_id, entry: job.entry.clone(), is_takeover });
+        }
+        if batch.is_empty() {
+            state.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(Some(batch))
+    }
+}
+
+/// Ends a stream's request side when its task ends, also by cancellation.
+struct StreamGuard<'a>(&'a SendQueue);
+
+impl Drop for StreamGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        let generation = state.generation + 1;
+        let previous = std::mem::replace(&mut *state, QueueState { generation, ..QueueState::default() });
+        drop(state);
+        previous.waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+async fn run_stream(shared: Arc<Shared>, provider: Arc<Provider>, generation: u64) {
+    let guard = StreamGuard(&provider.send_queue);
+    let result = receive_replies(&shared, &provider, generation).await;
+    let failure = result.err().unwrap_or_else(|| Failure::Unreachable("it closed the append stream".to_owned()));
+    provider.report_failure(&shared, &failure);
+    drop(guard);
+    fail_provider(&shared, &provider, &failure);
+}
+
+async fn receive_replies(shared: &Shared, provider: &Arc<Provider>, generation: u64) -> Result<(), Failure> {
+    let connections = provider.get_connections(shared).await?;
+    let source = provider.clone();
+    let batches = stream::poll_fn(move |context| source.send_queue.poll_batch(generation, context));
+    let mut messages = connections.append.append(batches).await?;
+    // One verifier task handles all replies of a provider, which keeps their order and checks its signatures once.
+    let senders = &shared.appender.reply_senders;
+    let sender = &senders[provider.index % senders.len()];
+    while let Some(replies) = messages.try_next().await? {
+        if sender.send(ReplyMessage { provider: provider.clone(), replies }).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Decides when the failures of single primaries add up to the failure of an operation.
+
+use std::time::Duration;
+
+use bucketlog_proof::{BucketId, ProviderId, VerifyError};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::ProviderError;
+use tokio::time::Instant;
+
+use crate::Error;
+
+/// How long two primaries must keep refusing a key or an entry. One may lie while the other lacks the latest policy.
+const REFUSAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The same for an unknown bucket, which a primary learns about from the ledger after its creation.
+const UNKNOWN_BUCKET_GRACE_PERIOD: Duration = Duration::from_secs(5);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+/// The reason for which one attempt at one primary failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Refused(#[from] Refusal),
+    #[error("invalid answer: {0}")]
+    Invalid(#[from] VerifyError),
+}
+
+/// The latest failure of each primary during one operation.
+#[derive(Debug, Default)]
+pub(crate) struct FailureLog {
+    entries: Vec<LoggedFailure>,
+}
+
+#[derive(Debug)]
+struct LoggedFailure {
+    provider: ProviderId,
+    failure: Failure,
+    /// When the provider first failed in this way.
+    first_seen_at: Instant,
+    last_seen_at: Instant,
+}
+
+impl From<ProviderError> for Failure {
+    fn from(error: ProviderError) -> Self {
+        match error {
+            ProviderError::Refused(refusal) => Self::Refused(refusal),
+            ProviderError::Unavailable(reason) => Self::Unreachable(reason),
+            ProviderError::Malformed(error) => Self::Invalid(error),
+        }
+    }
+}
+
+impl Failure {
+    fn is_same_kind(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Refused(left), Self::Refused(right)) => {
+                std::mem::discriminant(left) == std::mem::discriminant(right)
+            }
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+
+    /// Returns how long a majority must repeat this failure before it is final, or `None` if it is transient.
+    fn get_grace_period(&self) -> Option<Duration> {
+        match self {
+            Self::Refused(Refusal::UnknownBucket) => Some(UNKNOWN_BUCKET_GRACE_PERIOD),
+            Self::Refused(Refusal::Unauthorized | Refusal::Invalid(_)) | Self::Invalid(_) => Some(REFUSAL_GRACE_PERIOD),
+            _ => None,
+        }
+    }
+}
+
+impl FailureLog {
+    /// Records a failure, and returns an error if the operation must end.
+    ///
+    /// `candidate_count` is the number of primaries that the operation may use: 3, or 1 if it is pinned.
+    pub fn record_failure(
+        &mut self,
+        bucket: BucketId,
+        (provider, failure): (ProviderId, Failure),
+        candidate_count: usize,
+        now: Instant,
+    ) -> Result<(), Error> {
+        let previous = self.entries.iter().position(|entry| entry.provider == provider);
+        let first_seen_at = previous
+            .map(|index| self.entries.remove(index))
+            .filter(|entry| entry.failure.is_same_kind(&failure))
+            .map_or(now, |entry| entry.first_seen_at);
+        self.entries.push(LoggedFailure { provider, failure: failure.clone(), first_seen_at, last_seen_at: now });
+
+        let Some(grace_period) = failure.get_grace_period() else { return Ok(()) };
+        let agreeing_count = self.entries.iter().filter(|entry| entry.failure.is_same_kind(&failure)).count();
+        // Every primary may lag the ledger, but at least one honest primary holds the latest policy.
+        let is_unanimous =
+            agreeing_count == candidate_count && !matches!(failure, Failure::Refused(Refusal::UnknownBucket));
+        if !is_unanimous && !self.has_majority_repeated(&failure, candidate_count, grace_period) {
+            return Ok(());
+        }
+        match failure {
+            Failure::Refused(refusal) => Err(Error::Refused { bucket, refusal }),
+            _ => Err(Error::Verification { reason: self.describe_failures() }),
+        }
+    }
+
+    pub fn get_last_failure_time(&self, provider: &ProviderId) -> Option<Instant> {
+        self.entries.iter().find(|entry| entry.provider == *provider).map(|entry| entry.last_seen_at)
+    }
+
+    /// Returns the error for an operation that reached its deadline.
+    pub fn to_timeout_error(&self, summary: &str) -> Error {
+        let reason = match self.entries.is_empty() {
+            true => summary.to_owned(),
+            false => format!("{summary} ({})", self.describe_failures()),
+        };
+        Error::Unavailable { reason }
+    }
+
+    fn has_majority_repeated(&self, failure: &Failure, candidate_count: usize, period: Duration) -> bool {
+        let is_repeated =
+            |entry: &&LoggedFailure| entry.failure.is_same_kind(failure) && entry.last_seen_at >= entry.first_seen_at + period;
+        self.entries.iter().filter(is_repeated).count() > candidate_count / 2
+    }
+
+    fn describe_failures(&self) -> String {
+        let describe = |entry: &LoggedFailure| {
+            format!("provider {:.12}: {}", entry.provider, entry.failure)
+        };
+        self.entries.iter().map(describe).collect::<Vec<_>>().join("; ")
+    }
+}
+
+/// Returns the pause before retry number `retry_index`. The jitter depends on the bucket, which keeps its order.
+pub(crate) fn get_backoff(retry_index: u32, bucket: &BucketId) -> Duration {
+    let backoff = MIN_BACKOFF.saturating_mul(1 << retry_index.min(16)).min(MAX_BACKOFF);
+    backoff / 2 + backoff / 2 * u32::from(bucket.0[31]) / 255
+}

@@ -1,0 +1,50 @@
+//! Bucketlog's async SDK. It appends, reads and proves blobs, and verifies every answer of a provider.
+//!
+//! The SDK handles ciphertext only: encrypt a blob before appending it. One [`Client`] holds the connections and
+//! caches of a process, and a [`Bucket`] is a cheap handle to one log.
+//!
+//! ```no_run
+//! use std::sync::Arc;
+//!
+//! use bucketlog_client::{Client, ClientConfig, DiskStore, Error};
+//! use bucketlog_proof::{Genesis, SigningKey};
+//! use futures::TryStreamExt;
+//!
+//! async fn save_and_read(genesis: Genesis, owner: SigningKey, ciphertext: Vec<u8>) -> Result<(), Error> {
+//!     let client = Client::new(genesis, ClientConfig::default(), Arc::new(DiskStore::open("profile/state")?))?;
+//!     let bucket = client.create_bucket(&owner, 0, None).await?;
+//!
+//!     let saved = bucket.append(ciphertext.clone()).await?;
+//!     assert_eq!(bucket.read(saved.sequence).await?.blob, ciphertext);
+//!     println!("{}", bucket.prove(saved.sequence).await?.to_json());
+//!
+//!     let mut entries = bucket.subscribe(saved.sequence + 1);
+//!     while let Some(entry) = entries.try_next().await? {
+//!         println!("entry {} has {} bytes", entry.sequence, entry.blob.len());
+//!     }
+//!     Ok(())
+//! }
+//! ```
+#![warn(missing_docs)]
+
+mod append;
+mod bucket;
+mod client;
+mod config;
+mod error;
+mod failure;
+mod open;
+mod policy;
+mod provider;
+mod read;
+mod state;
+
+pub use append::{AppendObserver, PendingAppend, Saved};
+pub use bucket::{Bucket, generate_write_id};
+pub use bucketlog_protocol::api::Refusal;
+pub use client::{Client, ClientStatistics};
+pub use config::ClientConfig;
+pub use error::{Error, ErrorKind};
+pub use provider::ProviderInfo;
+pub use read::{EntryStream, LogEntry, VerifiedHead};
+pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};

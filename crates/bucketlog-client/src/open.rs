@@ -1,0 +1,143 @@
+//! Creating and opening buckets.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::{
+    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, Record, RecordProof, SigningKey,
+    Transaction,
+};
+use bucketlog_rpc::ledger::Outcome;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+
+use crate::state::{BucketState, KnownCheckpoints};
+use crate::{Bucket, Client, Error};
+
+/// The number of bucket creation transactions in flight.
+const CREATION_PIPELINE_DEPTH: usize = 4;
+
+/// The stored buckets that have a handle, so that opening one again shares its state.
+#[derive(Default)]
+pub(crate) struct OpenBuckets(Mutex<HashMap<BucketId, Weak<BucketState>>>);
+
+impl OpenBuckets {
+    fn get_state(&self, bucket: &BucketId) -> Option<Arc<BucketState>> {
+        self.0.lock().get(bucket)?.upgrade()
+    }
+
+    fn insert_state(&self, state: BucketState) -> Arc<BucketState> {
+        let mut states = self.0.lock();
+        if states.len() == states.capacity() {
+            states.retain(|_, state| state.strong_count() > 0);
+            let live_count = states.len();
+            states.reserve(live_count);
+        }
+        let slot = states.entry(state.record.bucket).or_default();
+        slot.upgrade().unwrap_or_else(|| {
+            let state = Arc::new(state);
+            *slot = Arc::downgrade(&state);
+            state
+        })
+    }
+}
+
+impl Client {
+    /// Creates `owner`'s bucket number `bucket_index`, or opens it if it exists.
+    ///
+    /// Without `primaries`, it uses [`Self::select_primaries`]. With them, an existing bucket must have that set.
+    pub async fn create_bucket(
+        &self,
+        owner: &SigningKey,
+        bucket_index: u32,
+        primaries: Option<Primaries>,
+    ) -> Result<Bucket, Error> {
+        let id = BucketId::derive(&owner.public_key(), bucket_index);
+        if self.ledger().get_bucket(id).await?.is_none() {
+            let primaries = match primaries {
+                Some(primaries) => primaries,
+                None => self.select_primaries().await?,
+            };
+            let request = BucketRequest::sign(owner, self.network_id(), bucket_index, primaries);
+            self.create_buckets(owner, vec![request]).await?.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        let bucket = self.open_bucket(id, owner).await?;
+        let existing = bucket.record().primaries.0;
+        if primaries.is_some_and(|primaries| !existing.iter().all(|provider| primaries.0.contains(provider))) {
+            return Err(Error::InvalidInput(format!("bucket {id} already exists with the primaries {existing:?}")));
+        }
+        Ok(bucket)
+    }
+
+    /// Creates the buckets of any number of `requests`, paid by `payer`, and returns each one's result in order.
+    ///
+    /// It is idempotent, so it can be repeated after an error.
+    pub async fn create_buckets(
+        &self,
+        payer: &SigningKey,
+        requests: Vec<BucketRequest>,
+    ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
+        let submit_chunk = |first_index: usize| {
+            let chunk = &requests[first_index..requests.len().min(first_index + MAX_BUCKETS_PER_TRANSACTION)];
+            async move {
+                let transaction = Transaction::sign(Operation::CreateBuckets(chunk.to_vec()), payer, self.network_id());
+                match self.ledger().submit(&transaction).await? {
+                    Outcome::Buckets(results) if results.len() == chunk.len() => {
+                        Ok(results.into_iter().map(|result| result.map_err(Error::LedgerRejected)).collect::<Vec<_>>())
+                    }
+                    _ => Err(Error::Verification { reason: "the ledger's outcome does not match the request".into() }),
+                }
+            }
+        };
+        let first_indexes = stream::iter((0..requests.len()).step_by(MAX_BUCKETS_PER_TRANSACTION));
+        first_indexes.map(submit_chunk).buffered(CREATION_PIPELINE_DEPTH).try_concat().await
+    }
+
+    /// Opens `owner`'s bucket number `bucket_index`, as [`Self::open_bucket`] does.
+    pub async fn open_owned_bucket(&self, owner: &SigningKey, bucket_index: u32) -> Result<Bucket, Error> {
+        self.open_bucket(BucketId::derive(&owner.public_key(), bucket_index), owner).await
+    }
+
+    /// Opens `bucket` for `key`, with its state in the client's store. Only the first opening needs the ledger.
+    pub async fn open_bucket(&self, bucket: BucketId, key: &SigningKey) -> Result<Bucket, Error> {
+        let shared = self.shared();
+        if let Some(state) = shared.open_buckets.get_state(&bucket) {
+            return Ok(self.build_handle(state, key.clone()));
+        }
+        let stored = match shared.persistence.load_bucket(bucket).await? {
+            Some(stored) => stored,
+            None => {
+                let (record, record_proof) = self.fetch_bucket_record(bucket).await?;
+                // The addresses are stored first, so a stored bucket is always usable without the ledger.
+                shared.directory.refresh_records(shared).await?;
+                shared.persistence.insert_bucket(record, record_proof).await?
+            }
+        };
+        let state = shared.open_buckets.insert_state(BucketState::new(stored.record, stored.known, true));
+        Ok(self.build_handle(state, key.clone()))
+    }
+
+    /// Builds a handle from trusted state, without I/O. It never uses the store, and leaves nothing in the client.
+    ///
+    /// `known` is an earlier handle's [`Bucket::get_known_checkpoint`]. Each attached handle acts as its own device.
+    pub fn attach_bucket(&self, record: BucketRecord, key: SigningKey, known: Option<Checkpoint>) -> Bucket {
+        let known = KnownCheckpoints::new(known.unwrap_or_else(|| Checkpoint::initial(record.bucket)));
+        self.build_handle(Arc::new(BucketState::new(record, known, false)), key)
+    }
+
+    pub(crate) async fn fetch_bucket_record(&self, bucket: BucketId) -> Result<(BucketRecord, RecordProof), Error> {
+        let proof = self.ledger().prove_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
+        let record = proof.verify(self.genesis(), &self.shared().signature_cache).map_err(Error::from_ledger_proof)?;
+        let Record::Bucket(record) = *record else {
+            return Err(Error::Verification { reason: format!("ledger record {} is not a bucket record", proof.index) });
+        };
+        check_field("bucket", bucket, record.bucket).map_err(Error::from_ledger_proof)?;
+        Ok((record, proof))
+    }
+
+    fn build_handle(&self, state: Arc<BucketState>, key: SigningKey) -> Bucket {
+        Bucket { client: self.clone(), key, state, pinned_index: None }
+    }
+}

@@ -1,0 +1,156 @@
+//! One read request to one provider, and the verification of its answer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::mmr::verify_prefix;
+use bucketlog_proof::{Checkpoint, LogRange, ReadGrant, VerifiedCheckpoint, VerifyError};
+use bucketlog_rpc::provider::{MAX_KNOWN_SIZES, ReadRequest, ReadResponse};
+
+use super::{LogEntry, VerifiedHead};
+use crate::failure::Failure;
+use crate::provider::Provider;
+use crate::state::{Change, Prefix};
+use crate::{Bucket, Error};
+
+/// The number of unlinked checkpoints at which an append starts a background read to link them.
+const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
+/// The number of unlinked checkpoints at which appends are refused.
+const MAX_UNLINKED_COUNT: usize = 1024;
+
+/// What to read. The default reads only the checkpoint.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Query {
+    pub first_sequence: u64,
+    pub max_count: u64,
+    pub min_round: u64,
+    pub is_fresh: bool,
+}
+
+/// A verified answer that is not yet recorded in the bucket's state.
+pub(super) struct Answer {
+    pub head: VerifiedHead,
+    pub entries: Vec<LogEntry>,
+    prefixes: Vec<Prefix>,
+}
+
+impl Bucket {
+    pub(super) async fn fetch_answer(&self, provider: Arc<Provider>, query: Query) -> Result<Answer, Failure> {
+        let connections = provider.get_connections(self.shared()).await?;
+        let known = self.list_known_checkpoints();
+        let response = connections.read.read(self.build_request(query, &known)).await?;
+        Ok(self.verify_response(response, query, &known)?)
+    }
+
+    /// Lists the checkpoints that the next answer must extend, highest first.
+    pub(super) fn list_known_checkpoints(&self) -> Vec<Checkpoint> {
+        self.state.known.lock().list_checkpoints().take(MAX_KNOWN_SIZES).copied().collect()
+    }
+
+    pub(super) fn build_request(&self, query: Query, known: &[Checkpoint]) -> ReadRequest {
+        ReadRequest {
+            bucket: self.id(),
+            grant: (query.max_count > 0).then(|| self.get_read_grant()),
+            first_sequence: query.first_sequence,
+            max_count: query.max_count,
+            min_round: get_min_round(query, known),
+            is_fresh: query.is_fresh,
+            known_sizes: known.iter().map(|checkpoint| checkpoint.size).collect(),
+        }
+    }
+
+    pub(super) fn get_read_grant(&self) -> ReadGrant {
+        let shared = self.shared();
+        let mut cached = self.state.grant.lock();
+        cached.take_if(|grant| grant.reader != self.key.public_key());
+        let sign = || Box::new(ReadGrant::sign(&self.key, &shared.network, &self.id(), &shared.identity.public_key()));
+        (**cached.get_or_insert_with(sign)).clone()
+    }
+
+    /// Checks that `response` answers `query` at a checkpoint that extends each of `known`.
+    pub(super) fn verify_response(
+        &self,
+        response: ReadResponse,
+        query: Query,
+        known: &[Checkpoint],
+    ) -> Result<Answer, VerifyError> {
+        let shared = self.shared();
+        let verifier = shared.get_verifier(shared.sample_uncached());
+        let verify = |signed| self.state.verify_checkpoint(signed, &shared.network, &verifier);
+        let verified = response.checkpoint.map(verify).transpose()?;
+        let checkpoint = verified.as_ref().map_or_else(|| Checkpoint::initial(self.id()), |item| *item.checkpoint());
+        let min_round = get_min_round(query, known);
+        if checkpoint.round < min_round {
+            let (expected, actual) = (format!("at least {min_round}"), checkpoint.round.to_string());
+            return Err(VerifyError::FieldMismatch { field: "checkpoint round", expected, actual });
+        }
+        check_field("consistency path count", known.len(), response.consistency_paths.len())?;
+        for (known, path) in known.iter().zip(&response.consistency_paths) {
+            verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+        }
+        let mut prefixes: Vec<_> = known.iter().map(|known| Prefix { size: known.size, root: known.root }).collect();
+        let mut entries = Vec::new();
+        if let Some(verified) = verified.as_ref().filter(|_| query.max_count > 0 && query.first_sequence < checkpoint.size) {
+            entries = verify_range(response.range, verified, query, &mut prefixes)?;
+        }
+        let head = VerifiedHead { checkpoint, signed: verified.map(VerifiedCheckpoint::into_signed) };
+        Ok(Answer { head, entries, prefixes })
+    }
+
+    pub(super) async fn record_answer(&self, answer: &mut Answer) -> Result<(), Error> {
+        self.record_checkpoint(answer.head.checkpoint, std::mem::take(&mut answer.prefixes)).await
+    }
+
+    /// Adds a verified checkpoint to the bucket's state, and returns once that is durable.
+    pub(super) async fn record_checkpoint(&self, checkpoint: Checkpoint, prefixes: Vec<Prefix>) -> Result<(), Error> {
+        let is_changed = self.state.known.lock().insert_checkpoint(checkpoint, &prefixes)?;
+        if is_changed && self.state.is_stored {
+            let changes = vec![Change::InsertCheckpoint(checkpoint, prefixes)];
+            self.shared().persistence.apply_changes(self.id(), changes).await?;
+        }
+        Ok(())
+    }
+
+    /// Bounds the checkpoints that appends leave unlinked, as they do when other devices write in between.
+    pub(crate) fn check_unlinked_checkpoints(&self) -> Result<(), Error> {
+        let unlinked_count = self.state.known.lock().unlinked_count();
+        if unlinked_count >= LINK_THRESHOLD && !self.state.is_linking.swap(true, Ordering::AcqRel) {
+            let bucket = Self { pinned_index: None, ..self.clone() };
+            tokio::spawn(async move {
+                if let Err(error) = bucket.read_answer(Query::default()).await {
+                    tracing::warn!(bucket = ?bucket.id(), %error, "cannot verify that the known checkpoints agree");
+                }
+                bucket.state.is_linking.store(false, Ordering::Release);
+            });
+        }
+        if unlinked_count >= MAX_UNLINKED_COUNT {
+            let reason = format!("{unlinked_count} checkpoints of bucket {:.12} await a consistency proof", self.id());
+            return Err(Error::Unavailable { reason });
+        }
+        Ok(())
+    }
+}
+
+fn get_min_round(query: Query, known: &[Checkpoint]) -> u64 {
+    known.iter().map(|checkpoint| checkpoint.round).fold(query.min_round, u64::max)
+}
+
+/// Verifies a range that must not be empty, and adds the trees at both of its ends to `prefixes`.
+fn verify_range(
+    range: Option<LogRange>,
+    verified: &VerifiedCheckpoint,
+    query: Query,
+    prefixes: &mut Vec<Prefix>,
+) -> Result<Vec<LogEntry>, VerifyError> {
+    let range = range.filter(|range| !range.entries.is_empty()).ok_or_else(|| VerifyError::Malformed {
+        format: "read response",
+        reason: format!("entry {} is missing", query.first_sequence),
+    })?;
+    check_limit("entry count", range.entries.len(), query.max_count.try_into().unwrap_or(usize::MAX))?;
+    let end = range.verify(verified, query.first_sequence)?;
+    prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
+    let checkpoint = *verified.checkpoint();
+    let entries = range.entries.into_iter().zip(query.first_sequence..);
+    Ok(entries.map(|(entry, sequence)| LogEntry { sequence, header: entry.header, blob: entry.blob, checkpoint }).collect())
+}

@@ -1,0 +1,103 @@
+//! Verified reads. Each answer must extend every checkpoint that the handle has seen.
+
+mod answer;
+mod evidence;
+mod fresh;
+mod query;
+mod range;
+mod subscription;
+
+use bucketlog_proof::{Checkpoint, EntryHeader, SignedCheckpoint};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+
+use self::answer::{Answer, Query};
+use crate::{Bucket, Error};
+
+/// Consecutive verified entries. The stream ends at its first error.
+pub type EntryStream = BoxStream<'static, Result<LogEntry, Error>>;
+
+/// An entry that is verified to be saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    /// The entry's index in the log.
+    pub sequence: u64,
+    /// The entry's header, whose `kind` distinguishes ciphertext from policies.
+    pub header: EntryHeader,
+    /// The bytes that were appended.
+    pub blob: Bytes,
+    /// The checkpoint against which the entry was verified.
+    pub checkpoint: Checkpoint,
+}
+
+/// A verified checkpoint of a bucket, which may be empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedHead {
+    /// The log's size and root.
+    pub checkpoint: Checkpoint,
+    /// The same with its co-signatures, or `None` before the bucket's first round.
+    pub signed: Option<SignedCheckpoint>,
+}
+
+impl Bucket {
+    /// Returns entry `sequence`. [`Error::EntryNotFound`] rests on a fresh [`Self::head`].
+    pub async fn read(&self, sequence: u64) -> Result<LogEntry, Error> {
+        Ok(self.read_page(sequence, 1).await?.swap_remove(0))
+    }
+
+    /// Returns one primary's checkpoint. It includes every write that this handle saw, but may lack the latest writes
+    /// of other devices. A handle that has seen no checkpoint returns a fresh one.
+    pub async fn read_head(&self) -> Result<VerifiedHead, Error> {
+        if self.get_known_checkpoint().round == 0 {
+            let head = self.head().await?;
+            if self.pinned_index.is_none() {
+                return Ok(head);
+            }
+        }
+        Ok(self.read_answer(Query::default()).await?.head)
+    }
+
+    /// Returns the last entry of [`Self::read_head`], or `None` if the bucket is empty.
+    pub async fn read_latest(&self) -> Result<Option<LogEntry>, Error> {
+        if let Some(sequence) = self.get_known_checkpoint().size.checked_sub(1) {
+            // One request suffices unless another device has written.
+            let entry = self.read(sequence).await?;
+            if entry.checkpoint.size == sequence + 1 {
+                return Ok(Some(entry));
+            }
+        } else {
+            self.head().await?;
+        }
+        match self.get_known_checkpoint().size.checked_sub(1) {
+            Some(sequence) => self.read(sequence).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns from 1 to `max_count` entries, starting with `first_sequence`.
+    async fn read_page(&self, first_sequence: u64, max_count: u64) -> Result<Vec<LogEntry>, Error> {
+        loop {
+            let entries = self.read_answer(Query { first_sequence, max_count, ..Query::default() }).await?.entries;
+            if !entries.is_empty() {
+                return Ok(entries);
+            }
+            // Once the entry is known to exist, an answer without it fails verification, so this repeats only once.
+            self.confirm_entry(first_sequence).await?;
+        }
+    }
+
+    /// Returns once the known checkpoint includes `sequence`. One primary's word that it does not is never enough.
+    async fn confirm_entry(&self, sequence: u64) -> Result<(), Error> {
+        if sequence < self.get_known_checkpoint().size {
+            return Ok(());
+        }
+        let size = self.head().await?.checkpoint.size;
+        if sequence < size { Ok(()) } else { Err(Error::EntryNotFound { sequence, size }) }
+    }
+
+    async fn read_answer(&self, query: Query) -> Result<Answer, Error> {
+        let mut answer = self.query_primaries(|provider| self.fetch_answer(provider, query)).await?;
+        self.record_answer(&mut answer).await?;
+        Ok(answer)
+    }
+}

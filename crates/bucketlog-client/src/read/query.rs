@@ -1,0 +1,88 @@
+//! Sends one request to a bucket's primaries until one answers it correctly.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::failure::{Failure, FailureLog, get_backoff};
+use crate::provider::{Fault, Provider};
+use crate::{Bucket, Error};
+
+/// A request is late after this many times the provider's average read latency.
+const LATE_FACTOR: u32 = 4;
+
+impl Bucket {
+    /// Lists the primaries that may serve this handle's reads: available ones first, then in leader order.
+    pub(super) fn list_read_candidates(&self) -> Vec<Arc<Provider>> {
+        if let Some(index) = self.pinned_index {
+            return vec![self.shared().directory.get_provider(&self.record().primaries.0[usize::from(index)])];
+        }
+        let mut providers = self.shared().rank_providers(self.record()).to_vec();
+        providers.sort_by_cached_key(|provider| !provider.get_health().is_available());
+        providers
+    }
+
+    /// Runs `request` at one candidate after another. A late request keeps running while the next one starts.
+    pub(super) async fn query_primaries<T, F>(&self, request: impl Fn(Arc<Provider>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let shared = self.shared();
+        let candidates = self.list_read_candidates();
+        let mut running = FuturesUnordered::new();
+        let mut started_at: Vec<Option<Instant>> = vec![None; candidates.len()];
+        let mut failures = FailureLog::default();
+        let (mut next_index, mut failure_count) = (0, 0u32);
+        let mut deadline = pin!(sleep(shared.config.read_timeout));
+        let mut next_start_at = None;
+        loop {
+            let indexes = (0..candidates.len()).map(|offset| (next_index + offset) % candidates.len());
+            let idle_index = indexes.into_iter().find(|index| started_at[*index].is_none());
+            if let Some(index) = idle_index.filter(|_| next_start_at.is_none()) {
+                let (provider, now) = (&candidates[index], Instant::now());
+                let latency = provider.get_health().read_latency.unwrap_or_default();
+                next_start_at = Some(now + shared.config.min_failover_timeout.max(LATE_FACTOR * latency));
+                (started_at[index], next_index) = (Some(now), index + 1);
+                let future = request(provider.clone());
+                running.push(async move { (index, future.await) });
+                continue;
+            }
+            let (index, result) = tokio::select! {
+                biased;
+                Some(completed) = running.next() => completed,
+                () = &mut deadline => return Err(self.to_read_timeout_error(&failures)),
+                () = sleep_until(next_start_at.unwrap_or_else(Instant::now)), if idle_index.is_some() => {
+                    next_start_at = None;
+                    continue;
+                }
+            };
+            let (provider, now) = (&candidates[index], Instant::now());
+            let own_start = started_at[index].take().unwrap_or(now);
+            let failure = match result {
+                Err(failure) => failure,
+                Ok(answer) => {
+                    provider.update_health(|health| health.record_read(now - own_start));
+                    let is_overtaken = |start: &Option<Instant>| start.is_some_and(|start| start < own_start);
+                    for (overtaken, _) in candidates.iter().zip(&started_at).filter(|(_, start)| is_overtaken(start)) {
+                        overtaken.report_fault(shared, Fault::Degraded);
+                    }
+                    return Ok(answer);
+                }
+            };
+            provider.report_failure(shared, &failure);
+            failures.record_failure(self.id(), (provider.id, failure), candidates.len(), now)?;
+            failure_count += 1;
+            // Each candidate is tried once without a pause.
+            let retry_index = failure_count.checked_sub(candidates.len() as u32);
+            next_start_at = retry_index.map(|retry_index| now + get_backoff(retry_index, &self.id()));
+        }
+    }
+
+    pub(super) fn to_read_timeout_error(&self, failures: &FailureLog) -> Error {
+        let timeout = self.shared().config.read_timeout;
+        failures.to_timeout_error(&format!("no verified answer for bucket {:.12} within {timeout:?}", self.id()))
+    }
+}

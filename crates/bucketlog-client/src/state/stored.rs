@@ -1,0 +1,218 @@
+//! The format of stored state, and the task that writes it with group commit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, Digest, EntryHeader, NetworkId, ProviderId, ProviderRecord, Receipt,
+    RecordProof, decode, encode,
+};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{KnownCheckpoints, Prefix};
+use crate::{Error, StateStore};
+
+const FORMAT_VERSION: u8 = 1;
+/// The most entries per bucket whose receipts are kept.
+const MAX_KEPT_ENTRY_COUNT: usize = 1 << 17;
+
+/// A verified receipt for an entry that this client has not seen saved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeptReceipt {
+    /// The acknowledged entry.
+    pub header: EntryHeader,
+    /// The proposer's promise.
+    pub receipt: Receipt,
+    /// The bucket's known size when the entry was submitted, which is where a search for the entry starts.
+    pub known_size: u64,
+}
+
+/// Everything that a client stores about one bucket.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredBucket {
+    pub record: BucketRecord,
+    pub record_proof: RecordProof,
+    pub known: KnownCheckpoints,
+    /// By entry ID, then by proposer.
+    pub receipts: BTreeMap<Digest, BTreeMap<ProviderId, KeptReceipt>>,
+}
+
+/// Changes are applied to the stored value, so they merge with those of other processes.
+pub(crate) enum Change {
+    InsertCheckpoint(Checkpoint, Vec<Prefix>),
+    KeepReceipt(Box<KeptReceipt>),
+    ReleaseReceipts { entry_id: Digest },
+}
+
+impl StoredBucket {
+    fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
+        match change {
+            Change::InsertCheckpoint(checkpoint, prefixes) => {
+                self.known.insert_checkpoint(*checkpoint, prefixes)?;
+            }
+            Change::KeepReceipt(_) if self.receipts.len() >= MAX_KEPT_ENTRY_COUNT => {
+                let reason = format!("receipts for {MAX_KEPT_ENTRY_COUNT} entries are kept, which is the limit");
+                return Err(Error::Store { reason });
+            }
+            Change::KeepReceipt(kept) => {
+                let receipts = self.receipts.entry(kept.header.id()).or_default();
+                receipts.entry(kept.receipt.proposal.proposer).or_insert_with(|| (**kept).clone());
+            }
+            Change::ReleaseReceipts { entry_id } => {
+                self.receipts.remove(entry_id);
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Update {
+    changes: Vec<Change>,
+    handle_result: Box<dyn FnOnce(Result<(), Error>) + Send>,
+}
+
+/// Typed, non-blocking access to the state of one network in a [`StateStore`].
+#[derive(Clone)]
+pub(crate) struct Persistence {
+    namespace: Namespace,
+    /// Each queued update belongs to a pending append or a waiting read, which bounds the queue.
+    updates: mpsc::UnboundedSender<(BucketId, Update)>,
+}
+
+#[derive(Clone)]
+struct Namespace {
+    store: Arc<dyn StateStore>,
+    network: NetworkId,
+}
+
+impl Persistence {
+    /// Starts the writer task, which ends when all clones are dropped and its queue is empty.
+    pub fn start(store: Arc<dyn StateStore>, network: NetworkId) -> Self {
+        let namespace = Namespace { store, network };
+        let (updates, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_writer(namespace.clone(), receiver));
+        Self { namespace, updates }
+    }
+
+    pub async fn load_bucket(&self, bucket: BucketId) -> Result<Option<StoredBucket>, Error> {
+        self.namespace.run_blocking(move |namespace| namespace.load_value(&namespace.get_bucket_key(&bucket))).await
+    }
+
+    /// Stores a bucket unless another process already has, and returns the stored state.
+    pub async fn insert_bucket(&self, record: BucketRecord, record_proof: RecordProof) -> Result<StoredBucket, Error> {
+        let known = KnownCheckpoints::new(Checkpoint::initial(record.bucket));
+        let mut value = encode_value(&StoredBucket { record, record_proof, known, receipts: BTreeMap::new() });
+        let insert = move |namespace: &Namespace| {
+            let key = namespace.get_bucket_key(&record.bucket);
+            namespace.store.update_value(&key, &mut |current| {
+                value = current.unwrap_or(&value).to_vec();
+                Ok(value.clone())
+            })?;
+            decode_value(&key, &value)
+        };
+        self.namespace.run_blocking(insert).await
+    }
+
+    /// Queues `changes`, and calls `handle_result` once they are durable. Updates of one bucket keep their order.
+    pub fn queue_changes(
+        &self,
+        bucket: BucketId,
+        changes: Vec<Change>,
+        handle_result: impl FnOnce(Result<(), Error>) + Send + 'static,
+    ) {
+        let update = Update { changes, handle_result: Box::new(handle_result) };
+        // The writer outlives every sender unless the runtime has shut down, and then no caller is waiting.
+        let _ = self.updates.send((bucket, update));
+    }
+
+    /// Returns once `changes` are durable.
+    pub async fn apply_changes(&self, bucket: BucketId, changes: Vec<Change>) -> Result<(), Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue_changes(bucket, changes, |result| drop(sender.send(result)));
+        receiver.await.map_err(|_| Error::from_shutdown())?
+    }
+
+    pub async fn load_providers(&self) -> Result<Option<Vec<ProviderRecord>>, Error> {
+        self.namespace.run_blocking(|namespace| namespace.load_value(&namespace.get_providers_key())).await
+    }
+
+    pub async fn save_providers(&self, records: &[ProviderRecord]) -> Result<(), Error> {
+        let value = encode_value(&records);
+        let save = move |namespace: &Namespace| {
+            namespace.store.update_value(&namespace.get_providers_key(), &mut |_| Ok(value.clone()))
+        };
+        self.namespace.run_blocking(save).await
+    }
+}
+
+impl Namespace {
+    fn get_bucket_key(&self, bucket: &BucketId) -> String {
+        format!("{:.16}-bucket-{bucket}", self.network)
+    }
+
+    fn get_providers_key(&self) -> String {
+        format!("{:.16}-providers", self.network)
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let namespace = self.clone();
+        let result = tokio::task::spawn_blocking(move || function(&namespace)).await;
+        result.map_err(|error| Error::Store { reason: error.to_string() })?
+    }
+
+    fn load_value<T: BorshDeserialize>(&self, key: &str) -> Result<Option<T>, Error> {
+        self.store.read_value(key)?.map(|value| decode_value(key, &value)).transpose()
+    }
+
+    /// Applies `updates` with one write, and reports each one's result.
+    fn write_updates(&self, bucket: &BucketId, updates: Vec<Update>) {
+        let key = self.get_bucket_key(bucket);
+        let mut results = vec![Ok(()); updates.len()];
+        let write_result = self.store.update_value(&key, &mut |value| {
+            let value = value.ok_or_else(|| Error::Store { reason: format!("value {key} is missing") })?;
+            let mut stored: StoredBucket = decode_value(&key, value)?;
+            for (update, result) in updates.iter().zip(&mut results) {
+                *result = update.changes.iter().try_for_each(|change| stored.apply_change(change));
+            }
+            Ok(encode_value(&stored))
+        });
+        for (update, result) in updates.into_iter().zip(results) {
+            (update.handle_result)(write_result.clone().and(result));
+        }
+    }
+}
+
+async fn run_writer(namespace: Namespace, mut receiver: mpsc::UnboundedReceiver<(BucketId, Update)>) {
+    let mut queued = Vec::new();
+    while receiver.recv_many(&mut queued, usize::MAX).await > 0 {
+        let mut groups = HashMap::<BucketId, Vec<Update>>::new();
+        queued.drain(..).for_each(|(bucket, update)| groups.entry(bucket).or_default().push(update));
+        let write = |namespace: &Namespace| {
+            groups.into_iter().for_each(|(bucket, updates)| namespace.write_updates(&bucket, updates));
+            Ok(())
+        };
+        if let Err(error) = namespace.run_blocking(write).await {
+            tracing::warn!(%error, "cannot write client state");
+        }
+    }
+}
+
+/// Returns `BLAKE3(body) || body`, where `body` is the version and the value.
+fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    let body = encode(&(FORMAT_VERSION, value));
+    [blake3::hash(&body).as_bytes(), body.as_slice()].concat()
+}
+
+fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, Error> {
+    let body = value.split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
+    let result = match body.and_then(|(_, body)| body.split_first()) {
+        Some((&FORMAT_VERSION, body)) => decode(body).map_err(|error| error.to_string()),
+        Some((version, _)) => Err(format!("its format version is {version}, expected {FORMAT_VERSION}")),
+        None => Err("its checksum does not match; remove it to rebuild it from the network".to_owned()),
+    };
+    result.map_err(|reason| Error::Store { reason: format!("cannot decode {key}: {reason}") })
+}
