@@ -206,7 +206,7 @@ fn fail_attempt(shared: &Arc<Shared>, provider: &Provider, append_id: u64, numbe
     let mut shard = shared.appender.table.lock_shard(append_id);
     let Some(pending) = shard.get_mut(&append_id) else { return };
     let Some(rank) = pending.get_rank(provider) else { return };
-    if !pending.attempts[rank].is_some_and(|attempt| number.is_none_or(|number| number == attempt.number)) {
+    if pending.attempts[rank].is_none_or(|attempt| number.is_some_and(|number| number != attempt.number)) {
         return;
     }
     let result = pending.record_failure(shared, (append_id, rank), failure, Instant::now());

@@ -1,0 +1,6 @@
+//! The SDK against mock providers and a mock ledger, over real TLS connections on loopback.
+
+mod appends;
+mod mock;
+mod reads;
+mod state;

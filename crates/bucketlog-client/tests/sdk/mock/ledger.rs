@@ -1,0 +1,84 @@
+//! A ledger of one node that holds one bucket.
+
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::record::LedgerHead;
+use bucketlog_proof::*;
+use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, LedgerStatus, Outcome, ProviderEntry};
+use bucketlog_rpc::{LedgerError, LedgerService};
+use futures::stream::{self, BoxStream, StreamExt};
+
+use super::World;
+use super::log::POSITION;
+
+impl World {
+    /// Returns `value`, or never returns if the ledger is paused.
+    async fn answer_call<T>(&self, value: T) -> Result<T, LedgerError> {
+        if self.is_ledger_paused.load(Ordering::SeqCst) {
+            std::future::pending::<()>().await;
+        }
+        Ok(value)
+    }
+
+    fn find_bucket(&self, bucket: BucketId) -> Option<BucketRecord> {
+        self.record.lock().filter(|record| record.bucket == bucket)
+    }
+
+    fn sign_record(&self, record: Record) -> RecordProof {
+        let head = LedgerHead { size: 1, root: record.hash_leaf(0) };
+        let signature = self.ledger_key.sign_digest(&head.signing_digest(&self.network));
+        RecordProof { record, time_ms: 0, index: 0, path: Vec::new(), head, node_index: 0, signature }
+    }
+}
+
+fn reject_call<T>() -> Result<T, LedgerError> {
+    Err(LedgerError::Rejected("the SDK does not make this call".to_owned()))
+}
+
+impl LedgerService for World {
+    async fn submit(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
+        let Operation::CreateBuckets(requests) = transaction.operation else { return reject_call() };
+        let create_bucket = |request: &BucketRequest| {
+            let record =
+                BucketRecord { bucket: request.bucket(), owner: request.owner, epoch: 0, primaries: request.primaries };
+            self.record.lock().get_or_insert(record);
+            self.find_bucket(record.bucket).ok_or_else(|| format!("bucket index {}", request.bucket_index))
+        };
+        self.answer_call(Outcome::Buckets(requests.iter().map(create_bucket).collect())).await
+    }
+
+    async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
+        let round = self.decided_round.load(Ordering::SeqCst);
+        let decision = (round > 0).then_some(RoundValue { bucket, epoch: 0, round, proposal: Digest([0; 32]) });
+        self.answer_call(self.find_bucket(bucket).map(|record| BucketEntry { record, record_index: 0, decision })).await
+    }
+
+    async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
+        self.answer_call(self.provider_records.clone()).await
+    }
+
+    async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(self.find_bucket(bucket).map(|record| self.sign_record(Record::Bucket(record)))).await
+    }
+
+    async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        let anchor = AnchorRecord { provider, position: POSITION, checkpoint_count: 1, root };
+        self.answer_call(Some(self.sign_record(Record::Anchor(anchor)))).await
+    }
+
+    async fn get_provider(&self, _: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
+        reject_call()
+    }
+
+    async fn prove_record(&self, _: u64) -> Result<Option<RecordProof>, LedgerError> {
+        reject_call()
+    }
+
+    fn follow(&self, _: ProviderId, _: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
+        stream::iter([reject_call()]).boxed()
+    }
+
+    async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
+        reject_call()
+    }
+}

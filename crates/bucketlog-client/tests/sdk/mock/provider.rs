@@ -1,0 +1,150 @@
+//! A provider with a selectable fault.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_client::Refusal;
+use bucketlog_proof::mmr::hash_leaf;
+use bucketlog_proof::{Canonical, InclusionPath};
+use bucketlog_protocol::api::AppendReply;
+use bucketlog_rpc::provider::{
+    AnchorPath, AppendRequest, AppendResponse, ProveRequest, ProveResponse, ReadRequest, ReadResponse, encode_refusal,
+};
+use bucketlog_rpc::{Status, Wire, proto};
+use futures::stream::{self, BoxStream, StreamExt};
+use tonic::{Request, Response, Streaming};
+
+use super::World;
+use super::log::sign_receipt;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Behavior {
+    #[default]
+    Honest,
+    /// Fails every call.
+    Down,
+    /// Accepts calls and never answers.
+    Paused,
+    Refusing(Refusal),
+    /// Changes blobs and proofs, and claims that unsaved entries are saved.
+    Corrupting,
+    /// Answers reads from a log of this size.
+    RolledBack(u64),
+    /// Issues receipts and never saves.
+    Withholding,
+    /// Issues receipts and saves, but never sends the saved reply.
+    LosingReplies,
+}
+
+pub struct MockProvider {
+    pub world: Arc<World>,
+    pub index: usize,
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+impl World {
+    fn handle_append(&self, index: usize, request: AppendRequest) -> Vec<AppendReply> {
+        self.append_requests.lock().push((index, request.is_takeover));
+        let entry = request.entry.entry;
+        let receipt = AppendReply::Acknowledged(sign_receipt(&entry.header, &self.provider_keys[index], &self.network));
+        let append_to = |log: &mut super::Log| {
+            let sequence = log.append_entry(entry.clone(), self.get_signers(), &self.network);
+            log.prove_entry(sequence, log.size())
+        };
+        match self.get_behavior(index) {
+            Behavior::Down | Behavior::Paused => vec![],
+            Behavior::Refusing(refusal) => vec![AppendReply::Refused(refusal)],
+            Behavior::Withholding => vec![receipt],
+            Behavior::LosingReplies => {
+                append_to(&mut self.log.lock());
+                vec![receipt]
+            }
+            Behavior::Corrupting => {
+                let (mut checkpoint, proof) = append_to(&mut self.log.lock().clone());
+                checkpoint.signatures[1].signature.0[0] ^= 1;
+                vec![AppendReply::Saved { checkpoint, proof }]
+            }
+            Behavior::Honest | Behavior::RolledBack(_) => {
+                let (checkpoint, proof) = append_to(&mut self.log.lock());
+                vec![receipt, AppendReply::Saved { checkpoint, proof }]
+            }
+        }
+    }
+
+    /// Applies the faults that all reads share, and returns the size of the provider's log.
+    async fn admit_read(&self, index: usize) -> Result<u64, Status> {
+        match self.get_behavior(index) {
+            Behavior::Down => Err(Status::unavailable("down")),
+            Behavior::Paused => std::future::pending().await,
+            Behavior::Refusing(refusal) => Err(encode_refusal(refusal)),
+            Behavior::RolledBack(size) => Ok(size),
+            _ => Ok(self.log.lock().size()),
+        }
+    }
+
+    async fn handle_read(&self, index: usize, request: &ReadRequest) -> Result<ReadResponse, Status> {
+        let size = self.admit_read(index).await?;
+        let mut response = self.log.lock().read_range(request, size);
+        if let (Behavior::Corrupting, Some(range)) = (self.get_behavior(index), &mut response.range) {
+            range.entries[0].blob = vec![0xff; range.entries[0].blob.len()].into();
+        }
+        Ok(response)
+    }
+}
+
+#[tonic::async_trait]
+impl proto::provider_server::Provider for MockProvider {
+    type AppendStream = BoxStream<'static, Result<proto::AppendReplyBatch, Status>>;
+    type SubscribeStream = BoxStream<'static, Result<proto::ReadResponse, Status>>;
+
+    async fn append(&self, request: Request<Streaming<proto::AppendBatch>>) -> Reply<Self::AppendStream> {
+        let (world, index) = (self.world.clone(), self.index);
+        let handle_batch = move |batch: Result<proto::AppendBatch, Status>| {
+            if world.get_behavior(index) == Behavior::Down {
+                return Err(Status::unavailable("down"));
+            }
+            let mut responses = Vec::new();
+            for request in batch?.requests {
+                let request_id = request.request_id;
+                let replies = world.handle_append(index, Wire::from_proto(request).unwrap());
+                responses.extend(replies.into_iter().map(|reply| AppendResponse { request_id, reply }.into_proto()));
+            }
+            Ok(proto::AppendReplyBatch { responses })
+        };
+        Ok(Response::new(request.into_inner().map(handle_batch).boxed()))
+    }
+
+    async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
+        let request = Wire::from_proto(request.into_inner()).unwrap();
+        Ok(Response::new(self.world.handle_read(self.index, &request).await?.into_proto()))
+    }
+
+    async fn prove(&self, request: Request<proto::ProveRequest>) -> Reply<proto::ProveResponse> {
+        let ProveRequest { mut sequence, .. } = Wire::from_proto(request.into_inner()).unwrap();
+        self.world.admit_read(self.index).await?;
+        if self.world.get_behavior(self.index) == Behavior::Corrupting {
+            sequence ^= 1;
+        }
+        let log = self.world.log.lock();
+        let (checkpoint, proof) = log.prove_entry(sequence, sequence + 1);
+        let inclusion = InclusionPath { index: 0, size: 1, path: Vec::new() };
+        let anchor = Some(AnchorPath { root: hash_leaf(&checkpoint.digest().0), inclusion });
+        let header = log.entries[sequence as usize].header.clone();
+        Ok(Response::new(ProveResponse { header, proof, checkpoint, anchor }.into_proto()))
+    }
+
+    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
+        let (world, index) = (self.world.clone(), self.index);
+        world.subscription_indexes.lock().push(index);
+        let request: ReadRequest = Wire::from_proto(request.into_inner()).unwrap();
+        let responses = stream::try_unfold((world, request), move |(world, mut request)| async move {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            let response = world.handle_read(index, &request).await?;
+            request.first_sequence += response.range.as_ref().map_or(0, |range| range.entries.len() as u64);
+            request.known_sizes = vec![response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size)];
+            Ok(Some((response.into_proto(), (world, request))))
+        });
+        Ok(Response::new(responses.boxed()))
+    }
+}
