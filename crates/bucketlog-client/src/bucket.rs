@@ -74,7 +74,8 @@ impl Bucket {
     pub fn sign_blobs(&self, blobs: Vec<(WriteId, Bytes)>) -> Result<Vec<SignedEntry>, Error> {
         let mut signed = Vec::with_capacity(blobs.len());
         for chunk in blobs.chunks(MAX_ENTRIES_PER_SIGNATURE) {
-            let entries = chunk.iter().map(|(write_id, blob)| self.build_entry(EntryKind::Blob, *write_id, blob.clone()));
+            let entries =
+                chunk.iter().map(|(write_id, blob)| self.build_entry(EntryKind::Blob, *write_id, blob.clone()));
             let entries = entries.collect::<Result<_, _>>()?;
             signed.extend(SignedEntry::sign_entries(entries, &self.key, self.client.network_id()));
         }

@@ -118,15 +118,14 @@ impl FailureLog {
     }
 
     fn has_majority_repeated(&self, failure: &Failure, candidate_count: usize, period: Duration) -> bool {
-        let is_repeated =
-            |entry: &&LoggedFailure| entry.failure.is_same_kind(failure) && entry.last_seen_at >= entry.first_seen_at + period;
+        let is_repeated = |entry: &&LoggedFailure| {
+            entry.failure.is_same_kind(failure) && entry.last_seen_at >= entry.first_seen_at + period
+        };
         self.entries.iter().filter(is_repeated).count() > candidate_count / 2
     }
 
     fn describe_failures(&self) -> String {
-        let describe = |entry: &LoggedFailure| {
-            format!("provider {:.12}: {}", entry.provider, entry.failure)
-        };
+        let describe = |entry: &LoggedFailure| format!("provider {:.12}: {}", entry.provider, entry.failure);
         self.entries.iter().map(describe).collect::<Vec<_>>().join("; ")
     }
 }

@@ -131,7 +131,9 @@ impl Client {
         let proof = self.ledger().prove_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
         let record = proof.verify(self.genesis(), &self.shared().signature_cache).map_err(Error::from_ledger_proof)?;
         let Record::Bucket(record) = *record else {
-            return Err(Error::Verification { reason: format!("ledger record {} is not a bucket record", proof.index) });
+            return Err(Error::Verification {
+                reason: format!("ledger record {} is not a bucket record", proof.index),
+            });
         };
         check_field("bucket", bucket, record.bucket).map_err(Error::from_ledger_proof)?;
         Ok((record, proof))

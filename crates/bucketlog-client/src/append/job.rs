@@ -49,8 +49,10 @@ impl Job {
             return;
         }
         if !self.bucket.is_stored {
-            if is_first { progress.deliver_receipt(&receipt); }
- return;
+            if is_first {
+                progress.deliver_receipt(&receipt);
+            }
+            return;
         }
         let header = self.entry.entry.header.clone();
         let kept = KeptReceipt { header, receipt: receipt.clone(), known_size: self.known_size };
@@ -81,9 +83,9 @@ impl Job {
         persistence.queue_changes(checkpoint.bucket, changes, move |result| {
             job.deliver_result(match result {
                 Ok(()) => Ok(saved),
-                Err(Error::Store { reason }) => {
-                    Err(Error::Store { reason: format!("{reason} (the entry is saved at sequence {})", saved.sequence) })
-                }
+                Err(Error::Store { reason }) => Err(Error::Store {
+                    reason: format!("{reason} (the entry is saved at sequence {})", saved.sequence),
+                }),
                 Err(error) => Err(error),
             });
         });

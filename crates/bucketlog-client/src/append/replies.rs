@@ -59,7 +59,8 @@ pub(super) async fn run_verifier(shared: Arc<Shared>, mut receiver: mpsc::Receiv
 fn collect_signatures(reply: &AppendReply, network: &NetworkId, signatures: &mut Vec<SignedDigest>) {
     match reply {
         AppendReply::Acknowledged(receipt) => {
-            signatures.extend(receipt.signature.to_signed_digest(&Statement::Vote(receipt.proposal.to_value()), network));
+            signatures
+                .extend(receipt.signature.to_signed_digest(&Statement::Vote(receipt.proposal.to_value()), network));
         }
         AppendReply::Saved { checkpoint, .. } => {
             let statement = Statement::Checkpoint(checkpoint.checkpoint);

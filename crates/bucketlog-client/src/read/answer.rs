@@ -91,7 +91,9 @@ impl Bucket {
         }
         let mut prefixes: Vec<_> = known.iter().map(|known| Prefix { size: known.size, root: known.root }).collect();
         let mut entries = Vec::new();
-        if let Some(verified) = verified.as_ref().filter(|_| query.max_count > 0 && query.first_sequence < checkpoint.size) {
+        if let Some(verified) =
+            verified.as_ref().filter(|_| query.max_count > 0 && query.first_sequence < checkpoint.size)
+        {
             entries = verify_range(response.range, verified, query, &mut prefixes)?;
         }
         let head = VerifiedHead { checkpoint, signed: verified.map(VerifiedCheckpoint::into_signed) };
@@ -152,5 +154,7 @@ fn verify_range(
     prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
     let checkpoint = *verified.checkpoint();
     let entries = range.entries.into_iter().zip(query.first_sequence..);
-    Ok(entries.map(|(entry, sequence)| LogEntry { sequence, header: entry.header, blob: entry.blob, checkpoint }).collect())
+    Ok(entries
+        .map(|(entry, sequence)| LogEntry { sequence, header: entry.header, blob: entry.blob, checkpoint })
+        .collect())
 }

@@ -73,7 +73,11 @@ impl Bucket {
         Ok(ReceiptFile::new(*self.client.network_id(), kept.header.clone(), kept.receipt.clone(), record_proof))
     }
 
-    async fn fetch_proof(&self, provider: Arc<Provider>, sequence: u64) -> Result<(ProviderId, ProveResponse), Failure> {
+    async fn fetch_proof(
+        &self,
+        provider: Arc<Provider>,
+        sequence: u64,
+    ) -> Result<(ProviderId, ProveResponse), Failure> {
         let shared = self.shared();
         let connections = provider.get_connections(shared).await?;
         let (grant, min_round) = (self.get_read_grant(), self.get_known_checkpoint().round);
@@ -95,7 +99,8 @@ impl Bucket {
     ) -> Option<AnchorProof> {
         let AnchorPath { root, inclusion } = path?;
         let record = self.client.ledger().with_timeout(ANCHOR_TIMEOUT).prove_anchor(provider, root).await.ok()??;
-        Some(AnchorProof { inclusion, record }).filter(|anchor| anchor.verify(checkpoint, self.client.genesis()).is_ok())
+        Some(AnchorProof { inclusion, record })
+            .filter(|anchor| anchor.verify(checkpoint, self.client.genesis()).is_ok())
     }
 
     async fn get_record_proof(&self) -> Result<RecordProof, Error> {

@@ -71,7 +71,8 @@ impl Bucket {
             }
             let answer_count = has_answered.into_iter().filter(|has_answered| *has_answered).count();
             let is_fresh = |head: &mut VerifiedHead| {
-                answer_count == 3 || (answer_count == 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
+                answer_count == 3
+                    || (answer_count == 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
             };
             if let Some(head) = highest.take_if(is_fresh) {
                 return Ok(head);

@@ -28,7 +28,8 @@ impl Bucket {
     /// answer from any of them; subscribe again at the next sequence number to continue.
     pub fn subscribe(&self, first_sequence: u64) -> EntryStream {
         let subscription = Subscription {
-            heads: stream::select_all(self.list_read_candidates().into_iter().map(|item| self.poll_heads(item))).boxed(),
+            heads: stream::select_all(self.list_read_candidates().into_iter().map(|item| self.poll_heads(item)))
+                .boxed(),
             bucket: self.clone(),
             next_sequence: first_sequence,
             source: None,
@@ -52,7 +53,11 @@ impl Bucket {
     }
 
     /// Returns the verified answers of a subscription at `provider`.
-    fn stream_answers(self, provider: Arc<Provider>, first_sequence: u64) -> BoxStream<'static, Result<Answer, Failure>> {
+    fn stream_answers(
+        self,
+        provider: Arc<Provider>,
+        first_sequence: u64,
+    ) -> BoxStream<'static, Result<Answer, Failure>> {
         let subscribe = async move {
             let mut query = Query { first_sequence, max_count: MAX_RANGE_ENTRIES, ..Query::default() };
             let mut known = self.list_known_checkpoints();

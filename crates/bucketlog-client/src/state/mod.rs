@@ -8,8 +8,8 @@ use std::sync::atomic::AtomicBool;
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{
-    BucketRecord, EntryHeader, NetworkId, Primaries, ReadGrant, Receipt, SignatureVerifier, SignedCheckpoint, VerifiedCheckpoint,
-    VerifyError,
+    BucketRecord, EntryHeader, NetworkId, Primaries, ReadGrant, Receipt, SignatureVerifier, SignedCheckpoint,
+    VerifiedCheckpoint, VerifyError,
 };
 use parking_lot::Mutex;
 
@@ -32,7 +32,13 @@ pub(crate) struct BucketState {
 
 impl BucketState {
     pub fn new(record: BucketRecord, known: KnownCheckpoints, is_stored: bool) -> Self {
-        Self { record, known: Mutex::new(known), is_stored, is_linking: AtomicBool::new(false), grant: Mutex::new(None) }
+        Self {
+            record,
+            known: Mutex::new(known),
+            is_stored,
+            is_linking: AtomicBool::new(false),
+            grant: Mutex::new(None),
+        }
     }
 
     /// Returns the primaries of `epoch`. Every signature check resolves its epoch here.

@@ -135,7 +135,8 @@ async fn overload_is_retried_with_backoff() {
 #[tokio::test]
 async fn full_client_refuses_and_dropped_client_fails_its_appends() {
     let world = World::start();
-    let (client, opened) = world.create_device(ClientConfig { max_pending_appends: 2, ..build_config(LONG_TIMEOUT) }).await;
+    let (client, opened) =
+        world.create_device(ClientConfig { max_pending_appends: 2, ..build_config(LONG_TIMEOUT) }).await;
     let bucket = client.attach_bucket(*opened.record(), world.owner.clone(), None);
     world.set_all_behaviors(Behavior::Paused);
     let (sender, mut receiver) = mpsc::unbounded_channel();

@@ -81,7 +81,8 @@ async fn pinned_read_does_not_fail_over() {
 #[tokio::test]
 async fn fresh_head_needs_three_primaries_or_two_and_the_ledger() {
     let world = World::start();
-    let (bucket, short_timeout_bucket) = (world.open_bucket(LONG_TIMEOUT).await, world.open_bucket(SHORT_TIMEOUT).await);
+    let (bucket, short_timeout_bucket) =
+        (world.open_bucket(LONG_TIMEOUT).await, world.open_bucket(SHORT_TIMEOUT).await);
     world.append_entries(3);
     world.is_ledger_paused.store(true, Ordering::SeqCst);
     assert_eq!(bucket.head().await.unwrap().checkpoint.size, 3);
@@ -134,7 +135,8 @@ async fn proof_contains_the_anchor() {
     let bucket = world.open_bucket(LONG_TIMEOUT).await;
     world.append_entries(3);
     // A slow ledger costs a proof its anchor, so a loaded machine may need several attempts.
-    let prove_with_anchor = async { while bucket.prove(1).await.unwrap().verify(&world.genesis).unwrap().anchor.is_none() {} };
+    let prove_with_anchor =
+        async { while bucket.prove(1).await.unwrap().verify(&world.genesis).unwrap().anchor.is_none() {} };
     tokio::time::timeout(LONG_TIMEOUT, prove_with_anchor).await.unwrap();
 }
 
