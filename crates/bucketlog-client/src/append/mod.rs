@@ -18,7 +18,7 @@ use bucketlog_proof::{EntryHeader, EntryProof, Receipt, SignedEntry, VerifiedChe
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use self::job::Job;
-pub(crate) use self::stream::SendQueue;
+pub(crate) use self::stream::AppendStream;
 use self::table::Table;
 use crate::client::Shared;
 use crate::state::BucketState;

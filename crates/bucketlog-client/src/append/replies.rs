@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bucketlog_proof::{NetworkId, SignedDigest, Statement};
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_rpc::provider::AppendResponse;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
 
 use super::job::Job;
@@ -19,6 +19,7 @@ use crate::provider::Provider;
 pub(super) struct ReplyMessage {
     pub provider: Arc<Provider>,
     pub replies: Vec<AppendResponse>,
+    pub _permit: OwnedSemaphorePermit,
 }
 
 struct MatchedReply {
@@ -31,7 +32,7 @@ struct MatchedReply {
 pub(super) async fn run_verifier(shared: Arc<Shared>, mut receiver: mpsc::Receiver<ReplyMessage>) {
     let (mut messages, mut matched, mut signatures) = (Vec::new(), Vec::new(), Vec::new());
     while receiver.recv_many(&mut messages, REPLY_QUEUE_CAPACITY).await > 0 {
-        for (message_index, ReplyMessage { provider, replies }) in messages.iter_mut().enumerate() {
+        for (message_index, ReplyMessage { provider, replies, .. }) in messages.iter_mut().enumerate() {
             for AppendResponse { request_id, reply } in replies.drain(..) {
                 let Some(job) = shared.appender.table.get_job(get_append_id(request_id)) else { continue };
                 if job.bucket.record.primaries.0.contains(&provider.id) {

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
-use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest};
+use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest, AppendResponse};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::job::Job;
 use super::replies::ReplyMessage;
@@ -22,9 +24,21 @@ const _: () = assert!(
         <= bucketlog_rpc::provider::MAX_APPEND_BATCH_BYTES
 );
 
-/// The requests that wait for a provider's stream.
-#[derive(Default)]
-pub(crate) struct SendQueue(Mutex<QueueState>);
+/// The most bytes of one provider's replies that wait for verification, unless they are one message. It bounds the
+/// memory and the share of a verifier task that a provider can take.
+const MAX_QUEUED_REPLY_BYTES: usize = 1 << 20;
+
+/// The requests that wait for a provider's stream, and the room for its replies.
+pub(crate) struct AppendStream {
+    queue: Mutex<QueueState>,
+    reply_capacity: Arc<Semaphore>,
+}
+
+impl Default for AppendStream {
+    fn default() -> Self {
+        Self { queue: Mutex::default(), reply_capacity: Arc::new(Semaphore::new(MAX_QUEUED_REPLY_BYTES)) }
+    }
+}
 
 #[derive(Default)]
 struct QueueState {
@@ -51,7 +65,7 @@ pub(super) fn queue_request(
     is_takeover: bool,
     job: &Arc<Job>,
 ) {
-    let mut state = provider.send_queue.0.lock();
+    let mut state = provider.append_stream.queue.lock();
     if state.requests.len() == state.requests.capacity() {
         state.requests.retain(|request| request.job.strong_count() > 0);
         let live_count = state.requests.len();
@@ -66,9 +80,9 @@ pub(super) fn queue_request(
     waker.into_iter().for_each(Waker::wake);
 }
 
-impl SendQueue {
+impl AppendStream {
     fn poll_batch(&self, generation: u64, context: &mut Context<'_>) -> Poll<Option<Vec<AppendRequest>>> {
-        let mut state = self.0.lock();
+        let mut state = self.queue.lock();
         if state.generation != generation {
             return Poll::Ready(None);
         }
@@ -89,11 +103,11 @@ impl SendQueue {
 }
 
 /// Ends a stream's request side when its task ends, also by cancellation.
-struct StreamGuard<'a>(&'a SendQueue);
+struct StreamGuard<'a>(&'a AppendStream);
 
 impl Drop for StreamGuard<'_> {
     fn drop(&mut self) {
-        let mut state = self.0.0.lock();
+        let mut state = self.0.queue.lock();
         let generation = state.generation + 1;
         let previous = std::mem::replace(&mut *state, QueueState { generation, ..QueueState::default() });
         drop(state);
@@ -102,7 +116,7 @@ impl Drop for StreamGuard<'_> {
 }
 
 async fn run_stream(shared: Arc<Shared>, provider: Arc<Provider>, generation: u64) {
-    let guard = StreamGuard(&provider.send_queue);
+    let guard = StreamGuard(&provider.append_stream);
     let result = receive_replies(&shared, &provider, generation).await;
     let failure = result.err().unwrap_or_else(|| Failure::Unreachable("it closed the append stream".to_owned()));
     provider.report_failure(&shared, &failure);
@@ -113,15 +127,35 @@ async fn run_stream(shared: Arc<Shared>, provider: Arc<Provider>, generation: u6
 async fn receive_replies(shared: &Shared, provider: &Arc<Provider>, generation: u64) -> Result<(), Failure> {
     let connections = provider.get_connections(shared).await?;
     let source = provider.clone();
-    let batches = stream::poll_fn(move |context| source.send_queue.poll_batch(generation, context));
+    let batches = stream::poll_fn(move |context| source.append_stream.poll_batch(generation, context));
     let mut messages = connections.append.append(batches).await?;
     // One verifier task handles all replies of a provider, which keeps their order and checks its signatures once.
     let senders = &shared.appender.reply_senders;
     let sender = &senders[provider.index % senders.len()];
     while let Some(replies) = messages.try_next().await? {
-        if sender.send(ReplyMessage { provider: provider.clone(), replies }).await.is_err() {
+        let byte_count = replies.iter().map(estimate_reply_bytes).sum::<usize>().clamp(1, MAX_QUEUED_REPLY_BYTES);
+        let Ok(permit) = provider.append_stream.reply_capacity.clone().acquire_many_owned(byte_count as u32).await
+        else {
+            break;
+        };
+        if sender.send(ReplyMessage { provider: provider.clone(), replies, _permit: permit }).await.is_err() {
             break;
         }
     }
     Ok(())
+}
+
+fn estimate_reply_bytes(response: &AppendResponse) -> usize {
+    let variable_bytes = match &response.reply {
+        AppendReply::Acknowledged(receipt) => {
+            size_of_val(&*receipt.inclusion.path) + size_of_val(&*receipt.signature.inclusion.path)
+        }
+        AppendReply::Saved { checkpoint, proof } => {
+            let signature_paths = checkpoint.signatures.iter().map(|signature| size_of_val(&*signature.inclusion.path));
+            size_of_val(&*proof.path) + signature_paths.sum::<usize>()
+        }
+        AppendReply::Refused(Refusal::Invalid(reason)) => reason.len(),
+        AppendReply::Refused(_) => 0,
+    };
+    size_of::<AppendResponse>() + variable_bytes
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::directory::ProviderInfo;
 pub(crate) use self::directory::{Directory, run_directory_refresh};
 pub(crate) use self::health::{Fault, Health};
-use crate::append::SendQueue;
+use crate::append::AppendStream;
 use crate::client::Shared;
 use crate::failure::Failure;
 
@@ -28,7 +28,7 @@ pub(crate) struct Provider {
     pub id: ProviderId,
     /// Unique and dense within one client.
     pub index: usize,
-    pub send_queue: SendQueue,
+    pub append_stream: AppendStream,
     /// `None` until the directory has an address.
     connections: Mutex<Option<Connections>>,
     health: Mutex<Health>,
@@ -44,7 +44,13 @@ pub(crate) struct Connections {
 
 impl Provider {
     fn new(id: ProviderId, index: usize) -> Self {
-        Self { id, index, send_queue: SendQueue::default(), connections: Mutex::default(), health: Mutex::default() }
+        Self {
+            id,
+            index,
+            append_stream: AppendStream::default(),
+            connections: Mutex::default(),
+            health: Mutex::default(),
+        }
     }
 
     pub fn get_health(&self) -> Health {
