@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketlog_proof::{BucketId, ProviderId, ProviderRecord, ProviderStatus};
-use bucketlog_rpc::provider::ReadRequest;
-use bucketlog_rpc::{ProviderClient, ProviderError, TlsIdentity, connect};
+use bucketlog_proof::{ProviderId, ProviderRecord, ProviderStatus};
+use bucketlog_rpc::{ProviderClient, TlsIdentity, connect};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -77,20 +76,9 @@ impl Provider {
     /// Returns the time that the provider takes to answer a request that needs no work.
     pub async fn measure_round_trip(&self, shared: &Shared) -> Result<Duration, Failure> {
         let connections = self.get_connections(shared).await?;
-        let request = ReadRequest {
-            bucket: BucketId([0; 32]),
-            grant: None,
-            first_sequence: 0,
-            max_count: 0,
-            min_round: 0,
-            is_fresh: false,
-            known_sizes: Vec::new(),
-        };
         let started_at = Instant::now();
-        match connections.read.read(request).await {
-            Ok(_) | Err(ProviderError::Refused(_)) => Ok(started_at.elapsed()),
-            Err(error) => Err(error.into()),
-        }
+        connections.read.ping().await?;
+        Ok(started_at.elapsed())
     }
 
     pub fn report_failure(self: &Arc<Self>, shared: &Arc<Shared>, failure: &Failure) {

@@ -66,7 +66,7 @@ impl Bucket {
                 return Ok(Some(entry));
             }
         } else {
-            self.head().await?;
+            self.read_head().await?;
         }
         match self.get_known_checkpoint().size.checked_sub(1) {
             Some(sequence) => self.read(sequence).await.map(Some),

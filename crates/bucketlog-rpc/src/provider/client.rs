@@ -33,6 +33,14 @@ impl ProviderClient {
         Ok(Wire::from_proto(self.0.clone().read(request.into_proto()).await?.into_inner())?)
     }
 
+    /// Makes one round trip that costs the provider no work: a read that names no bucket, which it refuses at once.
+    pub async fn ping(&self) -> Result<(), ProviderError> {
+        match self.0.clone().read(proto::ReadRequest::default()).await.map_err(ProviderError::from) {
+            Ok(_) | Err(ProviderError::Refused(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Fails with `Refusal::Invalid` if the provider's log has no entry at `request.sequence`.
     pub async fn prove(&self, request: ProveRequest) -> Result<ProveResponse, ProviderError> {
         Ok(Wire::from_proto(self.0.clone().prove(request.into_proto()).await?.into_inner())?)

@@ -116,7 +116,10 @@ impl proto::provider_server::Provider for MockProvider {
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
-        let request = Wire::from_proto(request.into_inner()).unwrap();
+        let Ok(request) = Wire::from_proto(request.into_inner()) else {
+            self.world.admit_read(self.index).await?;
+            return Err(encode_refusal(Refusal::Invalid("the request names no bucket".to_owned())));
+        };
         Ok(Response::new(self.world.handle_read(self.index, &request).await?.into_proto()))
     }
 
