@@ -1,0 +1,53 @@
+//! Anchors, and checkpoints that are posted individually.
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::{AnchorRecord, BucketId, Checkpoint, Digest, ProviderId, Record};
+
+use super::store::{Table, TableId};
+use super::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, View};
+
+/// The record index of each provider's first anchor with a given root.
+const ANCHORS: Table<(ProviderId, Digest), u64> = Table::new(TableId::Anchors);
+/// The record index of each bucket's posted checkpoints, by epoch and round.
+const CHECKPOINTS: Table<(BucketId, u32, u64), (Checkpoint, u64)> = Table::new(TableId::Checkpoints);
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn post_anchor(&mut self, anchor: &AnchorRecord) -> Result<Outcome, ApplyError> {
+        if let Some(record_index) = self.view().find_anchor(&anchor.provider, &anchor.root)? {
+            return Ok(Outcome::Recorded(record_index));
+        }
+        self.record_heartbeat(&anchor.provider, anchor.position)?;
+        if anchor.checkpoint_count == 0 {
+            return Ok(Outcome::Accepted);
+        }
+        let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
+        ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
+        Ok(Outcome::Recorded(record_index))
+    }
+
+    pub(super) fn post_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        signers: &[ProviderId; 2],
+    ) -> Result<Outcome, ApplyError> {
+        let bucket = checkpoint.bucket;
+        let record = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        check_field("epoch", record.epoch, checkpoint.epoch).map_err(Rejection::from)?;
+        record.primaries.check_majority(signers.each_ref()).map_err(Rejection::from)?;
+        let key = (bucket, checkpoint.epoch, checkpoint.round);
+        if let Some((posted, record_index)) = CHECKPOINTS.get(&self.store, &key)? {
+            check_field("checkpoint of this round", &posted, checkpoint).map_err(Rejection::from)?;
+            return Ok(Outcome::Recorded(record_index));
+        }
+        let record_index = self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
+        CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, record_index));
+        Ok(Outcome::Recorded(record_index))
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    /// Returns the history index of `provider`'s anchor with `root`.
+    pub fn find_anchor(&self, provider: &ProviderId, root: &Digest) -> Result<Option<u64>, StoreError> {
+        ANCHORS.get(self.store, &(*provider, *root))
+    }
+}

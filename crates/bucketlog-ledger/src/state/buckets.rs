@@ -1,0 +1,111 @@
+//! Bucket creation and round decisions.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError};
+
+use super::store::{Table, TableId};
+use super::{
+    ApplyError, Audience, BucketInfo, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
+    VerifiedBucketRequest, VerifiedSubmission, View, split_error,
+};
+
+const BUCKETS: Table<BucketId, BucketRow> = Table::new(TableId::Buckets);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BucketRow {
+    owner: PublicKey,
+    epoch: u32,
+    primaries: Primaries,
+    record_index: u64,
+    /// The epoch, round and proposal digest of the latest decision.
+    decision: Option<(u32, u64, Digest)>,
+}
+
+impl BucketRow {
+    fn to_info(&self, bucket: BucketId) -> BucketInfo {
+        BucketInfo {
+            record: BucketRecord { bucket, owner: self.owner, epoch: self.epoch, primaries: self.primaries },
+            record_index: self.record_index,
+            decision: self.decision.map(|(epoch, round, proposal)| RoundValue { bucket, epoch, round, proposal }),
+        }
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn create_buckets(
+        &mut self,
+        requests: &[Result<VerifiedBucketRequest, InvalidOwner>],
+    ) -> Result<Outcome, StoreError> {
+        let results = requests.iter().map(|request| match request {
+            Ok(request) => split_error(self.create_bucket(request)),
+            Err(InvalidOwner(signer)) => Ok(Err(VerifyError::InvalidSignature { signer: *signer }.into())),
+        });
+        results.collect::<Result<_, _>>().map(Outcome::Buckets)
+    }
+
+    /// Returns the index of the bucket's record.
+    fn create_bucket(&mut self, request: &VerifiedBucketRequest) -> Result<u64, ApplyError> {
+        let &VerifiedBucketRequest { owner, bucket_index, primaries } = request;
+        let bucket = BucketId::derive(&owner, bucket_index);
+        match BUCKETS.get(&self.store, &bucket)? {
+            Some(row) if row.primaries == primaries => return Ok(row.record_index),
+            Some(_) => return Err(Rejection::BucketExists { bucket }.into()),
+            None => self.check_operators(&primaries)?,
+        }
+        let record = Record::Bucket(BucketRecord { bucket, owner, epoch: 0, primaries });
+        let record_index = self.append_record(record, Audience::Primaries(primaries));
+        BUCKETS.put(&mut self.store, &bucket, &BucketRow { owner, epoch: 0, primaries, record_index, decision: None });
+        Ok(record_index)
+    }
+
+    /// Checks that `primaries` are registered providers of three different operators.
+    fn check_operators(&self, primaries: &Primaries) -> Result<(), Rejection> {
+        let [first, second, third] = primaries.0.each_ref().map(|id| self.get_provider_row(id));
+        let (first, second, third) = (first?.record.operator, second?.record.operator, third?.record.operator);
+        match [(first, second), (first, third), (second, third)].into_iter().find(|(left, right)| left == right) {
+            Some((operator, _)) => Err(Rejection::SharedOperator { operator }),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn submit_rounds(
+        &mut self,
+        sender: &ProviderId,
+        submissions: &[VerifiedSubmission],
+    ) -> Result<Outcome, StoreError> {
+        let decisions = submissions.iter().map(|submission| self.submit_round(sender, submission));
+        decisions.collect::<Result<_, _>>().map(Outcome::Decisions)
+    }
+
+    /// Decides the submitted value if it qualifies, and returns the bucket's latest decision.
+    fn submit_round(
+        &mut self,
+        sender: &ProviderId,
+        submission: &VerifiedSubmission,
+    ) -> Result<Option<RoundValue>, StoreError> {
+        let value = submission.value;
+        let Some(mut row) = BUCKETS.get(&self.store, &value.bucket)? else { return Ok(None) };
+        if self.is_decidable(&row, sender, submission) {
+            row.decision = Some((value.epoch, value.round, value.proposal));
+            self.append_record(Record::Decision(value), Audience::Primaries(row.primaries));
+            self.summary.decision_count += 1;
+            BUCKETS.put(&mut self.store, &value.bucket, &row);
+        }
+        Ok(row.to_info(value.bucket).decision)
+    }
+
+    fn is_decidable(&self, row: &BucketRow, sender: &ProviderId, submission: &VerifiedSubmission) -> bool {
+        let VerifiedSubmission { value, supporters: Some(supporters) } = submission else { return false };
+        value.epoch == row.epoch
+            && value.round > row.decision.map_or(0, |(_, round, _)| round)
+            && row.primaries.0.contains(sender)
+            && row.primaries.check_majority([&supporters[0].0, &supporters[1].0]).is_ok()
+            && supporters.iter().all(|(signer, incarnation)| self.check_incarnation(signer, *incarnation).is_ok())
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    pub fn get_bucket(&self, bucket: &BucketId) -> Result<Option<BucketInfo>, StoreError> {
+        Ok(BUCKETS.get(self.store, bucket)?.map(|row| row.to_info(*bucket)))
+    }
+}

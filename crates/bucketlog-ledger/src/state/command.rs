@@ -1,0 +1,182 @@
+//! Commands: transactions whose signatures have been verified and removed.
+//!
+//! Verification reads no state, so it runs on any number of threads before a command enters the Raft log.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::keys::is_batch_valid;
+use bucketlog_proof::limits::{MAX_BUCKETS_PER_TRANSACTION, MAX_SUBMISSIONS_PER_TRANSACTION};
+use bucketlog_proof::transaction::Registration;
+use bucketlog_proof::{
+    AnchorRecord, BucketRequest, CachingVerifier, Checkpoint, DirectVerifier, NetworkId, Operation, Primaries,
+    ProviderId, PublicKey, RoundValue, SignatureVerifier, SignedCheckpoint, SignedDigest, Statement, Submission,
+    Transaction, VerifyError,
+};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use super::Rejection;
+
+/// The longest provider address: a DNS name, a colon and a port.
+const MAX_ADDRESS_BYTES: usize = 253 + 6;
+
+/// One step of the state machine. The encoding is stored in the Raft log, so variants are only ever appended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Only advances ledger time.
+    Tick,
+    RegisterProvider(VerifiedRegistration),
+    /// An item is an error if its request failed verification.
+    CreateBuckets(Vec<Result<VerifiedBucketRequest, InvalidOwner>>),
+    SubmitRounds {
+        sender: ProviderId,
+        submissions: Vec<VerifiedSubmission>,
+    },
+    PostAnchor(AnchorRecord),
+    PostCheckpoint {
+        checkpoint: Checkpoint,
+        signers: [ProviderId; 2],
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct VerifiedRegistration {
+    pub provider: ProviderId,
+    pub operator: PublicKey,
+    pub address: String,
+    pub incarnation: u32,
+    pub previous_record_index: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct VerifiedBucketRequest {
+    pub owner: PublicKey,
+    pub bucket_index: u32,
+    pub primaries: Primaries,
+}
+
+/// The owner key of a bucket request whose signature is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct InvalidOwner(pub PublicKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct VerifiedSubmission {
+    pub value: RoundValue,
+    /// Each signer with its incarnation. `None` if a signature is invalid, which decides nothing.
+    pub supporters: Option<[(ProviderId, u32); 2]>,
+}
+
+impl Command {
+    /// Checks every limit and signature of `transaction`.
+    ///
+    /// An invalid item of `CreateBuckets` or `SubmitRounds` does not affect the other items.
+    pub fn verify(
+        transaction: &Transaction,
+        network: &NetworkId,
+        verifier: &CachingVerifier,
+    ) -> Result<Self, Rejection> {
+        let sender = transaction.sender;
+        DirectVerifier.verify_signature(&transaction.to_signed_digest(network))?;
+        match &transaction.operation {
+            Operation::RegisterProvider(registration) => verify_registration(sender, registration, network),
+            Operation::CreateBuckets(requests) => {
+                check_limit("bucket count", requests.len(), MAX_BUCKETS_PER_TRANSACTION)?;
+                Ok(Self::CreateBuckets(verify_bucket_requests(requests, network)))
+            }
+            Operation::SubmitRounds(submissions) => {
+                check_limit("submission count", submissions.len(), MAX_SUBMISSIONS_PER_TRANSACTION)?;
+                Ok(Self::SubmitRounds { sender, submissions: verify_submissions(submissions, network, verifier) })
+            }
+            Operation::PostAnchor(anchor) => {
+                check_field("anchor provider", sender, anchor.provider)?;
+                Ok(Self::PostAnchor(*anchor))
+            }
+            Operation::PostCheckpoint(signed) => Ok(verify_checkpoint(signed, network, verifier)?),
+        }
+    }
+}
+
+fn verify_registration(
+    provider: ProviderId,
+    registration: &Registration,
+    network: &NetworkId,
+) -> Result<Command, Rejection> {
+    let Registration { operator, address, incarnation, previous_record_index } = registration;
+    check_key_order(&provider)?;
+    check_key_order(&operator.key)?;
+    check_address(address)?;
+    DirectVerifier.verify_signature(&operator.to_signed_digest(network, &provider))?;
+    Ok(Command::RegisterProvider(VerifiedRegistration {
+        provider,
+        operator: operator.key,
+        address: address.clone(),
+        incarnation: *incarnation,
+        previous_record_index: *previous_record_index,
+    }))
+}
+
+/// Rejects a key of small order, for which anyone can produce a signature that ZIP-215 accepts.
+fn check_key_order(key: &PublicKey) -> Result<(), Rejection> {
+    match CompressedEdwardsY(key.0).decompress() {
+        Some(point) if !point.is_small_order() => Ok(()),
+        _ => Err(Rejection::WeakKey { key: *key }),
+    }
+}
+
+fn check_address(address: &str) -> Result<(), Rejection> {
+    check_limit("address length", address.len(), MAX_ADDRESS_BYTES)?;
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && address.bytes().all(is_host_byte) && port.parse::<u16>().is_ok() => {
+            Ok(())
+        }
+        _ => Err(Rejection::InvalidAddress { address: address.to_owned() }),
+    }
+}
+
+fn verify_bucket_requests(
+    requests: &[BucketRequest],
+    network: &NetworkId,
+) -> Vec<Result<VerifiedBucketRequest, InvalidOwner>> {
+    let signatures: Vec<SignedDigest> = requests.iter().map(|request| request.to_signed_digest(network)).collect();
+    let are_all_valid = is_batch_valid(&signatures);
+    let verify_request = |(request, signed): (&BucketRequest, &SignedDigest)| {
+        let &BucketRequest { owner, bucket_index, primaries, .. } = request;
+        let is_valid = are_all_valid || DirectVerifier.verify_signature(signed).is_ok();
+        is_valid.then_some(VerifiedBucketRequest { owner, bucket_index, primaries }).ok_or(InvalidOwner(owner))
+    };
+    requests.iter().zip(&signatures).map(verify_request).collect()
+}
+
+fn verify_submissions(
+    submissions: &[Submission],
+    network: &NetworkId,
+    verifier: &CachingVerifier,
+) -> Vec<VerifiedSubmission> {
+    let list_signatures = |Submission { value, supports }: &Submission| {
+        supports.each_ref().map(|support| support.signature.to_signed_digest(&support.kind.to_statement(*value), network))
+    };
+    let signatures: Vec<[Result<SignedDigest, VerifyError>; 2]> = submissions.iter().map(list_signatures).collect();
+    verifier.preload_signatures(&mut signatures.iter().flatten().flatten().copied().collect());
+    let is_valid = |signed: &Result<SignedDigest, VerifyError>| {
+        signed.as_ref().is_ok_and(|signed| verifier.verify_signature(signed).is_ok())
+    };
+    let mut verified = Vec::with_capacity(submissions.len());
+    for (Submission { value, supports }, signatures) in submissions.iter().zip(&signatures) {
+        let signers = supports.each_ref().map(|support| &support.signature);
+        let supporters = signers.map(|signature| (signature.signer, signature.position.incarnation));
+        verified.push(VerifiedSubmission { value: *value, supporters: signatures.iter().all(is_valid).then_some(supporters) });
+    }
+    verified
+}
+
+fn verify_checkpoint(
+    signed: &SignedCheckpoint,
+    network: &NetworkId,
+    verifier: &CachingVerifier,
+) -> Result<Command, VerifyError> {
+    for signature in &signed.signatures {
+        signature.verify(&Statement::Checkpoint(signed.checkpoint), network, verifier)?;
+    }
+    let signers = signed.signatures.each_ref().map(|signature| signature.signer);
+    Ok(Command::PostCheckpoint { checkpoint: signed.checkpoint, signers })
+}

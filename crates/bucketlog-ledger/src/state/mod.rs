@@ -1,0 +1,136 @@
+//! The ledger's deterministic state machine. It performs no I/O, and reads no clock.
+//!
+//! [`Command::verify`] checks a transaction's signatures, [`Ledger::apply`] executes the command, and [`View`] answers
+//! queries. Each concern has one module, which owns its tables, its commands' rules and its queries.
+
+mod anchors;
+mod buckets;
+mod clock;
+mod command;
+mod history;
+mod outcome;
+mod providers;
+pub(crate) mod store;
+
+use std::collections::BTreeMap;
+
+use bucketlog_proof::record::LedgerHead;
+use bucketlog_proof::{Frontier, ProviderId};
+
+pub use self::clock::{Clock, TICK_INTERVAL_MS};
+pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
+pub use self::history::{AppendedRecord, Audience, FeedPage};
+pub use self::outcome::{BucketInfo, FeedRecord, Outcome, ProviderInfo, Rejection};
+use self::providers::ProviderRow;
+pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
+pub use self::store::{MemoryStore, RowVisitor, Store, StoreError};
+use self::store::{Table, TableId};
+
+/// The history size, clock, history bytes and decision count.
+const SUMMARY: Table<(), (u64, Clock, u64, u64)> = Table::new(TableId::Summary);
+
+/// The state machine. Equal sequences of commands and timestamps give equal stores.
+#[derive(Clone, Debug)]
+pub struct Ledger<S> {
+    store: S,
+    summary: Summary,
+    /// A copy of the provider table, which nearly every command reads.
+    providers: BTreeMap<ProviderId, ProviderRow>,
+    /// The records of the command in progress.
+    appended: Vec<AppendedRecord>,
+}
+
+/// The state that belongs to no table.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub frontier: Frontier,
+    pub clock: Clock,
+    /// The encoded size of all records and their times.
+    pub history_bytes: u64,
+    pub decision_count: u64,
+}
+
+/// The effects of one command.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    pub result: Result<Outcome, Rejection>,
+    pub records: Vec<AppendedRecord>,
+}
+
+/// Read access to a ledger. `store` may be ahead of `summary`, which bounds the history that queries see.
+#[derive(Debug)]
+pub struct View<'a, S> {
+    pub store: &'a S,
+    pub summary: &'a Summary,
+}
+
+/// Why a command or one of its items did not take effect.
+#[derive(Debug, thiserror::Error)]
+enum ApplyError {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl<S: Store> Ledger<S> {
+    /// Loads the ledger in `store`. An empty store holds a new ledger.
+    pub fn open(store: S) -> Result<Self, StoreError> {
+        let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
+        let summary = Summary { frontier: history::load_frontier(&store, size)?, clock, history_bytes, decision_count };
+        Ok(Self { providers: providers::load_providers(&store)?, summary, store, appended: Vec::new() })
+    }
+
+    /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch.
+    ///
+    /// After an error the store holds part of the command's writes, and must be discarded.
+    pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
+        self.summary.clock.advance(timestamp_ms);
+        let result = split_error(self.execute_command(command))?;
+        self.expire_heartbeats();
+        self.index_feeds();
+        self.save_summary();
+        Ok(Applied { result, records: std::mem::take(&mut self.appended) })
+    }
+
+    /// Records a change of leader. The time since the previous command is not counted against any provider.
+    pub fn mark_outage(&mut self) {
+        self.summary.clock.mark_outage();
+        self.save_summary();
+    }
+
+    pub fn view(&self) -> View<'_, S> {
+        View { store: &self.store, summary: &self.summary }
+    }
+
+    fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
+        match command {
+            Command::Tick => Ok(Outcome::Accepted),
+            Command::RegisterProvider(registration) => Ok(self.register_provider(registration)?),
+            Command::CreateBuckets(requests) => Ok(self.create_buckets(requests)?),
+            Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
+            Command::PostAnchor(anchor) => self.post_anchor(anchor),
+            Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
+        }
+    }
+
+    fn save_summary(&mut self) {
+        let Summary { frontier, clock, history_bytes, decision_count } = &self.summary;
+        SUMMARY.put(&mut self.store, &(), &(frontier.size(), *clock, *history_bytes, *decision_count));
+    }
+}
+
+impl Summary {
+    pub fn get_head(&self) -> LedgerHead {
+        LedgerHead { size: self.frontier.size(), root: self.frontier.root() }
+    }
+}
+
+/// Separates a rejection, which is a command's result, from a failure of the store.
+fn split_error<T>(result: Result<T, ApplyError>) -> Result<Result<T, Rejection>, StoreError> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(ApplyError::Rejected(rejection)) => Ok(Err(rejection)),
+        Err(ApplyError::Store(error)) => Err(error),
+    }
+}

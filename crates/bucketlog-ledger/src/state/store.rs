@@ -1,0 +1,120 @@
+//! The ordered key-value store under the state machine, and typed tables on top of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::marker::PhantomData;
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{decode, encode};
+
+/// The store cannot be used any more.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The stored data may be intact, so reopening the store can succeed.
+    #[error("storage I/O failed: {0}")]
+    Io(#[from] io::Error),
+    /// The stored data is not what was written.
+    #[error("stored data is corrupt: {0}")]
+    Corrupt(String),
+}
+
+/// Receives each key and value of a scan.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError> + 'a;
+
+/// An ordered map. A `put` is visible to the next read; the owner of the store decides when it is durable.
+pub trait Store {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    fn put(&mut self, key: &[u8], value: &[u8]);
+
+    /// Visits the rows with keys in `first_key..=last_key` in order, until `visit_row` breaks.
+    fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError>;
+}
+
+/// A store in memory, for simulation and tests.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryStore(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Store for MemoryStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.0.insert(key.to_vec(), value.to_vec());
+    }
+
+    fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
+        for (key, value) in self.0.range(first_key.to_vec()..=last_key.to_vec()) {
+            if visit_row(key, value)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first byte of every key. The values are part of the stored format.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum TableId {
+    Summary = 1,
+    Providers = 2,
+    Buckets = 3,
+    Anchors = 4,
+    Checkpoints = 5,
+    Feeds = 6,
+    HistoryNodes = 7,
+    History = 8,
+}
+
+/// An integer key whose encoding sorts in numeric order.
+pub(crate) type OrderedIndex = [u8; 8];
+
+/// The rows whose key starts with one [`TableId`]. Keys and values are Borsh-encoded.
+pub(crate) struct Table<K, V>(TableId, PhantomData<(K, V)>);
+
+impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
+    pub const fn new(id: TableId) -> Self {
+        Self(id, PhantomData)
+    }
+
+    pub fn get(&self, store: &impl Store, key: &K) -> Result<Option<V>, StoreError> {
+        store.get(&self.encode_key(key))?.map(|value| self.decode_value(&value)).transpose()
+    }
+
+    /// Reads a row that other rows refer to.
+    pub fn get_required(&self, store: &impl Store, key: &K) -> Result<V, StoreError> {
+        self.get(store, key)?
+            .ok_or_else(|| StoreError::Corrupt(format!("table {:?} has no row with key {:02x?}", self.0, encode(key))))
+    }
+
+    /// Writes a row and returns the length of its encoded value.
+    pub fn put(&self, store: &mut impl Store, key: &K, value: &V) -> usize {
+        let value = encode(value);
+        let length = value.len();
+        store.put(&self.encode_key(key), &value);
+        length
+    }
+
+    /// Visits the values with keys in `first_key..=last_key` in order, until `visit_value` breaks.
+    pub fn scan(
+        &self,
+        store: &impl Store,
+        first_key: &K,
+        last_key: &K,
+        mut visit_value: impl FnMut(V) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |_, value| {
+            self.decode_value(value).map(&mut visit_value)
+        })
+    }
+
+    fn encode_key(&self, key: &K) -> Vec<u8> {
+        encode(&(self.0 as u8, key))
+    }
+
+    fn decode_value(&self, bytes: &[u8]) -> Result<V, StoreError> {
+        decode(bytes).map_err(|error| StoreError::Corrupt(format!("table {:?}: {error}", self.0)))
+    }
+}
