@@ -1,3 +1,8 @@
-//! The ledger: a deterministic state machine ([`state`]) and the Raft node that replicates it.
+//! The ledger: a deterministic state machine ([`state`]) and the Raft node that replicates it ([`run_ledger`]).
 
+mod node;
+mod raft;
 pub mod state;
+mod storage;
+
+pub use node::{LedgerConfig, NodeError, run_ledger};

@@ -8,21 +8,21 @@ use super::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError,
 
 /// The record index of each provider's first anchor with a given root.
 const ANCHORS: Table<(ProviderId, Digest), u64> = Table::new(TableId::Anchors);
-/// The record index of each bucket's posted checkpoints, by epoch and round.
+/// Each posted checkpoint and its record index, by bucket, epoch and round.
 const CHECKPOINTS: Table<(BucketId, u32, u64), (Checkpoint, u64)> = Table::new(TableId::Checkpoints);
 
 impl<S: Store> Ledger<S> {
     pub(super) fn post_anchor(&mut self, anchor: &AnchorRecord) -> Result<Outcome, ApplyError> {
-        if let Some(record_index) = self.view().find_anchor(&anchor.provider, &anchor.root)? {
-            return Ok(Outcome::Recorded(record_index));
+        let has_checkpoints = anchor.checkpoint_count > 0;
+        if has_checkpoints && self.view().find_anchor(&anchor.provider, &anchor.root)?.is_some() {
+            return Ok(Outcome::Applied);
         }
         self.record_heartbeat(&anchor.provider, anchor.position)?;
-        if anchor.checkpoint_count == 0 {
-            return Ok(Outcome::Accepted);
+        if has_checkpoints {
+            let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
+            ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
         }
-        let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
-        ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
-        Ok(Outcome::Recorded(record_index))
+        Ok(Outcome::Applied)
     }
 
     pub(super) fn post_checkpoint(
@@ -35,13 +35,13 @@ impl<S: Store> Ledger<S> {
         check_field("epoch", record.epoch, checkpoint.epoch).map_err(Rejection::from)?;
         record.primaries.check_majority(signers.each_ref()).map_err(Rejection::from)?;
         let key = (bucket, checkpoint.epoch, checkpoint.round);
-        if let Some((posted, record_index)) = CHECKPOINTS.get(&self.store, &key)? {
+        if let Some((posted, _)) = CHECKPOINTS.get(&self.store, &key)? {
             check_field("checkpoint of this round", &posted, checkpoint).map_err(Rejection::from)?;
-            return Ok(Outcome::Recorded(record_index));
+            return Ok(Outcome::Applied);
         }
         let record_index = self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
         CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, record_index));
-        Ok(Outcome::Recorded(record_index))
+        Ok(Outcome::Applied)
     }
 }
 

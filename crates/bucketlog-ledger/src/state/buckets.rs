@@ -1,11 +1,13 @@
 //! Bucket creation and round decisions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
+};
 
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, Audience, BucketInfo, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
+    ApplyError, Audience, BucketEntry, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
     VerifiedBucketRequest, VerifiedSubmission, View, split_error,
 };
 
@@ -22,8 +24,8 @@ struct BucketRow {
 }
 
 impl BucketRow {
-    fn to_info(&self, bucket: BucketId) -> BucketInfo {
-        BucketInfo {
+    fn to_entry(&self, bucket: BucketId) -> BucketEntry {
+        BucketEntry {
             record: BucketRecord { bucket, owner: self.owner, epoch: self.epoch, primaries: self.primaries },
             record_index: self.record_index,
             decision: self.decision.map(|(epoch, round, proposal)| RoundValue { bucket, epoch, round, proposal }),
@@ -40,22 +42,22 @@ impl<S: Store> Ledger<S> {
             Ok(request) => split_error(self.create_bucket(request)),
             Err(InvalidOwner(signer)) => Ok(Err(VerifyError::InvalidSignature { signer: *signer }.into())),
         });
+        let results = results.map(|result| Ok(result?.map_err(|rejection| rejection.to_string())));
         results.collect::<Result<_, _>>().map(Outcome::Buckets)
     }
 
-    /// Returns the index of the bucket's record.
-    fn create_bucket(&mut self, request: &VerifiedBucketRequest) -> Result<u64, ApplyError> {
+    fn create_bucket(&mut self, request: &VerifiedBucketRequest) -> Result<BucketRecord, ApplyError> {
         let &VerifiedBucketRequest { owner, bucket_index, primaries } = request;
         let bucket = BucketId::derive(&owner, bucket_index);
         match BUCKETS.get(&self.store, &bucket)? {
-            Some(row) if row.primaries == primaries => return Ok(row.record_index),
+            Some(row) if row.primaries == primaries => return Ok(row.to_entry(bucket).record),
             Some(_) => return Err(Rejection::BucketExists { bucket }.into()),
             None => self.check_operators(&primaries)?,
         }
-        let record = Record::Bucket(BucketRecord { bucket, owner, epoch: 0, primaries });
-        let record_index = self.append_record(record, Audience::Primaries(primaries));
+        let record = BucketRecord { bucket, owner, epoch: 0, primaries };
+        let record_index = self.append_record(Record::Bucket(record), Audience::Primaries(primaries));
         BUCKETS.put(&mut self.store, &bucket, &BucketRow { owner, epoch: 0, primaries, record_index, decision: None });
-        Ok(record_index)
+        Ok(record)
     }
 
     /// Checks that `primaries` are registered providers of three different operators.
@@ -91,7 +93,7 @@ impl<S: Store> Ledger<S> {
             self.summary.decision_count += 1;
             BUCKETS.put(&mut self.store, &value.bucket, &row);
         }
-        Ok(row.to_info(value.bucket).decision)
+        Ok(row.to_entry(value.bucket).decision)
     }
 
     fn is_decidable(&self, row: &BucketRow, sender: &ProviderId, submission: &VerifiedSubmission) -> bool {
@@ -105,7 +107,7 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
-    pub fn get_bucket(&self, bucket: &BucketId) -> Result<Option<BucketInfo>, StoreError> {
-        Ok(BUCKETS.get(self.store, bucket)?.map(|row| row.to_info(*bucket)))
+    pub fn get_bucket(&self, bucket: &BucketId) -> Result<Option<BucketEntry>, StoreError> {
+        Ok(BUCKETS.get(self.store, bucket)?.map(|row| row.to_entry(*bucket)))
     }
 }

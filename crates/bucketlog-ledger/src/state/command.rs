@@ -153,7 +153,9 @@ fn verify_submissions(
     verifier: &CachingVerifier,
 ) -> Vec<VerifiedSubmission> {
     let list_signatures = |Submission { value, supports }: &Submission| {
-        supports.each_ref().map(|support| support.signature.to_signed_digest(&support.kind.to_statement(*value), network))
+        supports
+            .each_ref()
+            .map(|support| support.signature.to_signed_digest(&support.kind.to_statement(*value), network))
     };
     let signatures: Vec<[Result<SignedDigest, VerifyError>; 2]> = submissions.iter().map(list_signatures).collect();
     verifier.preload_signatures(&mut signatures.iter().flatten().flatten().copied().collect());
@@ -164,7 +166,10 @@ fn verify_submissions(
     for (Submission { value, supports }, signatures) in submissions.iter().zip(&signatures) {
         let signers = supports.each_ref().map(|support| &support.signature);
         let supporters = signers.map(|signature| (signature.signer, signature.position.incarnation));
-        verified.push(VerifiedSubmission { value: *value, supporters: signatures.iter().all(is_valid).then_some(supporters) });
+        verified.push(VerifiedSubmission {
+            value: *value,
+            supporters: signatures.iter().all(is_valid).then_some(supporters),
+        });
     }
     verified
 }

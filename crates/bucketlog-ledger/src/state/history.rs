@@ -7,7 +7,7 @@ use bucketlog_proof::mmr::{hash_node, prove_inclusion};
 use bucketlog_proof::{Digest, Frontier, NodeId, Primaries, ProviderId, Record};
 
 use super::store::{OrderedIndex, Table, TableId};
-use super::{FeedRecord, Ledger, Store, StoreError, View};
+use super::{FeedBatch, FeedRecord, Ledger, Store, StoreError, View};
 
 /// Lower tree nodes are recomputed from their 8 or fewer records, which saves 15 of every 16 stored hashes.
 const LOWEST_STORED_LEVEL: u8 = 4;
@@ -41,14 +41,6 @@ impl Audience {
 pub struct AppendedRecord {
     pub record: FeedRecord,
     pub audience: Audience,
-}
-
-/// A part of one provider's feed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FeedPage {
-    pub records: Vec<FeedRecord>,
-    /// The history index at which the next page starts.
-    pub next_index: u64,
 }
 
 impl<S: Store> Ledger<S> {
@@ -95,7 +87,7 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the first `max_count` records of `provider`'s feed whose index is at least `from_index`.
-    pub fn read_feed(&self, provider: &ProviderId, from_index: u64, max_count: usize) -> Result<FeedPage, StoreError> {
+    pub fn read_feed(&self, provider: &ProviderId, from_index: u64, max_count: usize) -> Result<FeedBatch, StoreError> {
         let mut indexes = Vec::new();
         for feed in [None, Some(*provider)] {
             let stop_length = indexes.len().saturating_add(max_count);
@@ -109,7 +101,7 @@ impl<S: Store> View<'_, S> {
         indexes.sort_unstable();
         let next_index = indexes.get(max_count).copied().unwrap_or(size.max(from_index));
         let records = indexes.into_iter().take(max_count).map(|index| get_record(self.store, index));
-        Ok(FeedPage { records: records.collect::<Result<_, _>>()?, next_index })
+        Ok(FeedBatch { records: records.collect::<Result<_, _>>()?, next_index, is_current: next_index >= size })
     }
 }
 

@@ -8,21 +8,22 @@ mod buckets;
 mod clock;
 mod command;
 mod history;
-mod outcome;
 mod providers;
-pub(crate) mod store;
+mod rejection;
+mod store;
 
 use std::collections::BTreeMap;
 
 use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::{Frontier, ProviderId};
+pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
-pub use self::history::{AppendedRecord, Audience, FeedPage};
-pub use self::outcome::{BucketInfo, FeedRecord, Outcome, ProviderInfo, Rejection};
+pub use self::history::{AppendedRecord, Audience};
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
+pub use self::rejection::Rejection;
 pub use self::store::{MemoryStore, RowVisitor, Store, StoreError};
 use self::store::{Table, TableId};
 
@@ -105,7 +106,7 @@ impl<S: Store> Ledger<S> {
 
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
         match command {
-            Command::Tick => Ok(Outcome::Accepted),
+            Command::Tick => Ok(Outcome::Applied),
             Command::RegisterProvider(registration) => Ok(self.register_provider(registration)?),
             Command::CreateBuckets(requests) => Ok(self.create_buckets(requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),

@@ -8,7 +8,7 @@ use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
 
 use super::store::{Table, TableId};
-use super::{Audience, Ledger, Outcome, ProviderInfo, Rejection, Store, StoreError, VerifiedRegistration, View};
+use super::{Audience, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration, View};
 
 /// The ledger uptime without an anchor or heartbeat after which a provider is offline.
 pub const HEARTBEAT_TIMEOUT_MS: u64 = 5_000;
@@ -27,8 +27,8 @@ pub(super) struct ProviderRow {
 }
 
 impl ProviderRow {
-    fn into_info(self) -> ProviderInfo {
-        ProviderInfo { record: self.record, record_index: self.record_index, position: self.position }
+    fn into_entry(self) -> ProviderEntry {
+        ProviderEntry { record: self.record, record_index: self.record_index, position: self.position }
     }
 }
 
@@ -46,10 +46,10 @@ impl<S: Store> Ledger<S> {
     pub(super) fn register_provider(&mut self, registration: &VerifiedRegistration) -> Result<Outcome, Rejection> {
         let &VerifiedRegistration { provider, operator, incarnation, previous_record_index, .. } = registration;
         let previous = self.providers.get(&provider);
-        if let Some(ProviderRow { record, record_index, .. }) = previous {
+        if let Some(ProviderRow { record, .. }) = previous {
             check_field("operator", record.operator, operator)?;
             if record.incarnation == incarnation && record.address == registration.address {
-                return Ok(Outcome::Recorded(*record_index));
+                return Ok(Outcome::Applied);
             }
         } else {
             check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT)?;
@@ -68,7 +68,7 @@ impl<S: Store> Ledger<S> {
         let record_index = self.append_provider_record(&record);
         let heartbeat_uptime_ms = self.summary.clock.uptime_ms;
         self.save_provider_row(ProviderRow { record, record_index, position, heartbeat_uptime_ms });
-        Ok(Outcome::Recorded(record_index))
+        Ok(Outcome::Applied)
     }
 
     pub(super) fn record_heartbeat(&mut self, provider: &ProviderId, position: BatchPosition) -> Result<(), Rejection> {
@@ -114,13 +114,13 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
-    pub fn get_provider(&self, provider: &ProviderId) -> Result<Option<ProviderInfo>, StoreError> {
-        Ok(PROVIDERS.get(self.store, provider)?.map(ProviderRow::into_info))
+    pub fn get_provider(&self, provider: &ProviderId) -> Result<Option<ProviderEntry>, StoreError> {
+        Ok(PROVIDERS.get(self.store, provider)?.map(ProviderRow::into_entry))
     }
 
     /// Returns all providers in the order of their IDs.
-    pub fn list_providers(&self) -> Result<Vec<ProviderInfo>, StoreError> {
-        Ok(load_providers(self.store)?.into_values().map(ProviderRow::into_info).collect())
+    pub fn list_providers(&self) -> Result<Vec<ProviderRecord>, StoreError> {
+        Ok(load_providers(self.store)?.into_values().map(|row| row.record).collect())
     }
 }
 

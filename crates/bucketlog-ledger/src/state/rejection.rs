@@ -1,41 +1,7 @@
-//! The results of commands and queries.
+//! Reasons for which the ledger refuses a transaction.
 
-use bucketlog_proof::{
-    BatchPosition, BucketId, BucketRecord, ProviderId, ProviderRecord, PublicKey, Record, RoundValue, VerifyError,
-};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// The command needed no record.
-    Accepted,
-    /// The index of the record that the command appended, now or in an earlier attempt.
-    Recorded(u64),
-    /// Each bucket's record index.
-    Buckets(Vec<Result<u64, Rejection>>),
-    /// Each submitted bucket's latest decision.
-    Decisions(Vec<Option<RoundValue>>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BucketInfo {
-    pub record: BucketRecord,
-    pub record_index: u64,
-    pub decision: Option<RoundValue>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ProviderInfo {
-    pub record: ProviderRecord,
-    pub record_index: u64,
-    pub position: Option<BatchPosition>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FeedRecord {
-    pub index: u64,
-    pub time_ms: u64,
-    pub record: Record,
-}
+use bucketlog_proof::{BucketId, ProviderId, PublicKey, VerifyError};
+use bucketlog_rpc::LedgerError;
 
 /// Why the ledger refused a transaction or one of its items. The refused part changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,4 +24,10 @@ pub enum Rejection {
     WrongIncarnation { current: u32, actual: u32 },
     #[error("previous_record_index is {actual:?}, but the provider's latest record has index {expected:?}")]
     StaleRegistration { expected: Option<u64>, actual: Option<u64> },
+}
+
+impl From<Rejection> for LedgerError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection.to_string())
+    }
 }

@@ -1,0 +1,71 @@
+//! A node's settings.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The largest `snapshot_interval_bytes`, which leaves the log room to grow while a snapshot is written.
+pub const MAX_SNAPSHOT_INTERVAL_BYTES: u64 = crate::raft::MAX_LOG_BYTES / 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerConfig {
+    pub data_directory: PathBuf,
+    /// Serves clients, providers and the other ledger nodes.
+    pub listen_address: SocketAddr,
+    /// Serves `/health` and `/metrics`.
+    pub http_address: SocketAddr,
+    /// The worker threads of the caller's async runtime. Signatures and storage use other threads.
+    #[serde(default = "get_default_threads")]
+    pub threads: usize,
+    /// The size of the state's block cache.
+    #[serde(default = "get_default_cache_bytes")]
+    pub cache_bytes: u64,
+    /// The log growth after which the node takes a snapshot. It keeps twice as much log for nodes that lag.
+    #[serde(default = "get_default_snapshot_interval_bytes")]
+    pub snapshot_interval_bytes: u64,
+    /// Treats the disk as restored from a copy at every start. This protects against the rollback of a whole volume,
+    /// which file metadata does not reveal. It is off because the node then rejoins only through a majority of the
+    /// others, or with all nodes up. Turn it on where volume snapshots can be restored (journal/ledger-recovery.md).
+    #[serde(default)]
+    pub is_disk_untrusted: bool,
+    /// Lets an empty node rejoin although a majority of the nodes lost their data. It is off because committed
+    /// records may be missing afterwards. Turn it on for one start, when those disks cannot be recovered
+    /// (journal/ledger-recovery.md).
+    #[serde(default)]
+    pub is_data_loss_accepted: bool,
+}
+
+impl LedgerConfig {
+    /// Returns the default settings.
+    pub fn new(data_directory: PathBuf, listen_address: SocketAddr, http_address: SocketAddr) -> Self {
+        Self {
+            data_directory,
+            listen_address,
+            http_address,
+            threads: get_default_threads(),
+            cache_bytes: get_default_cache_bytes(),
+            snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
+            is_disk_untrusted: false,
+            is_data_loss_accepted: false,
+        }
+    }
+}
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn get_default_threads() -> usize {
+    count_cores().min(4)
+}
+
+fn get_default_cache_bytes() -> u64 {
+    256 << 20
+}
+
+fn get_default_snapshot_interval_bytes() -> u64 {
+    16 << 20
+}

@@ -1,0 +1,65 @@
+//! Streams a provider's feed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::ProviderId;
+use bucketlog_rpc::LedgerError;
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::time::{Instant, timeout_at};
+
+use super::Node;
+use super::publisher::RecentFeed;
+use crate::state::FeedBatch;
+
+/// The most records in one message.
+const MAX_BATCH_RECORDS: usize = 2048;
+/// The longest that a feed is silent.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the feed from `from_index` on. It ends with an error as soon as this node is not current.
+pub fn stream_feed(
+    node: Arc<Node>,
+    provider: ProviderId,
+    from_index: u64,
+) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
+    let permit = match node.admission.admit_feed() {
+        Ok(permit) => permit,
+        Err(error) => return stream::iter([Err(error)]).boxed(),
+    };
+    let read_next = move |(node, permit, from_index, deadline): (Arc<Node>, _, _, _)| async move {
+        let batch = read_batch(&node, provider, from_index, deadline).await?;
+        let next_index = batch.next_index;
+        Ok(Some((batch, (node, permit, next_index, Instant::now() + KEEPALIVE_INTERVAL))))
+    };
+    stream::try_unfold((node, permit, from_index, Instant::now()), read_next).boxed()
+}
+
+/// Returns the next records, or an empty batch at `deadline`. A waiting feed does not keep the storage open.
+async fn read_batch(
+    node: &Node,
+    provider: ProviderId,
+    mut from_index: u64,
+    deadline: Instant,
+) -> Result<FeedBatch, LedgerError> {
+    loop {
+        let feed = node.get_current_replica()?.publisher.read_recent_feed(&provider, from_index, MAX_BATCH_RECORDS);
+        match feed {
+            RecentFeed::Records(batch) => return Ok(batch),
+            RecentFeed::TooOld(state) => {
+                let admission = &node.admission;
+                return admission
+                    .read_feed_page(state, move |view| view.read_feed(&provider, from_index, MAX_BATCH_RECORDS))
+                    .await;
+            }
+            RecentFeed::Empty(next_index, _) if Instant::now() >= deadline => {
+                return Ok(FeedBatch { records: Vec::new(), next_index, is_current: true });
+            }
+            RecentFeed::Empty(next_index, mut receiver) => {
+                from_index = next_index;
+                // Both a new record and the deadline lead to another read.
+                _ = timeout_at(deadline, receiver.changed()).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! A replica's background work: ticks, snapshots, log purging and compaction.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+
+use super::Node;
+use super::replica::Replica;
+use crate::raft::MAX_LOG_BYTES;
+use crate::state::{Command, TICK_INTERVAL_MS};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS / 4);
+/// How long after sending a part of a snapshot the leader keeps the entries that follow the snapshot.
+const TRANSFER_HOLD_TIME: Duration = Duration::from_secs(5);
+
+/// Runs until Raft stops.
+pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infallible> {
+    let mut previous_snapshot_index = None;
+    loop {
+        let (running_state, indexes) = {
+            let metrics = replica.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (
+                metrics.running_state.clone(),
+                [metrics.snapshot, metrics.last_applied].map(|id| id.map_or(0, |id| id.index)),
+            )
+        };
+        running_state.map_err(io::Error::other)?;
+        let [snapshot_index, applied_index] = indexes;
+        if previous_snapshot_index.replace(snapshot_index) != Some(snapshot_index) {
+            replica.compaction_trigger.notify_one();
+        }
+        limit_log(replica, node.config.snapshot_interval_bytes, snapshot_index, applied_index).await?;
+        propose_tick(replica).await?;
+        replica.publisher.remove_closed_feeds();
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Takes a snapshot after each `interval_bytes` of applied entries, and purges the oldest entries that it covers.
+async fn limit_log(replica: &Replica, interval_bytes: u64, snapshot_index: u64, applied_index: u64) -> io::Result<()> {
+    let log = &replica.log;
+    if log.count_bytes_after(snapshot_index).saturating_sub(log.count_bytes_after(applied_index)) > interval_bytes {
+        replica.raft.trigger().snapshot().await.map_err(io::Error::other)?;
+    }
+    let is_transferring = replica.transfer_time.lock().is_some_and(|time| time.elapsed() < TRANSFER_HOLD_TIME);
+    let retained_bytes = if is_transferring { MAX_LOG_BYTES / 2 } else { 2 * interval_bytes };
+    let purge_index = log.find_purge_index(retained_bytes).min(snapshot_index);
+    if purge_index > log.get_bounds().0.purged.index {
+        replica.raft.trigger().purge_log(purge_index).await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+/// Advances ledger time if this node leads and has had no command to propose.
+async fn propose_tick(replica: &Replica) -> io::Result<()> {
+    let is_due = replica.proposal_time.lock().elapsed() + POLL_INTERVAL > Duration::from_millis(TICK_INTERVAL_MS);
+    if is_due && replica.raft.is_leader() && replica.is_current() {
+        replica.raft.client_write_ff(replica.stamp_command(Command::Tick), None).await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+/// Compacts the state after each snapshot. Runs until the storage fails.
+pub async fn compact_state(replica: &Replica) -> io::Result<Infallible> {
+    loop {
+        let store = replica.publisher.get_state().store.clone();
+        if !replica.monitor.run_blocking(move || store.compact_tables()).await? {
+            replica.compaction_trigger.notified().await;
+        }
+    }
+}

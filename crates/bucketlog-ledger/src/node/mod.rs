@@ -1,0 +1,211 @@
+//! The ledger process. It keeps its listeners open, and restarts its [`Replica`] after any storage failure.
+
+mod admission;
+mod config;
+mod feed;
+mod maintenance;
+mod monitoring;
+mod peer_service;
+pub(crate) mod publisher;
+mod recovery;
+mod replica;
+mod service;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{Genesis, NetworkId, PublicKey, SigningKey};
+use bucketlog_rpc::ledger::create_ledger_server;
+use bucketlog_rpc::{
+    Routes, TlsIdentity, bind_listener, create_raft_server, serve, serve_monitoring, wait_for_termination,
+};
+use parking_lot::RwLock;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use self::admission::Admission;
+pub use self::config::LedgerConfig;
+use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
+use self::replica::Replica;
+use crate::raft::clock::ClusterClock;
+use crate::raft::messages::NodeReport;
+use crate::raft::network::Peer;
+use crate::raft::types::NodeIndex;
+use crate::state::StoreError;
+use crate::storage::{self, Monitor, OpenError, Storage};
+
+/// The most nodes in a genesis file.
+const MAX_NODE_COUNT: usize = 7;
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A reason that a node cannot run. A node recovers from storage failures by itself, if it has other nodes.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("the genesis file has {node_count} ledger nodes; it must have 1 to {MAX_NODE_COUNT}, with different keys")]
+    InvalidGenesis { node_count: usize },
+    #[error("key {key} is not one of the genesis file's ledger nodes")]
+    UnknownKey { key: PublicKey },
+    #[error("snapshot_interval_bytes is {actual}, which exceeds the limit of {MAX_SNAPSHOT_INTERVAL_BYTES}")]
+    InvalidSnapshotInterval { actual: u64 },
+    #[error("cannot use data directory {directory}: {reason}")]
+    DataDirectory { directory: String, reason: String },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The parts of a node that outlive a restart of its replica.
+struct Node {
+    config: LedgerConfig,
+    genesis: Genesis,
+    key: SigningKey,
+    network: NetworkId,
+    index: NodeIndex,
+    peers: Vec<Peer>,
+    clock: Arc<ClusterClock>,
+    admission: Admission,
+    phase: RwLock<Phase>,
+}
+
+enum Phase {
+    /// The storage is not open.
+    Closed,
+    /// The node is asking the others what it may have forgotten. Raft is not running.
+    Starting(NodeReport),
+    Running(Arc<Replica>),
+}
+
+/// Runs a ledger node until the process receives SIGTERM or SIGINT. Requires a tokio runtime.
+pub async fn run_ledger(config: LedgerConfig, key: SigningKey, genesis: Genesis) -> Result<(), NodeError> {
+    let identity = TlsIdentity::new(&key, genesis.network_id());
+    let node = Arc::new(Node::new(config, key, genesis, &identity)?);
+    let _lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
+    let listener = bind_listener(node.config.listen_address)?;
+    let http_listener = bind_listener(node.config.http_address)?;
+    let service = Arc::new(service::Service(node.clone()));
+    let routes = Routes::new(create_ledger_server(service)).add_service(create_raft_server(node.clone()));
+    tracing::info!(node_index = node.index, address = %node.config.listen_address, "ledger node started");
+    let result = tokio::select! {
+        never = serve(&listener, &identity, routes) => match never {},
+        result = serve_monitoring(http_listener, node.clone()) => result.map_err(NodeError::from),
+        result = wait_for_termination() => result.map_err(NodeError::from),
+        Err(error) = node.supervise_replica() => Err(error),
+    };
+    node.stop_replica().await;
+    result
+}
+
+impl Node {
+    fn new(config: LedgerConfig, key: SigningKey, genesis: Genesis, identity: &TlsIdentity) -> Result<Self, NodeError> {
+        let keys: Vec<PublicKey> = genesis.ledger_nodes.iter().map(|node| node.key).collect();
+        let has_duplicate = || keys.iter().enumerate().any(|(index, key)| keys[..index].contains(key));
+        if !(1..=MAX_NODE_COUNT).contains(&keys.len()) || has_duplicate() {
+            return Err(NodeError::InvalidGenesis { node_count: keys.len() });
+        }
+        let index = keys.iter().position(|candidate| *candidate == key.public_key());
+        let index = index.ok_or(NodeError::UnknownKey { key: key.public_key() })? as NodeIndex;
+        if config.snapshot_interval_bytes > MAX_SNAPSHOT_INTERVAL_BYTES {
+            return Err(NodeError::InvalidSnapshotInterval { actual: config.snapshot_interval_bytes });
+        }
+        let clock = Arc::new(ClusterClock::new(keys.len()));
+        Ok(Self {
+            network: identity.network(),
+            peers: Peer::list_all(identity, &genesis, &clock),
+            admission: Admission::new(),
+            phase: RwLock::new(Phase::Closed),
+            config,
+            genesis,
+            key,
+            index,
+            clock,
+        })
+    }
+
+    fn get_node_count(&self) -> NodeIndex {
+        self.genesis.ledger_nodes.len() as NodeIndex
+    }
+
+    fn get_replica(&self) -> Option<Arc<Replica>> {
+        match &*self.phase.read() {
+            Phase::Running(replica) => Some(replica.clone()),
+            Phase::Closed | Phase::Starting(_) => None,
+        }
+    }
+
+    /// Runs the replica, and reopens it after each failure. Corrupt files are replaced from the other nodes.
+    async fn supervise_replica(&self) -> Result<Infallible, NodeError> {
+        loop {
+            let (monitor, mut failures) = Monitor::new();
+            let mut failure = tokio::select! {
+                biased;
+                Some(error) = failures.recv() => error,
+                Err(error) = self.run_replica(monitor) => match error {
+                    OpenError::Store(error) => error,
+                    error @ OpenError::Foreign { .. } => return Err(self.describe_directory(error)),
+                },
+            };
+            tracing::error!(error = %failure, "the ledger replica stopped, and will restart");
+            self.stop_replica().await;
+            // The channel closes once nothing uses the files.
+            while let Some(error) = failures.recv().await {
+                if matches!(error, StoreError::Corrupt(_)) {
+                    failure = error;
+                }
+            }
+            let is_corrupt = matches!(failure, StoreError::Corrupt(_));
+            if is_corrupt && self.peers.is_empty() {
+                return Err(self.describe_directory(failure));
+            }
+            while let Err(error) = self.prepare_restart(is_corrupt).await {
+                tracing::error!(%error, "the ledger's disk is not writable");
+            }
+        }
+    }
+
+    async fn run_replica(&self, monitor: Monitor) -> Result<Infallible, OpenError> {
+        let (directory, network, cache_bytes) =
+            (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
+        let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
+        let storage =
+            storage.map_err(|panic| StoreError::Corrupt(format!("opening the storage failed: {panic}")))??;
+        let report = recovery::describe_storage(&storage);
+        *self.phase.write() = Phase::Starting(report);
+        let floor = recovery::find_floor(self, report, storage.is_original).await;
+        storage.log.raise_vote(floor.vote).await?;
+        let replica = Arc::new(Replica::start(self, storage, report, floor).await?);
+        *self.phase.write() = Phase::Running(replica.clone());
+        let error = tokio::select! {
+            Err(error) = recovery::catch_up(self, &replica) => error,
+            Err(error) = maintenance::maintain_replica(self, &replica) => error,
+            Err(error) = maintenance::compact_state(&replica) => error,
+        };
+        Err(error.into())
+    }
+
+    async fn stop_replica(&self) {
+        let phase = std::mem::replace(&mut *self.phase.write(), Phase::Closed);
+        if let Phase::Running(replica) = phase
+            && let Err(error) = replica.raft.shutdown().await
+        {
+            tracing::error!(%error, "Raft did not stop cleanly");
+        }
+    }
+
+    async fn prepare_restart(&self, is_corrupt: bool) -> io::Result<()> {
+        sleep(RESTART_DELAY).await;
+        let directory = self.config.data_directory.clone();
+        let prepare = move || {
+            storage::probe_disk(&directory)?;
+            if is_corrupt { storage::quarantine_data(&directory) } else { Ok(()) }
+        };
+        spawn_blocking(prepare).await?
+    }
+
+    fn describe_directory(&self, reason: impl ToString) -> NodeError {
+        NodeError::DataDirectory {
+            directory: self.config.data_directory.display().to_string(),
+            reason: reason.to_string(),
+        }
+    }
+}

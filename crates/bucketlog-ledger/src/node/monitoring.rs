@@ -1,0 +1,54 @@
+//! A node's status, health and metrics.
+
+use bucketlog_rpc::ledger::LedgerStatus;
+use bucketlog_rpc::{Metrics, Monitor};
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+
+use super::Node;
+
+impl Node {
+    pub(super) fn create_status(&self) -> LedgerStatus {
+        let node_index = self.index.into();
+        let Some(replica) = self.get_replica().filter(|replica| replica.is_voter()) else {
+            return LedgerStatus { node_index, role: "recovering".to_owned(), ..LedgerStatus::default() };
+        };
+        let role = match replica.raft.metrics().borrow_watched().state {
+            ServerState::Leader => "leader",
+            ServerState::Candidate => "candidate",
+            _ => "follower",
+        };
+        let summary = &replica.publisher.get_state().summary;
+        LedgerStatus {
+            node_index,
+            role: role.to_owned(),
+            leader_index: replica.get_leader_index().filter(|_| replica.is_current()).map(u32::from),
+            history_size: summary.frontier.size(),
+            history_bytes: summary.history_bytes,
+            decision_count: summary.decision_count,
+        }
+    }
+}
+
+impl Monitor for Node {
+    fn is_ready(&self) -> bool {
+        self.get_current_replica().is_ok()
+    }
+
+    fn collect_metrics(&self, metrics: &mut Metrics) {
+        let replica = self.get_replica();
+        let is_voter = replica.as_ref().is_some_and(|replica| replica.is_voter());
+        metrics.add_gauge("ledger_is_voter", "1 once the node has caught up", is_voter.into());
+        let Some(replica) = replica else { return };
+        let (bounds, state) = (replica.log.get_bounds().0, replica.publisher.get_state());
+        metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.raft.is_leader().into());
+        metrics.add_gauge("ledger_term", "The Raft term", bounds.vote.term);
+        metrics.add_gauge("ledger_applied_index", "The last applied Raft entry", state.id.index);
+        metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", bounds.purged.index);
+        metrics.add_gauge("ledger_log_bytes", "The memory size of the Raft log", replica.log.count_bytes_after(0));
+        metrics.add_gauge("ledger_time_ms", "Ledger time", state.summary.clock.time_ms);
+        metrics.add_counter("ledger_records", "Records in the history", state.summary.frontier.size());
+        metrics.add_counter("ledger_history_bytes", "The size of the history", state.summary.history_bytes);
+        metrics.add_counter("ledger_decisions", "Decided rounds", state.summary.decision_count);
+    }
+}

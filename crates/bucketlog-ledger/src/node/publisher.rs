@@ -1,0 +1,108 @@
+//! The latest applied state, and the most recent feed records, shared with readers.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use bucketlog_proof::ProviderId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::raft::types::LogId;
+use crate::state::{AppendedRecord, Audience, FeedBatch, Ledger, Summary, View};
+use crate::storage::tree::TreeStore;
+
+/// A feed that is at most this many records behind is served from memory.
+const RECENT_RECORD_COUNT: usize = 65_536;
+
+/// The state after entry `id`. Rows of `store` may be more recent, and are committed too.
+pub struct AppliedState {
+    pub store: TreeStore,
+    pub summary: Summary,
+    pub id: LogId,
+}
+
+impl AppliedState {
+    fn new(ledger: &Ledger<TreeStore>, id: LogId) -> Arc<Self> {
+        Arc::new(Self { store: ledger.view().store.clone(), summary: ledger.view().summary.clone(), id })
+    }
+
+    pub fn view(&self) -> View<'_, TreeStore> {
+        View { store: &self.store, summary: &self.summary }
+    }
+}
+
+pub struct Publisher(Mutex<Published>);
+
+struct Published {
+    state: Arc<AppliedState>,
+    /// The last records of `state`'s history, without gaps.
+    recent_records: VecDeque<AppendedRecord>,
+    /// Dropping a sender wakes the feeds that wait for a record.
+    waiting_feeds: HashMap<ProviderId, watch::Sender<()>>,
+}
+
+pub enum RecentFeed {
+    /// The feed starts before the records in memory, so it must be read from this state.
+    TooOld(Arc<AppliedState>),
+    Records(FeedBatch),
+    /// The feed has no records before the index. The channel closes when it gets one.
+    Empty(u64, watch::Receiver<()>),
+}
+
+impl Publisher {
+    pub fn new(ledger: &Ledger<TreeStore>, id: LogId) -> Self {
+        let state = AppliedState::new(ledger, id);
+        Self(Mutex::new(Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() }))
+    }
+
+    pub fn get_state(&self) -> Arc<AppliedState> {
+        self.0.lock().state.clone()
+    }
+
+    /// Publishes the state after entry `id`, which appended `records`. They are `None` for an installed snapshot.
+    pub fn publish_state(&self, ledger: &Ledger<TreeStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
+        let state = AppliedState::new(ledger, id);
+        let published = &mut *self.0.lock();
+        published.state = state;
+        let Some(records) = records else {
+            published.recent_records.clear();
+            return published.waiting_feeds.clear();
+        };
+        for record in &records {
+            match record.audience {
+                Audience::Nobody => {}
+                Audience::Primaries(primaries) => {
+                    primaries.0.iter().for_each(|provider| drop(published.waiting_feeds.remove(provider)));
+                }
+                Audience::AllProviders => published.waiting_feeds.clear(),
+            }
+        }
+        let recent_records = &mut published.recent_records;
+        let excess_count = (recent_records.len() + records.len()).saturating_sub(RECENT_RECORD_COUNT);
+        recent_records.drain(..excess_count.min(recent_records.len()));
+        recent_records.extend(records);
+    }
+
+    /// Reads up to `max_count` records of `provider`'s feed from memory.
+    pub fn read_recent_feed(&self, provider: &ProviderId, from_index: u64, max_count: usize) -> RecentFeed {
+        let published = &mut *self.0.lock();
+        let size = published.state.summary.frontier.size();
+        let unread_count = size.saturating_sub(from_index);
+        let Some(position) = (published.recent_records.len() as u64).checked_sub(unread_count) else {
+            return RecentFeed::TooOld(published.state.clone());
+        };
+        let unread = published.recent_records.range(position as usize..);
+        let mut matches = unread.filter(|item| item.audience.contains(provider)).map(|item| &item.record);
+        let records: Vec<_> = matches.by_ref().take(max_count).cloned().collect();
+        let next_index = matches.next().map_or(size.max(from_index), |record| record.index);
+        if records.is_empty() {
+            return RecentFeed::Empty(next_index, published.waiting_feeds.entry(*provider).or_default().subscribe());
+        }
+        RecentFeed::Records(FeedBatch { records, next_index, is_current: next_index >= size })
+    }
+
+    /// Forgets the providers whose feeds have closed.
+    pub fn remove_closed_feeds(&self) {
+        self.0.lock().waiting_feeds.retain(|_, sender| !sender.is_closed());
+    }
+}

@@ -1,0 +1,165 @@
+//! One run of Raft on open storage.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bucketlog_rpc::LedgerError;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, ReadPolicy};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Node;
+use super::publisher::Publisher;
+use super::recovery::Floor;
+use crate::raft::clock::ClusterClock;
+use crate::raft::machine::StateMachine;
+use crate::raft::messages::NodeReport;
+use crate::raft::network::Network;
+use crate::raft::snapshot::SnapshotReceiver;
+use crate::raft::types::{LogId, NodeIndex, StampedCommand, Vote};
+use crate::raft::{MAX_LOG_BYTES, Raft, build_raft_config};
+use crate::state::{Command, Outcome, Rejection};
+use crate::storage::log::Log;
+use crate::storage::{Monitor, Storage};
+
+/// A node serves feeds, and is healthy, while its state is at most this old. That covers one election.
+const MAX_STALENESS: Duration = Duration::from_millis(1500);
+
+pub struct Replica {
+    pub raft: Raft,
+    pub log: Log,
+    pub publisher: Arc<Publisher>,
+    pub monitor: Monitor,
+    pub snapshot_receiver: SnapshotReceiver,
+    pub floor: Floor,
+    /// Signals that the state has new tables.
+    pub compaction_trigger: Notify,
+    /// When a node last accepted a part of a snapshot from this one.
+    pub transfer_time: Arc<Mutex<Option<Instant>>>,
+    pub proposal_time: Mutex<Instant>,
+    clock: Arc<ClusterClock>,
+    initial_report: NodeReport,
+    is_voter: AtomicBool,
+    follower_progress: Mutex<FollowerProgress>,
+}
+
+/// Measures how far a follower's state lags the leader's.
+#[derive(Default)]
+struct FollowerProgress {
+    /// A committed entry that may not be applied yet, and when the leader announced it.
+    target: Option<(LogId, Instant)>,
+    /// The state includes everything that was committed at this time.
+    current_time: Option<Instant>,
+}
+
+impl Replica {
+    pub async fn start(node: &Node, storage: Storage, initial_report: NodeReport, floor: Floor) -> io::Result<Self> {
+        let Storage { log, trees, ledger, applied_id, .. } = storage;
+        let monitor = trees.monitor.clone();
+        let publisher = Arc::new(Publisher::new(&ledger, applied_id));
+        let machine = StateMachine::new(ledger, publisher.clone(), log.clone(), monitor.clone(), node.get_node_count());
+        let transfer_time = Arc::new(Mutex::new(None));
+        let network = Network {
+            peers: node.peers.clone(),
+            log: log.clone(),
+            monitor: monitor.clone(),
+            transfer_time: transfer_time.clone(),
+        };
+        let config = Arc::new(build_raft_config());
+        Ok(Self {
+            raft: Raft::new(node.index, config, network, log.clone(), machine).await.map_err(io::Error::other)?,
+            snapshot_receiver: SnapshotReceiver::new(trees),
+            compaction_trigger: Notify::new(),
+            proposal_time: Mutex::new(Instant::now()),
+            clock: node.clock.clone(),
+            is_voter: AtomicBool::new(false),
+            follower_progress: Mutex::default(),
+            log,
+            publisher,
+            monitor,
+            floor,
+            transfer_time,
+            initial_report,
+        })
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.is_voter.load(Ordering::Acquire)
+    }
+
+    pub fn enable_voting(&self) {
+        self.is_voter.store(true, Ordering::Release);
+        self.raft.runtime_config().elect(true);
+    }
+
+    pub fn create_report(&self) -> NodeReport {
+        let (bounds, last_id) = self.log.get_bounds();
+        let is_voter = self.is_voter();
+        NodeReport {
+            vote: bounds.vote,
+            last_id,
+            is_leader: self.raft.is_leader(),
+            is_voter,
+            is_empty: self.initial_report.is_empty && !is_voter,
+            is_replacing_corrupt_data: self.initial_report.is_replacing_corrupt_data && !is_voter,
+        }
+    }
+
+    pub fn get_leader_index(&self) -> Option<NodeIndex> {
+        self.raft.metrics().borrow_watched().current_leader
+    }
+
+    /// Records that the leader with `vote` has just announced `committed_id`.
+    pub fn record_commit(&self, vote: Vote, committed_id: LogId) {
+        let applied_id = self.publisher.get_state().id;
+        let mut progress = self.follower_progress.lock();
+        if let Some((_, time)) = progress.target.take_if(|(id, _)| *id <= applied_id) {
+            progress.current_time = Some(time);
+        }
+        // A new leader knows the full extent of the committed log only once it has committed an entry of its own.
+        if (committed_id.term, committed_id.leader) == (vote.term, vote.candidate) {
+            progress.target.get_or_insert((committed_id, Instant::now()));
+        }
+    }
+
+    /// Returns true if this node has caught up, has a live leader, and lags it by at most [`MAX_STALENESS`].
+    pub fn is_current(&self) -> bool {
+        let is_current_leader = || {
+            let metrics = self.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
+                && metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < MAX_STALENESS)
+        };
+        let current_time = self.follower_progress.lock().current_time;
+        self.is_voter() && (current_time.is_some_and(|time| time.elapsed() < MAX_STALENESS) || is_current_leader())
+    }
+
+    pub fn create_redirect(&self) -> LedgerError {
+        let leader_index = self.get_leader_index().filter(|index| index != self.raft.node_id());
+        LedgerError::NotLeader { leader_index: leader_index.map(u32::from) }
+    }
+
+    /// Commits and applies `command`. Returns its entry's ID and its result.
+    pub async fn propose_command(&self, command: Command) -> Result<(LogId, Result<Outcome, Rejection>), LedgerError> {
+        let log_bytes = self.log.count_bytes_after(0);
+        if log_bytes > MAX_LOG_BYTES {
+            let reason = format!("the log holds {log_bytes} bytes, which exceeds the limit of {MAX_LOG_BYTES}");
+            return Err(LedgerError::Unavailable(reason));
+        }
+        let response = self.raft.client_write(self.stamp_command(command)).await.map_err(|_| self.create_redirect())?;
+        Ok((response.log_id.into(), response.data))
+    }
+
+    pub fn stamp_command(&self, command: Command) -> StampedCommand {
+        *self.proposal_time.lock() = Instant::now();
+        StampedCommand { timestamp_ms: self.clock.get_median_ms(), command: Arc::new(command) }
+    }
+
+    /// Returns once the published state includes every command acknowledged before this call. Only the leader can.
+    pub async fn confirm_leadership(&self) -> Result<(), LedgerError> {
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| self.create_redirect())
+    }
+}

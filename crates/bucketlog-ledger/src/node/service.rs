@@ -1,0 +1,140 @@
+//! Answers clients and providers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, ProviderRecord, RecordProof, Transaction};
+use bucketlog_rpc::ledger::LedgerStatus;
+use bucketlog_rpc::{LedgerError, LedgerService};
+use futures::stream::BoxStream;
+use tokio::time::timeout;
+
+use super::Node;
+use super::admission::Query;
+use super::feed::stream_feed;
+use super::replica::Replica;
+use crate::state::{BucketEntry, FeedBatch, Outcome, ProviderEntry, StoreError, View};
+use crate::storage::tree::TreeStore;
+
+/// How long a transaction may wait for verification and for a majority.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Service(pub Arc<Node>);
+
+#[derive(Clone, Copy)]
+enum Consistency {
+    /// The leader answers, from a state that includes every acknowledged transaction.
+    Linearizable,
+    /// Any current node answers.
+    BoundedStaleness,
+}
+
+impl Node {
+    /// Returns the replica if it may answer from its own state.
+    pub(super) fn get_current_replica(&self) -> Result<Arc<Replica>, LedgerError> {
+        self.select_replica(Replica::is_current)
+    }
+
+    fn get_leader_replica(&self) -> Result<Arc<Replica>, LedgerError> {
+        self.select_replica(|replica| replica.raft.is_leader())
+    }
+
+    fn select_replica(&self, is_eligible: impl Fn(&Replica) -> bool) -> Result<Arc<Replica>, LedgerError> {
+        let replica = self.get_replica().ok_or(LedgerError::NotLeader { leader_index: None })?;
+        if is_eligible(&replica) { Ok(replica) } else { Err(replica.create_redirect()) }
+    }
+
+    async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
+        self.get_leader_replica()?;
+        let (command, _permits) = self.admission.admit_transaction(transaction, self.network).await?;
+        let (_, result) = self.get_leader_replica()?.propose_command(command).await?;
+        Ok(result?)
+    }
+
+    async fn query_state<T: Send + 'static>(
+        &self,
+        consistency: Consistency,
+        query: impl Query<T>,
+    ) -> Result<T, LedgerError> {
+        let _permit = self.admission.admit_read()?;
+        let replica = match consistency {
+            Consistency::Linearizable => {
+                let replica = self.get_leader_replica()?;
+                replica.confirm_leadership().await?;
+                replica
+            }
+            Consistency::BoundedStaleness => self.get_current_replica()?,
+        };
+        self.admission.read_state(replica.publisher.get_state(), query).await
+    }
+
+    /// Proves the record whose index `find_index` returns.
+    async fn prove_found_record(
+        &self,
+        consistency: Consistency,
+        find_index: impl FnOnce(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Send + 'static,
+    ) -> Result<Option<RecordProof>, LedgerError> {
+        let (key, network, node_index) = (self.key.clone(), self.network, self.index);
+        let prove = move |view: View<'_, TreeStore>| {
+            let Some(index) = find_index(&view)? else { return Ok(None) };
+            let Some((row, path)) = view.prove_record(index)? else { return Ok(None) };
+            let head = view.summary.get_head();
+            let signature = key.sign_digest(&head.signing_digest(&network));
+            Ok(Some(RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, node_index, signature }))
+        };
+        self.query_state(consistency, prove).await
+    }
+
+    /// Proves a record that never changes. Any current node can, but only the leader knows that there is none.
+    async fn prove_immutable_record(
+        &self,
+        find_index: impl Fn(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Copy + Send + 'static,
+    ) -> Result<Option<RecordProof>, LedgerError> {
+        match self.prove_found_record(Consistency::BoundedStaleness, find_index).await? {
+            None => self.prove_found_record(Consistency::Linearizable, find_index).await,
+            proof => Ok(proof),
+        }
+    }
+}
+
+impl LedgerService for Service {
+    async fn submit(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
+        let result = timeout(SUBMIT_TIMEOUT, self.0.execute_transaction(transaction)).await;
+        result
+            .map_err(|_| LedgerError::Unavailable(format!("the transaction was not committed in {SUBMIT_TIMEOUT:?}")))?
+    }
+
+    async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
+        self.0.query_state(Consistency::Linearizable, move |view| view.get_bucket(&bucket)).await
+    }
+
+    async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
+        self.0.query_state(Consistency::Linearizable, |view| view.list_providers()).await
+    }
+
+    async fn get_provider(&self, provider: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
+        self.0.query_state(Consistency::Linearizable, move |view| view.get_provider(&provider)).await
+    }
+
+    async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
+        self.0.prove_immutable_record(move |_| Ok(Some(index))).await
+    }
+
+    async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
+        let find_index =
+            move |view: &View<'_, TreeStore>| Ok(view.get_bucket(&bucket)?.map(|entry| entry.record_index));
+        self.0.prove_found_record(Consistency::Linearizable, find_index).await
+    }
+
+    async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        self.0.prove_immutable_record(move |view| view.find_anchor(&provider, &root)).await
+    }
+
+    fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
+        stream_feed(self.0.clone(), provider, from_index)
+    }
+
+    async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
+        Ok(self.0.create_status())
+    }
+}

@@ -1,0 +1,157 @@
+//! Applies committed entries to the ledger, and publishes the result to readers.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bucketlog_rpc::ledger::Outcome;
+use futures::{Stream, StreamExt};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine, Snapshot, SnapshotMeta};
+use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::{Membership, StoredMembership};
+use parking_lot::Mutex;
+
+use super::snapshot::SnapshotData;
+use super::types::{Entry, LogId, NodeIndex, RaftTypes};
+use crate::node::publisher::Publisher;
+use crate::state::{Applied, Ledger, StoreError};
+use crate::storage::Monitor;
+use crate::storage::log::Log;
+use crate::storage::tree::TreeStore;
+
+/// The most entries that one call to a blocking thread applies.
+const MAX_APPLY_BATCH: usize = 1024;
+
+/// Applying an entry does not make it durable: after a crash, the log replays the entries since the last snapshot.
+pub struct StateMachine {
+    /// Only one task uses it. The lock lets that task lend it to a blocking thread.
+    ledger: Arc<Mutex<Ledger<TreeStore>>>,
+    publisher: Arc<Publisher>,
+    log: Log,
+    monitor: Monitor,
+    node_count: NodeIndex,
+}
+
+/// A sealed memtable that is not yet flushed.
+pub struct SnapshotBuilder {
+    store: TreeStore,
+    snapshot: Option<SnapshotOf<RaftTypes, SnapshotData>>,
+    log: Log,
+    monitor: Monitor,
+}
+
+impl StateMachine {
+    pub fn new(
+        ledger: Ledger<TreeStore>,
+        publisher: Arc<Publisher>,
+        log: Log,
+        monitor: Monitor,
+        node_count: NodeIndex,
+    ) -> Self {
+        Self { ledger: Arc::new(Mutex::new(ledger)), publisher, log, monitor, node_count }
+    }
+
+    fn create_snapshot(&self) -> SnapshotOf<RaftTypes, SnapshotData> {
+        let state = self.publisher.get_state();
+        let snapshot = SnapshotData::Local(state.store.create_cursor());
+        Snapshot { meta: describe_snapshot(state.id, self.node_count), snapshot }
+    }
+}
+
+/// Returns the metadata of the state after entry `id`. The membership is always that of the implicit entry 0.
+pub fn describe_snapshot(id: LogId, node_count: NodeIndex) -> SnapshotMetaOf<RaftTypes> {
+    let membership = Membership::new_with_defaults(vec![(0..node_count).collect::<BTreeSet<_>>()], []);
+    let last_membership = StoredMembership::new(Some(LogId::default().into()), membership);
+    SnapshotMeta { last_log_id: Some(id.into()), last_membership }
+}
+
+fn apply_entry(
+    ledger: &mut Ledger<TreeStore>,
+    publisher: &Publisher,
+    (entry, responder): EntryResponder<RaftTypes>,
+) -> Result<(), StoreError> {
+    let Entry { id, command } = entry.try_into()?;
+    let Applied { result, records } = match command {
+        Some(stamped) => ledger.apply(&stamped.command, stamped.timestamp_ms)?,
+        None => {
+            ledger.mark_outage();
+            Applied { result: Ok(Outcome::Applied), records: Vec::new() }
+        }
+    };
+    ledger.view().store.put_applied_id(id);
+    publisher.publish_state(ledger, id, Some(records));
+    if let Some(responder) = responder {
+        responder.send(result);
+    }
+    Ok(())
+}
+
+impl RaftStateMachine<RaftTypes> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogIdOf<RaftTypes>>, StoredMembershipOf<RaftTypes>)> {
+        let meta = describe_snapshot(self.publisher.get_state().id, self.node_count);
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
+    {
+        let mut batches = entries.ready_chunks(MAX_APPLY_BATCH);
+        while let Some(batch) = batches.next().await {
+            let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
+            let apply_batch = move || {
+                let mut ledger = ledger.lock();
+                batch.into_iter().try_for_each(|entry| apply_entry(&mut ledger, &publisher, entry?))
+            };
+            self.monitor.run_blocking(apply_batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let store = self.publisher.get_state().store.clone();
+        store.seal_memtable();
+        SnapshotBuilder {
+            store,
+            snapshot: Some(self.create_snapshot()),
+            log: self.log.clone(),
+            monitor: self.monitor.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<RaftTypes>, snapshot: SnapshotData) -> io::Result<()> {
+        let SnapshotData::Received(store) = snapshot else {
+            return Err(io::Error::other("a node cannot install its own state as a snapshot"));
+        };
+        // The removal of conflicting entries must be durable before the state is.
+        self.log.sync_records().await?;
+        let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
+        let replace_ledger = move || {
+            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open(store)?);
+            new_ledger.view().store.make_current()?;
+            publisher.publish_state(&new_ledger, id, None);
+            std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.retire();
+            Ok(())
+        };
+        self.monitor.run_blocking(replace_ledger).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<RaftTypes, SnapshotData>>> {
+        Ok(Some(self.create_snapshot()))
+    }
+}
+
+impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<RaftTypes, SnapshotData>> {
+        // A follower can apply an entry before the log has synced the removal of the entry that it replaced.
+        self.log.sync_records().await?;
+        let store = self.store.clone();
+        self.monitor.run_blocking(move || store.flush_memtables()).await?;
+        self.snapshot.take().ok_or_else(|| io::Error::other("the snapshot was already built"))
+    }
+}

@@ -1,0 +1,138 @@
+//! The requests between ledger nodes. A response is this node's clock followed by the type that the request names.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
+
+use super::types::{Entry, LogId, RaftTypes, Vote};
+use crate::storage::tree::Row;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered with [`AppendReply`].
+    Append(Append),
+    /// Answered with [`VoteReply`].
+    Vote { vote: Vote, last_id: Option<LogId>, is_pre_vote: bool },
+    /// Answered with the receiver's [`Vote`].
+    Snapshot(SnapshotChunk),
+    /// Answered with [`NodeReport`].
+    Report,
+    /// Asks the leader to commit a new entry. Answered with its [`LogId`].
+    Barrier,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Append {
+    pub vote: Vote,
+    pub previous_id: Option<LogId>,
+    pub entries: Vec<Entry>,
+    pub committed_id: Option<LogId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum AppendReply {
+    Accepted(Option<LogId>),
+    Conflict { id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct VoteReply {
+    vote: Vote,
+    last_id: Option<LogId>,
+    is_granted: bool,
+}
+
+/// A part of the state. The last chunk has no rows.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SnapshotChunk {
+    pub vote: Vote,
+    pub transfer_id: u64,
+    pub chunk_index: u64,
+    pub rows: Vec<Row>,
+}
+
+/// What a starting node needs to know about another.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeReport {
+    pub vote: Vote,
+    pub last_id: LogId,
+    pub is_leader: bool,
+    /// True once the node has caught up after its latest start.
+    pub is_voter: bool,
+    /// True if the node started with neither entries nor a record of having been a voter.
+    pub is_empty: bool,
+    /// True if the node set corrupt files aside.
+    pub is_replacing_corrupt_data: bool,
+}
+
+impl TryFrom<AppendEntriesRequest<RaftTypes>> for Append {
+    type Error = std::io::Error;
+
+    fn try_from(request: AppendEntriesRequest<RaftTypes>) -> std::io::Result<Self> {
+        Ok(Self {
+            vote: request.vote.into(),
+            previous_id: request.prev_log_id.map(Into::into),
+            entries: request.entries.into_iter().map(Entry::try_from).collect::<Result<_, _>>()?,
+            committed_id: request.leader_commit.map(Into::into),
+        })
+    }
+}
+
+impl From<Append> for AppendEntriesRequest<RaftTypes> {
+    fn from(append: Append) -> Self {
+        Self {
+            vote: append.vote.into(),
+            prev_log_id: append.previous_id.map(Into::into),
+            entries: append.entries.into_iter().map(Into::into).collect(),
+            leader_commit: append.committed_id.map(Into::into),
+        }
+    }
+}
+
+impl From<AppendResult<RaftTypes>> for AppendReply {
+    fn from(result: AppendResult<RaftTypes>) -> Self {
+        match result {
+            Ok(id) => Self::Accepted(id.map(Into::into)),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                id: log_id.into(),
+                hint: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
+            },
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote.into()),
+        }
+    }
+}
+
+impl From<AppendReply> for AppendResult<RaftTypes> {
+    fn from(reply: AppendReply) -> Self {
+        match reply {
+            AppendReply::Accepted(id) => Ok(id.map(Into::into)),
+            AppendReply::Conflict { id, hint } => Err(AppendError::Conflict {
+                log_id: id.into(),
+                hint: hint.map(|ids| ConflictHint::new(ids.into_iter().map(Into::into).collect())),
+            }),
+            AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote.into())),
+        }
+    }
+}
+
+impl Request {
+    pub fn from_vote_request(request: VoteRequest<RaftTypes>, is_pre_vote: bool) -> Self {
+        Self::Vote { vote: request.vote.into(), last_id: request.last_log_id.map(Into::into), is_pre_vote }
+    }
+}
+
+impl From<VoteResponse<RaftTypes>> for VoteReply {
+    fn from(response: VoteResponse<RaftTypes>) -> Self {
+        Self {
+            vote: response.vote.into(),
+            last_id: response.last_log_id.map(Into::into),
+            is_granted: response.vote_granted,
+        }
+    }
+}
+
+impl From<VoteReply> for VoteResponse<RaftTypes> {
+    fn from(reply: VoteReply) -> Self {
+        Self { vote: reply.vote.into(), last_log_id: reply.last_id.map(Into::into), vote_granted: reply.is_granted }
+    }
+}

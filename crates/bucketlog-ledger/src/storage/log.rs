@@ -1,0 +1,242 @@
+//! The Raft log. Unpurged entries stay in memory, and one thread group-commits changes to disk.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use bucketlog_proof::NetworkId;
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::segments::{LogBounds, LogRecord, SegmentWriter};
+use super::{Monitor, OpenError};
+use crate::raft::types::{Entry, LogId, RaftTypes, Vote};
+use crate::state::StoreError;
+
+/// The memory that an entry takes beyond its encoded length.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+/// A replication request holds one entry, or as many as fit in this size.
+const MAX_REPLICATION_BYTES: u64 = 1 << 20;
+
+/// A handle to the log. The writer thread ends when the last clone is dropped.
+#[derive(Clone)]
+pub struct Log {
+    contents: Arc<Mutex<Contents>>,
+    /// The queue holds only entries that are also in `contents`, whose size the node limits.
+    requests: mpsc::Sender<WriteRequest>,
+}
+
+#[derive(Default)]
+struct Contents {
+    bounds: LogBounds,
+    /// Each entry, with the value of `appended_bytes` before it.
+    entries: VecDeque<(Entry, u64)>,
+    appended_bytes: u64,
+}
+
+enum WriteRequest {
+    Record(LogRecord),
+    MarkOriginal,
+    /// Runs after all earlier requests are durable. After a failure it is dropped instead.
+    Notify(Box<dyn FnOnce() + Send>),
+}
+
+impl Log {
+    /// Opens the log, and returns whether its files are the ones for which [`Self::mark_original`] was called.
+    pub fn open(directory: &Path, network: NetworkId, monitor: Monitor) -> Result<(Self, bool), OpenError> {
+        let mut contents = Contents::default();
+        let writer = SegmentWriter::open(directory, network, |record| contents.apply_record(&record))?;
+        let LogBounds { purged, last_index, .. } = contents.bounds;
+        if !contents.entries.iter().map(|(entry, _)| entry.id.index).eq(purged.index + 1..=last_index) {
+            let reason = format!("the log lacks some of the entries {} to {last_index}", purged.index + 1);
+            return Err(StoreError::Corrupt(reason).into());
+        }
+        let is_original = writer.is_original();
+        let (requests, receiver) = mpsc::channel();
+        std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
+            if let Err(error) = run_writer(writer, &receiver) {
+                monitor.report_failure(error.into());
+            }
+        })?;
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), requests }, is_original))
+    }
+
+    /// Returns the bounds and the last entry's ID, which need not be durable yet.
+    pub fn get_bounds(&self) -> (LogBounds, LogId) {
+        let contents = self.contents.lock();
+        (contents.bounds, contents.entries.back().map_or(contents.bounds.purged, |(entry, _)| entry.id))
+    }
+
+    /// Returns the memory size of the unpurged entries after `index`.
+    pub fn count_bytes_after(&self, index: u64) -> u64 {
+        let contents = self.contents.lock();
+        let first_entry = contents.entries.get(contents.get_position(index.saturating_add(1)));
+        first_entry.map_or(0, |(_, offset)| contents.appended_bytes - offset)
+    }
+
+    /// Returns the index up to which entries must be purged to leave at most `byte_count` bytes.
+    pub fn find_purge_index(&self, byte_count: u64) -> u64 {
+        let contents = self.contents.lock();
+        let count = contents.entries.partition_point(|(_, offset)| contents.appended_bytes - offset > byte_count);
+        contents.bounds.purged.index + count as u64
+    }
+
+    /// Durably raises the vote to at least `vote`.
+    pub async fn raise_vote(&self, vote: Vote) -> io::Result<()> {
+        self.add_record(LogRecord::Vote(vote.max(self.get_bounds().0.vote)))?;
+        self.sync_records().await
+    }
+
+    /// Durably records that these files hold every promise that this node has made.
+    pub async fn mark_original(&self) -> io::Result<()> {
+        self.sync_records().await?;
+        self.send_request(WriteRequest::MarkOriginal)?;
+        self.sync_records().await
+    }
+
+    /// Returns once all earlier changes are durable.
+    pub async fn sync_records(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_request(WriteRequest::Notify(Box::new(move || _ = sender.send(()))))?;
+        receiver.await.map_err(|_| describe_stopped_writer())
+    }
+
+    fn add_record(&self, record: LogRecord) -> io::Result<()> {
+        self.contents.lock().apply_record(&record);
+        self.send_request(WriteRequest::Record(record))
+    }
+
+    fn send_request(&self, request: WriteRequest) -> io::Result<()> {
+        self.requests.send(request).map_err(|_| describe_stopped_writer())
+    }
+
+    /// Returns the entries in `first_index..end_index` that start within `max_bytes` of the first.
+    fn read_entries(&self, first_index: u64, end_index: u64, max_bytes: u64) -> Vec<EntryOf<RaftTypes>> {
+        let contents = self.contents.lock();
+        let first_position = contents.get_position(first_index);
+        let entries = contents.entries.range(first_position..contents.get_position(end_index).max(first_position));
+        let first_offset = contents.entries.get(first_position).map_or(0, |(_, offset)| *offset);
+        entries
+            .take_while(|(_, offset)| offset - first_offset < max_bytes)
+            .map(|(entry, _)| entry.clone().into())
+            .collect()
+    }
+}
+
+impl Contents {
+    fn apply_record(&mut self, record: &LogRecord) {
+        self.bounds.apply_record(record);
+        if let LogRecord::Entry(entry) = record {
+            self.entries.push_back((entry.clone(), self.appended_bytes));
+            self.appended_bytes += ENTRY_OVERHEAD_BYTES + borsh::object_length(entry).unwrap_or_default() as u64;
+        }
+        while let Some((_, offset)) = self.entries.pop_back_if(|(entry, _)| entry.id.index > self.bounds.last_index) {
+            self.appended_bytes = offset;
+        }
+        while self.entries.pop_front_if(|(entry, _)| entry.id.index <= self.bounds.purged.index).is_some() {}
+    }
+
+    /// Returns the position in `entries` of the first entry whose index is at least `index`.
+    fn get_position(&self, index: u64) -> usize {
+        index.saturating_sub(self.bounds.purged.index + 1).min(self.entries.len() as u64) as usize
+    }
+}
+
+/// Serves requests until the first error, so nothing is acknowledged after a failed write or sync.
+fn run_writer(mut writer: SegmentWriter, requests: &mpsc::Receiver<WriteRequest>) -> io::Result<()> {
+    let mut callbacks = Vec::new();
+    let mut has_unsynced_records = false;
+    while let Ok(first_request) = requests.recv() {
+        for request in std::iter::once(first_request).chain(requests.try_iter()) {
+            match request {
+                WriteRequest::Record(record) => {
+                    writer.add_record(&record);
+                    has_unsynced_records = true;
+                }
+                WriteRequest::MarkOriginal => writer.mark_original()?,
+                WriteRequest::Notify(callback) => callbacks.push(callback),
+            }
+        }
+        if !callbacks.is_empty() {
+            if std::mem::take(&mut has_unsynced_records) {
+                writer.sync_records()?;
+            }
+            callbacks.drain(..).for_each(|callback| callback());
+            writer.rotate_segments()?;
+        }
+    }
+    Ok(())
+}
+
+fn describe_stopped_writer() -> io::Error {
+    io::Error::other("the log writer stopped after an I/O error")
+}
+
+impl RaftLogReader<RaftTypes> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<EntryOf<RaftTypes>>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let first_index = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end_index = match range.end_bound() {
+            Bound::Included(index) => index.saturating_add(1),
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read_entries(first_index, end_index, u64::MAX))
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<RaftTypes>>> {
+        Ok(self.read_entries(start, end, MAX_REPLICATION_BYTES))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<VoteOf<RaftTypes>>> {
+        Ok(Some(self.get_bounds().0.vote.into()))
+    }
+}
+
+impl RaftLogStorage<RaftTypes> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
+        let (bounds, last_id) = self.get_bounds();
+        Ok(LogState { last_purged_log_id: Some(bounds.purged.into()), last_log_id: Some(last_id.into()) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &VoteOf<RaftTypes>) -> io::Result<()> {
+        self.add_record(LogRecord::Vote((*vote).into()))?;
+        self.sync_records().await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = EntryOf<RaftTypes>> + Send,
+    {
+        for entry in entries {
+            self.add_record(LogRecord::Entry(entry.try_into()?))?;
+        }
+        self.send_request(WriteRequest::Notify(Box::new(move || callback.io_completed(Ok(())))))
+    }
+
+    async fn truncate_after(&mut self, last_id: Option<LogIdOf<RaftTypes>>) -> io::Result<()> {
+        self.add_record(LogRecord::Truncate(last_id.map_or(0, |id| id.index + 1)))
+    }
+
+    /// The purge becomes durable with the next sync. If a crash comes first, the entries merely return.
+    async fn purge(&mut self, id: LogIdOf<RaftTypes>) -> io::Result<()> {
+        self.add_record(LogRecord::Purge(id.into()))
+    }
+}

@@ -1,0 +1,142 @@
+//! A node's data directory.
+//!
+//! | Path | Contents |
+//! |---|---|
+//! | `lock` | Locked while a process uses the directory |
+//! | `raft/log/` | The Raft log and vote ([`segments`]) |
+//! | `raft/state/` | The state machine's tables ([`tree`]) |
+//! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
+
+mod files;
+pub mod log;
+mod segments;
+pub mod tree;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bucketlog_proof::NetworkId;
+use tokio::sync::mpsc;
+
+use self::files::{allow_missing, sync_directory};
+use self::log::Log;
+use self::tree::{TreeDirectory, TreeStore};
+use crate::raft::types::LogId;
+use crate::state::{Ledger, StoreError};
+
+const RAFT_NAME: &str = "raft";
+const CORRUPT_NAME: &str = "corrupt";
+/// The space that must be writable before a node restarts after an I/O error.
+const PROBE_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("{} belongs to another network or release: network ID {network}, format version {version}", path.display())]
+    Foreign { path: PathBuf, version: u32, network: NetworkId },
+}
+
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+/// Reports storage failures. Everything that can touch the files holds a clone, so the channel closes when they close.
+#[derive(Clone)]
+pub struct Monitor(mpsc::Sender<StoreError>);
+
+impl Monitor {
+    pub fn new() -> (Self, mpsc::Receiver<StoreError>) {
+        let (sender, receiver) = mpsc::channel(1);
+        (Self(sender), receiver)
+    }
+
+    /// Makes the node stop and reopen its storage. Returns an error with the same message.
+    pub fn report_failure(&self, error: StoreError) -> io::Error {
+        let copy = io::Error::other(error.to_string());
+        // A full channel already holds the first failure.
+        _ = self.0.try_send(error);
+        copy
+    }
+
+    /// Runs `operation` on a thread that may block, and reports its failure.
+    pub fn run_blocking<T: Send + 'static, F: FnOnce() -> Result<T, StoreError> + Send + 'static>(
+        &self,
+        operation: F,
+    ) -> impl Future<Output = io::Result<T>> + use<T, F> {
+        let monitor = self.clone();
+        let task = tokio::task::spawn_blocking(move || operation().map_err(|error| monitor.report_failure(error)));
+        async { task.await? }
+    }
+}
+
+/// The open log and state.
+pub struct Storage {
+    pub log: Log,
+    pub trees: TreeDirectory,
+    pub ledger: Ledger<TreeStore>,
+    pub applied_id: LogId,
+    /// False if the files are new, were copied, or belong to a node that had not caught up yet.
+    pub is_original: bool,
+    /// True if corrupt files were set aside since the node last caught up.
+    pub is_replacing_corrupt_data: bool,
+}
+
+impl Storage {
+    pub fn open(directory: &Path, network: NetworkId, cache_bytes: u64, monitor: Monitor) -> Result<Self, OpenError> {
+        let raft_path = directory.join(RAFT_NAME);
+        let (log_path, state_path) = (raft_path.join("log"), raft_path.join("state"));
+        fs::create_dir_all(&log_path)?;
+        fs::create_dir_all(&state_path)?;
+        sync_directory(&raft_path)?;
+        sync_directory(directory)?;
+        let (log, is_original) = Log::open(&log_path, network, monitor.clone())?;
+        let cache = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
+        let trees = TreeDirectory { path: state_path, cache, monitor };
+        let store = trees.open_current_tree()?;
+        let (applied_id, (bounds, last_id)) = (store.get_applied_id()?, log.get_bounds());
+        if applied_id < bounds.purged || applied_id > last_id && applied_id.index <= last_id.index {
+            let reason =
+                format!("the state ends at {applied_id:?}, but the log spans {:?} to {last_id:?}", bounds.purged);
+            return Err(StoreError::Corrupt(reason).into());
+        }
+        let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
+        Ok(Self { log, trees, ledger: Ledger::open(store)?, applied_id, is_original, is_replacing_corrupt_data })
+    }
+}
+
+/// Creates `directory` if necessary, and locks it until the returned file is dropped.
+pub fn lock_directory(directory: &Path) -> io::Result<File> {
+    fs::create_dir_all(directory)?;
+    sync_directory(&directory.join(".."))?;
+    let file = File::options().create(true).append(true).open(directory.join("lock"))?;
+    file.try_lock().map_err(|error| io::Error::other(format!("another process may be using it: {error}")))?;
+    Ok(file)
+}
+
+/// Sets the closed log and state aside, so that the node starts empty. Files set aside earlier take precedence.
+pub fn quarantine_data(directory: &Path) -> io::Result<()> {
+    let mut target_path = directory.join(CORRUPT_NAME);
+    if target_path.try_exists()? {
+        target_path.push("replacement");
+        allow_missing(fs::remove_dir_all(&target_path))?;
+    }
+    allow_missing(fs::rename(directory.join(RAFT_NAME), target_path))?;
+    sync_directory(directory)
+}
+
+pub fn delete_quarantined_data(directory: &Path) -> io::Result<()> {
+    allow_missing(fs::remove_dir_all(directory.join(CORRUPT_NAME))).map(drop)
+}
+
+/// Checks that the disk accepts and syncs a write.
+pub fn probe_disk(directory: &Path) -> io::Result<()> {
+    let path = directory.join("probe");
+    let mut file = File::create(&path)?;
+    let result = file.write_all(&vec![0; PROBE_BYTES]).and_then(|()| file.sync_data());
+    result.and(fs::remove_file(path))
+}

@@ -1,0 +1,97 @@
+//! Injects disk faults into a node process, by replacing libc's write and sync functions in this executable.
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+/// While a file of this name exists in the node's directory, every sync fails with `EIO`.
+pub const FAILING_SYNC: &str = "failing-sync";
+/// While a file of this name exists in the node's directory, every write fails with `ENOSPC`.
+pub const FULL_DISK: &str = "full-disk";
+
+/// The parent of the data directory. It is unset in the test process, and in nodes without fault injection.
+static NODE_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
+
+pub fn enable_faults(node_directory: &Path) {
+    fs::create_dir_all(node_directory.join("synced")).unwrap();
+    NODE_DIRECTORY.set(node_directory.canonicalize().unwrap()).unwrap();
+}
+
+/// Resets each file of a stopped node, in place, to its contents at its last sync.
+pub fn discard_unsynced_writes(node_directory: &Path) {
+    for path in list_files(&node_directory.join("data")) {
+        let synced = fs::read(get_synced_path(node_directory, &path)).unwrap_or_default();
+        if fs::read(&path).unwrap() != synced {
+            fs::write(path, synced).unwrap();
+        }
+    }
+}
+
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+fn get_synced_path(node_directory: &Path, file: &Path) -> PathBuf {
+    node_directory.join("synced").join(fs::metadata(file).unwrap().ino().to_string())
+}
+
+/// Returns the node's directory if `descriptor` is in its data directory.
+fn find_node_directory(descriptor: c_int) -> Option<&'static PathBuf> {
+    let directory = NODE_DIRECTORY.get()?;
+    fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?.starts_with(directory.join("data")).then_some(directory)
+}
+
+fn inject_error(descriptor: c_int, fault: &str, error_number: c_int) -> bool {
+    let is_active = find_node_directory(descriptor).is_some_and(|directory| directory.join(fault).exists());
+    if is_active {
+        // SAFETY: the pointer is to this thread's `errno`.
+        unsafe { *libc::__errno_location() = error_number };
+    }
+    is_active
+}
+
+fn sync_file(descriptor: c_int, system_call: libc::c_long) -> c_int {
+    if inject_error(descriptor, FAILING_SYNC, libc::EIO) {
+        return -1;
+    }
+    let path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    if let Some(directory) = find_node_directory(descriptor).filter(|_| path.is_file()) {
+        let synced_path = get_synced_path(directory, &path);
+        fs::write(synced_path.with_extension("partial"), fs::read(path).unwrap()).unwrap();
+        fs::rename(synced_path.with_extension("partial"), synced_path).unwrap();
+    }
+    // SAFETY: the call takes only a descriptor.
+    unsafe { libc::syscall(system_call, descriptor) as c_int }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    sync_file(descriptor, libc::SYS_fsync)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    sync_file(descriptor, libc::SYS_fdatasync)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usize) -> isize {
+    if inject_error(descriptor, FULL_DISK, libc::ENOSPC) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_write, descriptor, bytes, length) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    if inject_error(descriptor, FULL_DISK, libc::ENOSPC) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, bytes, length, offset) as isize }
+}

@@ -1,0 +1,10 @@
+//! Tests of real ledger nodes. Each node is a child process of this executable.
+
+mod cluster;
+mod disk_faults;
+#[path = "../fixtures/mod.rs"]
+mod fixtures;
+mod load;
+mod recovery;
+mod service;
+mod workload;

@@ -1,0 +1,274 @@
+//! Crashes and disk faults under load.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::disk_faults::{FAILING_SYNC, FULL_DISK, discard_unsynced_writes, list_files};
+use crate::workload::Workload;
+
+const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
+/// Longer than a restart with original files and an election take together.
+const OBSERVATION_TIME: Duration = Duration::from_secs(6);
+
+#[tokio::test]
+async fn an_empty_disk_does_not_form_a_majority_with_lagging_nodes() {
+    check_recovery(Cluster::start(5).await, |data, _| fs::remove_dir_all(data).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_restored_copy_does_not_form_a_majority_with_lagging_nodes() {
+    let restore_copy = |data: &Path, backup: &Path| {
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(backup, data).unwrap();
+    };
+    check_recovery(Cluster::start(5).await, restore_copy).await;
+}
+
+#[tokio::test]
+async fn a_copy_restored_over_the_files_does_not_form_a_majority_with_lagging_nodes() {
+    check_recovery(Cluster::start(5).await, |data, backup| copy_directory(backup, data)).await;
+}
+
+#[tokio::test]
+async fn a_volume_rollback_of_an_untrusted_disk_does_not_form_a_majority_with_lagging_nodes() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.configs[2].is_disk_untrusted = true;
+    cluster.configs[2].snapshot_interval_bytes = 64 << 20;
+    cluster.start_network().await;
+    // Only the contents change, so the file metadata still identifies the original files.
+    let restore_log = |data: &Path, backup: &Path| {
+        fs::write(get_segment_path(data), fs::read(get_segment_path(backup)).unwrap()).unwrap();
+    };
+    check_recovery(cluster, restore_log).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_last_log_record_does_not_form_a_majority_with_lagging_nodes() {
+    let corrupt_log = |data: &Path, _: &Path| flip_bit(&get_segment_path(data), find_synced_end(data) - 1);
+    check_recovery(Cluster::start(5).await, corrupt_log).await;
+}
+
+#[tokio::test]
+async fn a_torn_log_does_not_form_a_majority_with_lagging_nodes() {
+    let truncate_log = |data: &Path, _: &Path| {
+        let file = File::options().write(true).open(get_segment_path(data)).unwrap();
+        file.set_len(find_synced_end(data) as u64 - 1).unwrap();
+    };
+    check_recovery(Cluster::start(5).await, truncate_log).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_state_does_not_form_a_majority_with_lagging_nodes() {
+    let corrupt_tables = |data: &Path, _: &Path| {
+        let mut files = list_files(&data.join("raft/state"));
+        files.retain(|path| path.parent().unwrap().ends_with("tables") && path.metadata().unwrap().len() > 100);
+        assert!(!files.is_empty());
+        files.iter().for_each(|path| flip_bit(path, 100));
+    };
+    check_recovery(Cluster::start(5).await, corrupt_tables).await;
+}
+
+/// Commits records on nodes 0 to 2 only, damages node 2, and starts it with nodes 3 and 4.
+///
+/// `damage_disk` receives node 2's data directory, and a copy of it from before those records.
+async fn check_recovery(mut cluster: Cluster, damage_disk: impl FnOnce(&Path, &Path)) {
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    let (data, backup) = (cluster.configs[2].data_directory.clone(), cluster.get_node_directory(2).join("backup"));
+    cluster.kill_nodes(&[2]);
+    copy_directory(&data, &backup);
+    cluster.start_stopped_nodes().await;
+    cluster.kill_nodes(&[3, 4]);
+    workload.wait_for_progress().await;
+    wait_for_purge(&cluster, 0).await;
+    cluster.kill_nodes(&[0, 1, 2]);
+
+    damage_disk(&data, &backup);
+    cluster.start_nodes(&[2, 3, 4]);
+    assert_unavailable(&cluster, &workload).await;
+    assert_eq!(cluster.client.get_node_status(2).await.unwrap().role, "recovering");
+
+    cluster.start_nodes(&[0]);
+    cluster.wait_until_ready(2).await;
+    // The recovered node is now needed for a majority, also after another restart.
+    cluster.kill_nodes(&[0]);
+    workload.wait_for_progress().await;
+    if !cluster.configs[2].is_disk_untrusted {
+        cluster.kill_nodes(&[2]);
+        cluster.start_nodes(&[2]);
+        workload.wait_for_progress().await;
+    }
+    workload.check_nodes(&cluster, &[2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn a_new_network_starts_only_once_all_nodes_are_up() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    assert!(cluster.client.with_timeout(OBSERVATION_TIME).list_providers().await.is_err());
+    cluster.start_stopped_nodes().await;
+    assert_eq!(cluster.client.list_providers().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn an_empty_majority_starts_no_second_history() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&ALL_NODES);
+    cluster.configs[..3].iter().for_each(|config| fs::remove_dir_all(&config.data_directory).unwrap());
+    cluster.start_nodes(&ALL_NODES);
+    assert_unavailable(&cluster, &workload).await;
+    assert!(cluster.read_output(0).contains("a majority of the nodes lost their data"));
+
+    // Records that only the lost disks held are gone, so the workload's reads could fail from here on.
+    drop(workload);
+    cluster.kill_nodes(&[0]);
+    cluster.configs[0].is_data_loss_accepted = true;
+    cluster.start_stopped_nodes().await;
+    assert_eq!(cluster.client.list_providers().await.unwrap().len(), cluster.parties.providers.len());
+}
+
+#[tokio::test]
+async fn a_cluster_whose_directories_were_all_copied_resumes() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&ALL_NODES);
+    for config in &mut cluster.configs {
+        let copy = config.data_directory.with_file_name("copy");
+        copy_directory(&config.data_directory, &copy);
+        config.data_directory = copy;
+    }
+    cluster.start_stopped_nodes().await;
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+#[tokio::test]
+async fn sigkill_of_all_nodes_loses_nothing_and_any_majority_resumes() {
+    check_total_failure(|_| {}).await;
+}
+
+#[tokio::test]
+async fn power_loss_on_all_nodes_loses_nothing_and_any_majority_resumes() {
+    check_total_failure(discard_unsynced_writes).await;
+}
+
+async fn check_total_failure(alter_disk: impl Fn(&Path)) {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    wait_for_purge(&cluster, 0).await;
+    let majorities = [[0, 1, 2], [2, 3, 4], [4, 0, 1], [1, 2, 3], [3, 4, 0]];
+    for majority in majorities {
+        cluster.kill_nodes(&ALL_NODES);
+        ALL_NODES.into_iter().for_each(|index| alter_disk(&cluster.get_node_directory(index)));
+        cluster.start_nodes(&majority);
+        workload.wait_for_progress().await;
+    }
+    workload.check_nodes(&cluster, &majorities[4]).await;
+}
+
+#[tokio::test]
+async fn a_failed_sync_is_never_acknowledged() {
+    check_failing_disk(FAILING_SYNC).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_full_disk_acknowledges_nothing_and_recovers_when_space_returns() {
+    check_failing_disk(FULL_DISK).await;
+}
+
+/// Makes the disk of the leader, and then of a follower, fail while the node is needed for a majority.
+async fn check_failing_disk(fault: &str) {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_nodes(&[2]);
+    let workload = Workload::start(&cluster);
+    for (attempt, is_leader) in [(1, true), (2, false)] {
+        workload.wait_for_progress().await;
+        let index = cluster.find_leader().await ^ usize::from(!is_leader);
+        let fault_path = cluster.get_node_directory(index).join(fault);
+        File::create(&fault_path).unwrap();
+        let transaction = cluster.parties.sign_creation(u32::MAX / 2 + attempt..u32::MAX / 2 + attempt + 1);
+        assert!(cluster.client.with_timeout(OBSERVATION_TIME).submit(&transaction).await.is_err());
+        assert!(!cluster.is_ready(index).await);
+        fs::remove_file(fault_path).unwrap();
+    }
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&[0, 1]);
+    (0..2).for_each(|index| discard_unsynced_writes(&cluster.get_node_directory(index)));
+    cluster.start_nodes(&[1, 2]);
+    workload.check_nodes(&cluster, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
+    let cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    for _ in 0..3 {
+        let leader = cluster.find_leader().await;
+        cluster.signal_node(leader, libc::SIGSTOP);
+        workload.wait_for_progress().await;
+        cluster.signal_node(leader, libc::SIGCONT);
+        workload.wait_for_progress().await;
+    }
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+#[tokio::test]
+async fn every_disk_is_wiped_in_turn_under_load() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    wait_for_purge(&cluster, 0).await;
+    for index in ALL_NODES {
+        cluster.kill_nodes(&[index]);
+        fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+        cluster.start_stopped_nodes().await;
+    }
+    cluster.kill_nodes(&ALL_NODES);
+    ALL_NODES.into_iter().for_each(|index| discard_unsynced_writes(&cluster.get_node_directory(index)));
+    cluster.start_stopped_nodes().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+/// Checks that the ledger neither acknowledges a transaction nor answers a read.
+async fn assert_unavailable(cluster: &Cluster, workload: &Workload) {
+    // Answers from before the failure may still be on their way.
+    sleep(Duration::from_secs(1)).await;
+    let record_count = workload.count_records();
+    let client = cluster.client.with_timeout(OBSERVATION_TIME);
+    let (providers, proof) = tokio::join!(client.list_providers(), client.prove_record(0));
+    assert!(providers.is_err() && proof.is_err(), "the ledger answered: {providers:?}, {proof:?}");
+    assert_eq!(workload.count_records(), record_count);
+}
+
+/// Waits until node `index` has purged every entry that it has now, so a node that lacks them needs a snapshot.
+async fn wait_for_purge(cluster: &Cluster, index: usize) {
+    let applied_index = wait_until("metrics exist", async || cluster.read_metric(index, "applied_index").await).await;
+    let is_purged = async || cluster.read_metric(index, "purged_index").await.filter(|purged| *purged > applied_index);
+    wait_until("the log is purged", is_purged).await;
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("-a").arg(source.join(".")).arg(target).status().unwrap().success());
+}
+
+fn get_segment_path(data: &Path) -> PathBuf {
+    data.join("raft/log/0")
+}
+
+/// Reads `synced_length` from the segment's header, after the frame prefix, the version and the network ID.
+fn find_synced_end(data: &Path) -> usize {
+    u64::from_le_bytes(*fs::read(get_segment_path(data)).unwrap()[16 + 4 + 32..].first_chunk().unwrap()) as usize
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
