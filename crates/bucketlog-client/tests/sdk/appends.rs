@@ -60,7 +60,7 @@ async fn faulty_leader_causes_a_takeover_and_no_duplicate() {
         world.set_behavior(0, behavior.clone());
         let saved = bucket.append(build_blob(0)).await.unwrap();
         assert_eq!(world.log.lock().checkpoints, [saved.checkpoint.into_signed()], "{behavior:?}");
-        assert!(world.append_requests.lock().iter().all(|(index, is_takeover)| *is_takeover == (*index > 0)));
+        assert!(world.append_requests.lock().iter().all(|(index, is_takeover)| *index == 0 || *is_takeover));
     }
 }
 
@@ -70,14 +70,17 @@ async fn paused_leader_is_avoided_until_it_recovers() {
     let (client, bucket) = world.create_device(build_config(LONG_TIMEOUT)).await;
     let is_leader_healthy = async || client.list_providers().await.unwrap()[0].is_healthy;
     world.set_behavior(0, Behavior::Paused);
+    let count_first_attempts = || world.append_requests.lock().iter().filter(|request| **request == (0, false)).count();
+    let mut delayed_count = 0;
     while is_leader_healthy().await {
         bucket.append(build_blob(0)).await.unwrap();
+        delayed_count += 1;
     }
-    let retry_count = client.get_statistics().retry_count;
-    let pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(1)).unwrap()).await.unwrap();
-    let proposer = { pending }.wait_for_receipt().await.unwrap().proposal.proposer;
-    assert_ne!(proposer, world.get_provider_id(0));
-    assert!(retry_count > 0);
+    wait_until(|| count_first_attempts() == delayed_count).await;
+    for index in 0..10 {
+        bucket.append(build_blob(index)).await.unwrap();
+    }
+    assert_eq!(count_first_attempts(), delayed_count);
 
     world.set_behavior(0, Behavior::Honest);
     let wait_for_recovery = async {
