@@ -21,6 +21,7 @@ use tonic::service::Routes;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
+use crate::budget::{ConnectionBudget, attach_permits};
 use crate::tls::{SERVER_NAME, TlsIdentity, parse_binding};
 use crate::wire::sanitize_text;
 
@@ -39,7 +40,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client pings after this much silence, and closes the connection after `KEEPALIVE_TIMEOUT` more.
 const CLIENT_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
-const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns a channel to the node at `address` (`host:port`), which must prove the identity `server`.
@@ -138,10 +139,13 @@ async fn serve_connection(
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).ok_or("no client certificate")?;
     // The handshake has verified the binding.
     let caller = Caller(parse_binding(certificate, &network)?.signer);
+    let budget = ConnectionBudget::new();
     let service = ServiceExt::<hyper::Request<Incoming>>::map_request(routes, move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(caller);
+        request.extensions_mut().insert(budget.clone());
         request
-    });
+    })
+    .map_response(attach_permits);
     hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .auto_date_header(false)

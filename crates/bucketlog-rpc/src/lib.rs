@@ -2,6 +2,7 @@
 //!
 //! Every connection is TLS 1.3 with an Ed25519 identity at both ends: see [`TlsIdentity`], [`connect`] and [`serve`].
 
+mod budget;
 mod connection;
 pub mod ledger;
 mod monitoring;
@@ -15,6 +16,7 @@ pub mod proto {
     tonic::include_proto!("bucketlog.v1");
 }
 
+pub use budget::{ConnectionBudget, ResponsePermits};
 pub use connection::{MAX_MESSAGE_BYTES, bind_listener, connect, describe_status, get_caller, serve};
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
 pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};

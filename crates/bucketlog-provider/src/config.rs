@@ -1,0 +1,109 @@
+//! A provider's settings.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bucketlog_proof::transaction::OperatorCertificate;
+use bucketlog_proof::{NetworkId, ProviderId, WindowConfig};
+use bucketlog_protocol::ShardConfig;
+use bucketlog_store::StoreConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::RunError;
+
+const MAX_THREADS: usize = 256;
+const MAX_DELAY: Duration = Duration::from_secs(2);
+
+/// A setting that is `None` has the default of [`ShardConfig`] or [`StoreConfig`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProviderConfig {
+    pub data_directory: PathBuf,
+    /// The gRPC address for clients and peers.
+    pub listen_address: SocketAddr,
+    /// The `host:port` under which the ledger lists `listen_address`.
+    pub advertised_address: String,
+    /// The address of `/health` and `/metrics`.
+    pub http_address: SocketAddr,
+    pub operator: OperatorCertificate,
+    /// The number of shards, which is also the number of runtime threads.
+    #[serde(default = "get_default_threads")]
+    pub threads: usize,
+    /// The longest interval for which a busy shard collects input before a step. 0 disables pacing.
+    #[serde(default = "get_default_step_interval", with = "humantime_serde")]
+    pub max_step_interval: Duration,
+    /// The shortest wait for a round's last vote before the ledger decides it.
+    #[serde(default, with = "humantime_serde")]
+    pub vote_timeout: Option<Duration>,
+    /// The number of idle buckets that each shard keeps in memory.
+    pub cached_bucket_count: Option<usize>,
+    /// The size of the index's block cache.
+    pub cache_bytes: Option<u64>,
+    /// New writes are refused while the file system has less free space than this.
+    pub min_free_bytes: Option<u64>,
+}
+
+impl ProviderConfig {
+    /// Returns the default settings of a provider that advertises `listen_address`.
+    pub fn new(
+        data_directory: PathBuf,
+        listen_address: SocketAddr,
+        http_address: SocketAddr,
+        operator: OperatorCertificate,
+    ) -> Self {
+        Self {
+            data_directory,
+            listen_address,
+            advertised_address: listen_address.to_string(),
+            http_address,
+            operator,
+            threads: get_default_threads(),
+            max_step_interval: get_default_step_interval(),
+            vote_timeout: None,
+            cached_bucket_count: None,
+            cache_bytes: None,
+            min_free_bytes: None,
+        }
+    }
+
+    pub(crate) fn check_limits(&self) -> Result<(), RunError> {
+        if !(1..=MAX_THREADS).contains(&self.threads) {
+            return Err(RunError::Config(format!("threads is {}, expected 1 to {MAX_THREADS}", self.threads)));
+        }
+        for (name, delay) in [("max_step_interval", Some(self.max_step_interval)), ("vote_timeout", self.vote_timeout)]
+        {
+            if let Some(delay) = delay.filter(|delay| *delay > MAX_DELAY) {
+                return Err(RunError::Config(format!("{name} is {delay:?}, expected at most {MAX_DELAY:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn to_shard_config(&self, window: WindowConfig) -> ShardConfig {
+        let defaults = ShardConfig::default();
+        ShardConfig {
+            window,
+            vote_timeout: self.vote_timeout.unwrap_or(defaults.vote_timeout),
+            cached_bucket_count: self.cached_bucket_count.unwrap_or(defaults.cached_bucket_count),
+            ..defaults
+        }
+    }
+
+    pub(crate) fn to_store_config(&self, network: NetworkId, provider: ProviderId) -> StoreConfig {
+        let defaults = StoreConfig::new(&self.data_directory, network, provider);
+        StoreConfig {
+            cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
+            min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
+            ..defaults
+        }
+    }
+}
+
+fn get_default_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
+}
+
+fn get_default_step_interval() -> Duration {
+    Duration::from_millis(4)
+}

@@ -1,0 +1,45 @@
+//! Reasons for which a session or the provider stops.
+
+use std::io;
+
+use bucketlog_protocol::StorageError;
+use bucketlog_store::OpenError;
+
+/// A failure that needs the operator.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    #[error("invalid configuration: {0}")]
+    Config(String),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// A write or sync failed, so the state of the disk is unknown.
+    #[error(transparent)]
+    Storage(StorageError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("cannot register the provider: {0}")]
+    Registration(String),
+    #[error("task `{0}` panicked")]
+    Panic(&'static str),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SessionError {
+    /// The disk lacks something that this provider signed or wrote. The next session registers a new incarnation.
+    #[error("{0}")]
+    LostState(String),
+    /// The next session's store repairs what it can, and reports what it cannot.
+    #[error(transparent)]
+    Damaged(StorageError),
+    #[error(transparent)]
+    Fatal(#[from] RunError),
+}
+
+impl From<StorageError> for SessionError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Io(_) => Self::Fatal(RunError::Storage(error)),
+            StorageError::Damaged(_) | StorageError::DamagedEntry { .. } => Self::Damaged(error),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Posts an anchor, or a heartbeat if there is no new checkpoint, once a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::mmr::get_empty_root;
+use bucketlog_proof::{AnchorRecord, BatchPosition, Operation};
+use bucketlog_protocol::{Storage, StorageError};
+use bucketlog_rpc::LedgerError;
+use bucketlog_store::{Anchor, Store};
+use tokio::time::{Instant, sleep_until};
+
+use super::registration::check_registration;
+use super::submit_operation;
+use crate::error::SessionError;
+use crate::node::run_blocking;
+use crate::session::{Session, StartupCheck};
+
+const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCheck) -> Result<(), SessionError> {
+    // The first heartbeat would overwrite the position that this check needs.
+    if let Err(error) = check_registration(&session).await {
+        session.report_error(error);
+        return Ok(());
+    }
+    drop(startup_check);
+    let store = &session.store;
+    let mut is_failing = false;
+    loop {
+        let start_time = Instant::now();
+        let anchor = prepare_anchor(store).await?;
+        let record = AnchorRecord {
+            provider: session.id(),
+            position: BatchPosition {
+                incarnation: session.identity.incarnation,
+                boot_id: session.identity.boot_id,
+                journal_sequence: store.get_durable_sequence(),
+            },
+            checkpoint_count: anchor.as_ref().map_or(0, |anchor| anchor.checkpoint_count),
+            root: anchor.as_ref().map_or_else(get_empty_root, |anchor| anchor.root),
+        };
+        let result = submit_operation(&session.node, Operation::PostAnchor(record)).await;
+        if let Err(error) = &result
+            && !is_failing
+        {
+            tracing::warn!(%error, "cannot post anchors");
+        }
+        is_failing = result.is_err();
+        match result {
+            Ok(_) if anchor.is_some() => {
+                store.confirm_anchor(&record.root)?;
+                session.counters.anchors.add(1);
+                if !store.list_unconfirmed_anchors().is_empty() {
+                    continue;
+                }
+            }
+            Err(LedgerError::Rejected(_)) => check_registration(&session).await?,
+            _ => {}
+        }
+        sleep_until(start_time + ANCHOR_INTERVAL).await;
+    }
+}
+
+/// Returns the oldest anchor that the ledger has not confirmed, or else a new one. It is durable on return.
+async fn prepare_anchor(store: &Store) -> Result<Option<Anchor>, StorageError> {
+    let anchor = match store.list_unconfirmed_anchors().into_iter().next() {
+        Some(anchor) => Some(anchor),
+        None => {
+            let store = store.clone();
+            run_blocking(move || store.seal_anchor()).await?
+        }
+    };
+    if let Some(anchor) = &anchor {
+        store.wait_until_durable(anchor.sequence).await?;
+    }
+    Ok(anchor)
+}

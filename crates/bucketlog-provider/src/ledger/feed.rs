@@ -1,0 +1,83 @@
+//! Follows the provider's feed of ledger records, with a cursor that never passes a record whose effect can be lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::Record;
+use bucketlog_protocol::Input;
+use bucketlog_rpc::ledger::FeedRecord;
+use futures::StreamExt;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::error::SessionError;
+use crate::session::Session;
+use crate::{metadata, peer};
+
+/// The silence after which the ledger counts as unreachable. It allows for one failover or election.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Holds true while the feed is live and has no backlog. Receivers are notified after each batch of records.
+#[derive(Default)]
+pub(crate) struct FeedState(watch::Sender<bool>);
+
+impl FeedState {
+    pub fn is_current(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    pub fn subscribe_progress(&self) -> watch::Receiver<bool> {
+        self.0.subscribe()
+    }
+}
+
+pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
+    let mut batches = session.node.ledger.follow(session.id(), metadata::load_feed_cursor(&session.store)?);
+    let mut is_connected = false;
+    loop {
+        let batch = timeout(LEDGER_TIMEOUT, batches.next()).await.ok().flatten();
+        if is_connected != batch.is_some() {
+            is_connected = batch.is_some();
+            tracing::info!(is_connected, "the ledger link changed");
+            session.shards.broadcast_input(Input::LedgerLink { is_connected });
+        }
+        let (records, is_current) = batch.map_or((Vec::new(), false), |batch| (batch.records, batch.is_current));
+        let is_provider = |item: &FeedRecord| matches!(item.record, Record::Provider(_));
+        for group in records.chunk_by(|first, second| is_provider(first) == is_provider(second)) {
+            apply_records(&session, group).await?;
+        }
+        session
+            .feed
+            .0
+            .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
+    }
+}
+
+/// Applies consecutive records, of which all or none are provider records.
+async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result<(), SessionError> {
+    let Some(last) = records.last() else { return Ok(()) };
+    let (mut providers, mut inputs) = (Vec::new(), Vec::new());
+    for item in records {
+        match &item.record {
+            Record::Provider(record) => providers.push(record.clone()),
+            Record::Bucket(record) => inputs.push(Input::Bucket(*record)),
+            Record::Decision(value) => inputs.push(Input::Decision(*value)),
+            Record::Anchor(_) | Record::Checkpoint(_) => {}
+        }
+    }
+    if !inputs.is_empty() {
+        session.shards.send_inputs(inputs, 0).await;
+        session.shards.wait_until_handled().await;
+    }
+    // The journal is ordered, so the cursor survives a crash only together with what the shards wrote before it.
+    let sequence = metadata::save_feed_cursor(&session.store, last.index + 1, &providers)?;
+    if !providers.is_empty() {
+        // A shard promises its peers to refuse earlier incarnations, which must still hold after a crash.
+        session.store.wait_until_durable(sequence).await?;
+    }
+    for record in providers {
+        peer::register_peer(session, &record, None)?;
+        session.shards.broadcast_input(Input::Provider(record));
+    }
+    Ok(())
+}

@@ -1,0 +1,20 @@
+//! Everything that a provider exchanges with the ledger.
+
+mod anchors;
+mod feed;
+mod registration;
+mod submissions;
+
+use bucketlog_proof::{Operation, Transaction};
+use bucketlog_rpc::LedgerError;
+use bucketlog_rpc::ledger::Outcome;
+
+pub(crate) use self::anchors::post_anchors;
+pub(crate) use self::feed::{FeedState, follow_feed};
+pub(crate) use self::registration::register_incarnation;
+pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
+use crate::node::Node;
+
+async fn submit_operation(node: &Node, operation: Operation) -> Result<Outcome, LedgerError> {
+    node.ledger.submit(&Transaction::sign(operation, &node.key, &node.tls.network())).await
+}

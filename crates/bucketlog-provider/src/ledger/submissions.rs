@@ -1,0 +1,57 @@
+//! Submits rounds to the ledger, batched across buckets and at a bounded rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::limits::MAX_SUBMISSIONS_PER_TRANSACTION;
+use bucketlog_proof::{Operation, Submission};
+use bucketlog_protocol::Input;
+use bucketlog_rpc::ledger::Outcome;
+use foldhash::HashSet;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::submit_operation;
+use crate::error::SessionError;
+use crate::session::Session;
+
+/// The shortest interval between two transactions, of which one is in flight at a time.
+const TRANSACTION_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_QUEUED_SUBMISSIONS: usize = 8 * MAX_SUBMISSIONS_PER_TRANSACTION;
+
+pub(crate) struct SubmissionQueue(mpsc::Sender<Submission>);
+
+impl SubmissionQueue {
+    pub fn new() -> (Self, mpsc::Receiver<Submission>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
+        (Self(sender), receiver)
+    }
+
+    /// Drops the submission if the queue is full. Its shard repeats it.
+    pub fn add_submission(&self, submission: Submission) {
+        self.0.try_send(submission).ok();
+    }
+}
+
+pub(crate) async fn post_submissions(
+    session: Arc<Session>,
+    mut receiver: mpsc::Receiver<Submission>,
+) -> Result<(), SessionError> {
+    let mut submissions = Vec::new();
+    while receiver.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_TRANSACTION).await > 0 {
+        let start_time = Instant::now();
+        // A repeated submission may have newer signatures, so the last one of each value is kept.
+        let mut values = HashSet::default();
+        let batch: Vec<_> = submissions.drain(..).rev().filter(|submission| values.insert(submission.value)).collect();
+        session.counters.submissions.add(batch.len());
+        match submit_operation(&session.node, Operation::SubmitRounds(batch)).await {
+            Ok(Outcome::Decisions(decisions)) => {
+                session.shards.send_inputs(decisions.into_iter().flatten().map(Input::Decision).collect(), 0).await;
+            }
+            Ok(outcome) => tracing::warn!(?outcome, "the ledger answered submissions with no decisions"),
+            Err(error) => tracing::warn!(%error, "cannot submit rounds"),
+        }
+        sleep_until(start_time + TRANSACTION_INTERVAL).await;
+    }
+    Ok(())
+}

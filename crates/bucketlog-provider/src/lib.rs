@@ -1,0 +1,22 @@
+//! A provider: drives [`bucketlog_protocol::Shard`]s with the store, peer links, the ledger and clients' requests.
+//!
+//! [`run_provider`] runs one *session* after another. A session lasts from opening the store until the process stops
+//! or the disk turns out to have lost state, and has one boot ID and one incarnation.
+
+mod config;
+mod error;
+mod hook;
+mod ledger;
+mod metadata;
+mod metrics;
+mod node;
+mod peer;
+mod reader;
+mod service;
+mod session;
+mod shard;
+
+pub use config::ProviderConfig;
+pub use error::RunError;
+pub use hook::{HookFactory, ShardHook};
+pub use node::{run_provider, run_provider_until, run_provider_with_hooks};

@@ -1,0 +1,73 @@
+//! The provider's own durable state, kept in the store's metadata and so ordered with every other journal record.
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch, decode, encode};
+use bucketlog_protocol::StorageError;
+use bucketlog_protocol::storage::JournalSequence;
+use bucketlog_store::Store;
+
+const INCARNATION_KEY: &str = "1/incarnation";
+const FEED_CURSOR_KEY: &str = "1/feed-cursor";
+const PROVIDER_PREFIX: &str = "1/provider/";
+const LAST_BATCH_PREFIX: &str = "1/last-batch/";
+
+/// Returns the incarnation that this disk registered.
+pub(crate) fn load_incarnation(store: &Store) -> Result<Option<u32>, StorageError> {
+    load_value(store, INCARNATION_KEY)
+}
+
+/// Records a new incarnation and rewinds the feed, because the effect of any of its records may have been lost.
+pub(crate) fn save_incarnation(store: &Store, incarnation: u32) -> Result<JournalSequence, StorageError> {
+    let mut changes =
+        vec![(INCARNATION_KEY.to_owned(), Some(encode(&incarnation))), (FEED_CURSOR_KEY.to_owned(), None)];
+    changes.extend(store.list_metadata(PROVIDER_PREFIX).into_iter().map(|(key, _)| (key, None)));
+    write_changes(store, &changes)
+}
+
+/// Returns the history index at which the feed continues.
+pub(crate) fn load_feed_cursor(store: &Store) -> Result<u64, StorageError> {
+    Ok(load_value(store, FEED_CURSOR_KEY)?.unwrap_or(0))
+}
+
+/// Returns each provider's latest record before the feed cursor.
+pub(crate) fn load_providers(store: &Store) -> Result<Vec<ProviderRecord>, StorageError> {
+    store.list_metadata(PROVIDER_PREFIX).iter().map(|(key, value)| decode_value(key, value)).collect()
+}
+
+/// Atomically moves the feed cursor and saves the provider records that it passes, in history order.
+pub(crate) fn save_feed_cursor(
+    store: &Store,
+    next_index: u64,
+    providers: &[ProviderRecord],
+) -> Result<JournalSequence, StorageError> {
+    let encode_record =
+        |record: &ProviderRecord| (format!("{PROVIDER_PREFIX}{}", record.provider), Some(encode(record)));
+    let mut changes: Vec<_> = providers.iter().map(encode_record).collect();
+    changes.push((FEED_CURSOR_KEY.to_owned(), Some(encode(&next_index))));
+    write_changes(store, &changes)
+}
+
+pub(crate) fn load_last_batch(store: &Store, peer: &ProviderId) -> Result<Option<SignedBatch>, StorageError> {
+    load_value(store, &format!("{LAST_BATCH_PREFIX}{peer}"))
+}
+
+pub(crate) fn save_last_batches(store: &Store, batches: &[(ProviderId, SignedBatch)]) -> Result<(), StorageError> {
+    let changes: Vec<_> =
+        batches.iter().map(|(peer, batch)| (format!("{LAST_BATCH_PREFIX}{peer}"), Some(encode(batch)))).collect();
+    if !changes.is_empty() {
+        write_changes(store, &changes)?;
+    }
+    Ok(())
+}
+
+fn write_changes(store: &Store, changes: &[(String, Option<Vec<u8>>)]) -> Result<JournalSequence, StorageError> {
+    store.write_metadata(&changes.iter().map(|(key, value)| (key.as_str(), value.as_deref())).collect::<Vec<_>>())
+}
+
+fn load_value<T: BorshDeserialize>(store: &Store, key: &str) -> Result<Option<T>, StorageError> {
+    store.get_metadata(key).map(|value| decode_value(key, &value)).transpose()
+}
+
+fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, StorageError> {
+    decode(value).map_err(|error| StorageError::Damaged(format!("metadata key {key}: {error}")))
+}

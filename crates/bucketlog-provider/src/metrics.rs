@@ -1,0 +1,105 @@
+//! The values behind `/health` and `/metrics`.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use bucketlog_protocol::ShardStatistics;
+use bucketlog_rpc::{Metrics, Monitor};
+use parking_lot::Mutex;
+
+use crate::session::Session;
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Counts since the start of the session.
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub steps: Counter,
+    pub step_inputs: Counter,
+    pub received_frames: Counter,
+    pub received_bytes: Counter,
+    pub dropped_messages: Counter,
+    pub fetches: Counter,
+    pub submissions: Counter,
+    pub anchors: Counter,
+    pub reads: Counter,
+    pub repaired_entries: Counter,
+}
+
+#[derive(Default)]
+pub(crate) struct ProviderMonitor {
+    session: Mutex<Weak<Session>>,
+}
+
+impl ProviderMonitor {
+    pub fn set_session(&self, session: &Arc<Session>) {
+        *self.session.lock() = Arc::downgrade(session);
+    }
+}
+
+impl Monitor for ProviderMonitor {
+    fn is_ready(&self) -> bool {
+        self.session.lock().upgrade().is_some_and(|session| session.is_ready())
+    }
+
+    fn collect_metrics(&self, metrics: &mut Metrics) {
+        let Some(session) = self.session.lock().upgrade() else { return };
+        let shards = session.shards.list_statistics();
+        let sum = |get_value: fn(&ShardStatistics) -> u64| shards.iter().map(get_value).sum();
+        let (counters, store) = (&session.counters, session.store.get_statistics());
+        for (name, help, value) in [
+            ("proposed_rounds", "Own proposals that reached a checkpoint", sum(|shard| shard.proposed_round_count)),
+            ("ledger_rounds", "Own proposals that the ledger decided", sum(|shard| shard.ledger_round_count)),
+            ("committed_entries", "Entries added to logs", sum(|shard| shard.committed_entry_count)),
+            ("refused_appends", "Appends that a shard refused", sum(|shard| shard.refused_append_count)),
+            ("invalid_messages", "Invalid messages from peers", sum(|shard| shard.invalid_message_count)),
+            ("signed_batches", "Batch signatures created", sum(|shard| shard.signed_batch_count)),
+            ("steps", "Shard steps", counters.steps.get()),
+            ("step_inputs", "Inputs of all shard steps", counters.step_inputs.get()),
+            ("link_received_frames", "Frames received from peers", counters.received_frames.get()),
+            ("link_received_bytes", "Bytes received from peers", counters.received_bytes.get()),
+            ("link_dropped_messages", "Messages dropped at a full or closed link", counters.dropped_messages.get()),
+            ("fetches", "Ranges fetched from peers", counters.fetches.get()),
+            ("submissions", "Rounds submitted to the ledger", counters.submissions.get()),
+            ("anchors", "Anchors that the ledger confirmed", counters.anchors.get()),
+            ("reads", "Read, proof and subscription responses", counters.reads.get()),
+            ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),
+            ("damaged_entries", "Reads that found a damaged entry", store.damaged_entry_count),
+            ("journal_syncs", "Journal syncs", store.sync_count),
+        ] {
+            metrics.add_counter(name, help, value);
+        }
+        for (name, help, value) in [
+            ("incarnation", "The provider's incarnation", session.identity.incarnation.into()),
+            ("queued_entries", "Entries that wait to be saved", sum(|shard| shard.queued_entry_count as u64)),
+            ("lagging_buckets", "Buckets that catch up or recover", sum(|shard| shard.lagging_bucket_count as u64)),
+            ("connected_peers", "Peers with a link", session.peers.count_connected() as u64),
+            (
+                "ledger_feed_current",
+                "1 if the ledger feed is live and has no backlog",
+                session.feed.is_current().into(),
+            ),
+            ("buckets", "Stored buckets", store.bucket_count),
+            ("pending_buckets", "Buckets with an unfinished round or catch-up", store.pending_bucket_count),
+            ("entries", "Stored entries", store.entry_count),
+            ("blob_bytes", "Total length of stored blobs", store.blob_bytes),
+            ("journal_bytes", "Size of the journal", store.journal_bytes),
+            ("journal_unsynced_bytes", "Journal bytes that wait for a sync", store.unsynced_bytes),
+            ("index_bytes", "Size of the index", store.index_bytes),
+            ("disk_available_bytes", "Free space of the file system", store.available_bytes),
+        ] {
+            metrics.add_gauge(name, help, value);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The provider's process: runs one session after another.
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{Genesis, SigningKey};
+use bucketlog_protocol::StorageError;
+use bucketlog_rpc::{LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
+use bucketlog_store::{OpenError, Store};
+use tokio::time::{Instant, sleep};
+
+use crate::error::SessionError;
+use crate::metrics::ProviderMonitor;
+use crate::session::run_session;
+use crate::{HookFactory, ProviderConfig, RunError};
+
+/// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Runs a provider until SIGTERM or SIGINT.
+pub async fn run_provider(config: ProviderConfig, key: SigningKey, genesis: Genesis) -> Result<(), RunError> {
+    run_provider_until(config, key, genesis, None, wait_for_termination()).await
+}
+
+/// Like [`run_provider`], with a hook around every step of every shard.
+pub async fn run_provider_with_hooks(
+    config: ProviderConfig,
+    key: SigningKey,
+    genesis: Genesis,
+    create_hook: HookFactory,
+) -> Result<(), RunError> {
+    run_provider_until(config, key, genesis, Some(create_hook), wait_for_termination()).await
+}
+
+/// Runs a provider until `shutdown` completes. On return its store is synced and closed.
+pub async fn run_provider_until(
+    config: ProviderConfig,
+    key: SigningKey,
+    genesis: Genesis,
+    create_hook: Option<HookFactory>,
+    shutdown: impl Future<Output = std::io::Result<()>>,
+) -> Result<(), RunError> {
+    config.check_limits()?;
+    let http_listener = bind_listener(config.http_address)?;
+    let tls = TlsIdentity::new(&key, genesis.network_id());
+    let ledger = LedgerClient::new(&tls, &genesis);
+    let node = Arc::new(Node { config, key, genesis, tls, ledger, create_hook, monitor: Arc::default() });
+    let mut store = None;
+    let result = tokio::select! {
+        biased;
+        result = shutdown => result.map_err(RunError::from),
+        result = serve_monitoring(http_listener, node.monitor.clone()) => result.map_err(RunError::from),
+        Err(error) = run_sessions(&node, &mut store) => Err(error),
+    };
+    close_store(&mut store).await;
+    result
+}
+
+/// What outlives a session.
+pub(crate) struct Node {
+    pub config: ProviderConfig,
+    pub key: SigningKey,
+    pub genesis: Genesis,
+    pub tls: TlsIdentity,
+    pub ledger: LedgerClient,
+    pub create_hook: Option<HookFactory>,
+    pub monitor: Arc<ProviderMonitor>,
+}
+
+/// Runs `work` on the blocking thread pool, and passes its panic on.
+pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
+async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
+    let mut restart_delay = Duration::ZERO;
+    loop {
+        let store = current_store.insert(open_store(node).await?).clone();
+        let start_time = Instant::now();
+        let Err(error) = run_session(node, &store).await;
+        tracing::error!(%error, "the provider stopped serving");
+        // Other errors may be consequences of the store's failure, which is the one that decides.
+        let store_failure = store.get_failure().map(SessionError::from);
+        match (error, store_failure) {
+            (SessionError::Damaged(_) | SessionError::Fatal(RunError::Storage(_)), Some(SessionError::Damaged(_))) => {}
+            (SessionError::Fatal(error), _) | (_, Some(SessionError::Fatal(error))) => return Err(error),
+            _ => run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage)?,
+        }
+        close_store(current_store).await;
+        if start_time.elapsed() > MAX_RESTART_DELAY {
+            restart_delay = Duration::ZERO;
+        }
+        sleep(restart_delay).await;
+        restart_delay = (2 * restart_delay).clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
+    }
+}
+
+/// Waits for as long as the disk is full.
+async fn open_store(node: &Node) -> Result<Store, OpenError> {
+    loop {
+        let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
+        match run_blocking(|| Store::open(config)).await {
+            Err(OpenError::Storage(StorageError::Io(error))) if error.kind() == ErrorKind::StorageFull => {
+                tracing::warn!(%error, "cannot open the store until the disk has free space");
+                sleep(FULL_DISK_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn close_store(current_store: &mut Option<Store>) {
+    if let Some(store) = current_store.clone() {
+        run_blocking(move || store.close()).await;
+    }
+    *current_store = None;
+}

@@ -1,0 +1,104 @@
+//! Copies entries from a peer, on a connection that carries no protocol messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BucketId, Entry, ProviderId, decode};
+use bucketlog_protocol::Input;
+use bucketlog_protocol::api::{FetchRequest, FetchResponse};
+use bucketlog_rpc::proto::Payload;
+use bucketlog_rpc::proto::replication_client::ReplicationClient;
+use bucketlog_rpc::{Channel, describe_status, encode_bytes};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::Peer;
+use crate::session::Session;
+
+/// The most responses that are held in memory, from all peers and from one.
+const MAX_FETCHES: usize = 32;
+const MAX_FETCHES_PER_PEER: usize = 8;
+/// Includes the wait for a slot. The shards limit how many fetches they start in this time.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The payload of a `Fetch` call. The response is a [`FetchResponse`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum FetchCall {
+    /// As many entries as fit a range.
+    Range(FetchRequest),
+    /// One entry, to repair the caller's copy. The recipient does not try to repair its own.
+    Repair(FetchRequest),
+}
+
+pub(super) struct FetchSlots(Semaphore);
+
+impl Default for FetchSlots {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_FETCHES))
+    }
+}
+
+pub(super) struct PeerFetches {
+    slots: Semaphore,
+    /// The bulk connection and the address that it was opened for.
+    client: Mutex<Option<(String, ReplicationClient<Channel>)>>,
+}
+
+impl Default for PeerFetches {
+    fn default() -> Self {
+        Self { slots: Semaphore::new(MAX_FETCHES_PER_PEER), client: Mutex::default() }
+    }
+}
+
+/// Carries out a shard's `Output::Fetch`.
+pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: FetchRequest) {
+    let task_session = session.clone();
+    session.spawn_task("fetch", async move {
+        let session = &*task_session;
+        let fetch = async {
+            let peer = session.peers.get_peer(&peer_id)?;
+            let _peer_slot = peer.fetches.slots.acquire().await.ok()?;
+            let slot = session.peers.fetch_slots.0.acquire().await.ok()?;
+            Some((call_peer(session, &peer, FetchCall::Range(request)).await?, slot))
+        };
+        let (response, _slot) = timeout(FETCH_TIMEOUT, fetch).await.ok().flatten().unzip();
+        let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
+        let byte_count = entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum();
+        let input = Input::Fetched { peer: peer_id, bucket: request.bucket, response: response.map(Box::new) };
+        session.shards.send_inputs(vec![input], byte_count).await;
+        Ok(())
+    });
+}
+
+/// Returns the peer's unverified copy of one entry.
+pub(crate) async fn fetch_entry(
+    session: &Session,
+    peer: &ProviderId,
+    bucket: BucketId,
+    sequence: u64,
+) -> Option<Entry> {
+    let peer = session.peers.get_peer(peer)?;
+    let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence });
+    timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.into_iter().next()
+}
+
+async fn call_peer(session: &Session, peer: &Peer, call: FetchCall) -> Option<FetchResponse> {
+    let result = get_bulk_client(session, peer).fetch(Payload { data: encode_bytes(&call) }).await;
+    let response = result
+        .map_err(|status| describe_status(&status))
+        .and_then(|response| decode(&response.get_ref().data).map_err(|error| error.to_string()))
+        .inspect_err(|error| tracing::debug!(peer = ?peer.id, error, "a fetch failed"))
+        .ok()?;
+    session.counters.fetches.add(1);
+    Some(response)
+}
+
+fn get_bulk_client(session: &Session, peer: &Peer) -> ReplicationClient<Channel> {
+    let mut cached = peer.fetches.client.lock();
+    let address = peer.address.borrow().clone();
+    cached.take_if(|(cached_address, _)| *cached_address != address);
+    cached.get_or_insert_with(|| (address, peer.create_client(session))).1.clone()
+}

@@ -1,0 +1,116 @@
+//! Other providers: one link to each for protocol messages, and a separate connection for bulk copies.
+
+mod fetch;
+mod last_batch;
+mod link;
+mod outbox;
+mod server;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::{ProviderId, ProviderRecord};
+use bucketlog_protocol::StorageError;
+use bucketlog_rpc::proto::replication_client::ReplicationClient;
+use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, connect};
+use bucketlog_store::Store;
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use self::fetch::{FetchSlots, PeerFetches};
+pub(crate) use self::fetch::{fetch_entry, start_fetch};
+use self::last_batch::LastBatch;
+use self::link::Link;
+pub(crate) use self::outbox::{Outbox, QueueResult};
+pub(crate) use self::server::create_server;
+use crate::error::SessionError;
+use crate::metadata;
+use crate::session::{Session, StartupCheck};
+
+const LAST_BATCH_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The providers that the ledger's feed has announced.
+#[derive(Default)]
+pub(crate) struct PeerTable {
+    peers: RwLock<HashMap<ProviderId, Arc<Peer>>>,
+    /// This provider's incarnation at the feed's position.
+    own_incarnation: AtomicU32,
+    fetch_slots: FetchSlots,
+}
+
+struct Peer {
+    id: ProviderId,
+    address: watch::Sender<String>,
+    link: watch::Sender<Option<Link>>,
+    last_batch: Mutex<LastBatch>,
+    fetches: PeerFetches,
+}
+
+/// Applies a provider record, and starts keeping a link to a provider that is new.
+pub(crate) fn register_peer(
+    session: &Arc<Session>,
+    record: &ProviderRecord,
+    startup_check: Option<StartupCheck>,
+) -> Result<(), StorageError> {
+    let table = &session.peers;
+    if record.provider == session.id() {
+        table.own_incarnation.fetch_max(record.incarnation, Ordering::Relaxed);
+    } else if let Some(peer) = table.get_peer(&record.provider) {
+        if *peer.address.borrow() != record.address {
+            peer.address.send_replace(record.address.clone());
+        }
+    } else {
+        let peer = Arc::new(Peer {
+            id: record.provider,
+            address: watch::Sender::new(record.address.clone()),
+            link: watch::Sender::new(None),
+            last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
+            fetches: PeerFetches::default(),
+        });
+        table.peers.write().insert(peer.id, peer.clone());
+        session.spawn_task("dialer", link::maintain_link(session.clone(), peer, startup_check));
+    }
+    Ok(())
+}
+
+pub(crate) async fn persist_last_batches(session: Arc<Session>) -> Result<(), SessionError> {
+    loop {
+        tokio::time::sleep(LAST_BATCH_SAVE_INTERVAL).await;
+        session.peers.save_last_batches(&session.store)?;
+    }
+}
+
+impl PeerTable {
+    /// Returns the outbox of the link to `peer`, if one is up.
+    pub fn get_outbox(&self, peer: &ProviderId) -> Option<Arc<Outbox>> {
+        self.peers.read().get(peer)?.link.borrow().as_ref().map(|link| link.outbox.clone())
+    }
+
+    pub fn get_own_incarnation(&self) -> u32 {
+        self.own_incarnation.load(Ordering::Relaxed)
+    }
+
+    pub fn count_connected(&self) -> usize {
+        self.peers.read().values().filter(|peer| peer.link.borrow().is_some()).count()
+    }
+
+    pub fn save_last_batches(&self, store: &Store) -> Result<(), StorageError> {
+        let take_unsaved = |peer: &Arc<Peer>| Some((peer.id, peer.last_batch.lock().take_unsaved()?));
+        let batches: Vec<_> = self.peers.read().values().filter_map(take_unsaved).collect();
+        metadata::save_last_batches(store, &batches)
+    }
+
+    fn get_peer(&self, id: &ProviderId) -> Option<Arc<Peer>> {
+        self.peers.read().get(id).cloned()
+    }
+}
+
+impl Peer {
+    /// Returns a client with a connection of its own.
+    fn create_client(&self, session: &Session) -> ReplicationClient<Channel> {
+        let channel = connect(&session.node.tls, &self.address.borrow(), self.id);
+        ReplicationClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+}

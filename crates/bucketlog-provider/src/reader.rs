@@ -1,0 +1,124 @@
+//! Reads the store off the shards' threads, and repairs damaged entries from peers.
+
+use std::sync::Arc;
+
+use bucketlog_proof::{BucketId, ProviderId};
+use bucketlog_protocol::api::{FetchRequest, Refusal, read_range};
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_protocol::{LogReader, StorageError};
+use bucketlog_rpc::encode_bytes;
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+
+use crate::node::run_blocking;
+use crate::peer;
+use crate::session::Session;
+
+/// The most threads that read for clients and for peers. Each has its own, so that neither can starve the other.
+const CLIENT_THREAD_COUNT: usize = 16;
+const PEER_THREAD_COUNT: usize = 4;
+
+pub(crate) struct Reader {
+    pub client_threads: ReadThreads,
+    peer_threads: ReadThreads,
+}
+
+impl Default for Reader {
+    fn default() -> Self {
+        let create_threads = |count| ReadThreads(Arc::new(Semaphore::new(count)));
+        Self { client_threads: create_threads(CLIENT_THREAD_COUNT), peer_threads: create_threads(PEER_THREAD_COUNT) }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ReadError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl From<ReadError> for Refusal {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Refused(refusal) => refusal,
+            // The store itself ends the session if it cannot continue.
+            ReadError::Storage(error) => {
+                tracing::warn!(%error, "a read failed");
+                Self::CatchingUp
+            }
+        }
+    }
+}
+
+/// A bounded share of the blocking thread pool, granted in arrival order.
+pub(crate) struct ReadThreads(Arc<Semaphore>);
+
+impl ReadThreads {
+    /// Runs `read` with the bucket's state.
+    pub async fn read_bucket<T: Send + 'static>(
+        &self,
+        session: &Arc<Session>,
+        bucket: BucketId,
+        read: impl FnOnce(&Session, BucketState) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let session = session.clone();
+        run_blocking(move || {
+            let _permit = permit;
+            read(&session, session.store.load_bucket(&bucket)?.ok_or(Refusal::UnknownBucket)?)
+        })
+        .await
+    }
+
+    /// Like `read_bucket`, but if `read` finds a damaged entry, repairs it and runs `read` again.
+    pub async fn read_with_repair<T: Send + 'static>(
+        &self,
+        session: &Arc<Session>,
+        bucket: BucketId,
+        read: impl FnOnce(&Session, BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let result = self.read_bucket(session, bucket, read.clone()).await;
+        if let Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. })) = result
+            && self.repair_entry(session, bucket, sequence).await?
+        {
+            return self.read_bucket(session, bucket, read).await;
+        }
+        result
+    }
+
+    /// Replaces an entry with the first peer's copy that matches the local leaf. Returns false if none does.
+    async fn repair_entry(&self, session: &Arc<Session>, bucket: BucketId, sequence: u64) -> Result<bool, ReadError> {
+        let primaries = self.read_bucket(session, bucket, |_, state| Ok(state.info.record.primaries)).await?;
+        for peer in primaries.0.iter().filter(|primary| **primary != session.id()) {
+            let Some(entry) = peer::fetch_entry(session, peer, bucket, sequence).await else { continue };
+            let store = session.store.clone();
+            if run_blocking(move || store.repair_entry(&bucket, sequence, &entry)).await? {
+                tracing::warn!(%bucket, sequence, %peer, "repaired a damaged entry");
+                session.counters.repaired_entries.add(1);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Returns an encoded `FetchResponse` for `caller`, which must be a primary of the bucket.
+pub(crate) async fn read_for_peer(
+    session: &Arc<Session>,
+    caller: ProviderId,
+    request: FetchRequest,
+    max_count: u64,
+    may_repair: bool,
+) -> Result<Bytes, Refusal> {
+    let read = move |session: &Session, state: BucketState| {
+        state.info.record.primaries.get_index(&caller).map_err(|_| Refusal::Unauthorized)?;
+        Ok(encode_bytes(&read_range(&session.store, &request.bucket, request.first_sequence, max_count)?))
+    };
+    let threads = &session.reader.peer_threads;
+    Ok(if may_repair {
+        threads.read_with_repair(session, request.bucket, read).await?
+    } else {
+        threads.read_bucket(session, request.bucket, read).await?
+    })
+}

@@ -1,0 +1,186 @@
+//! One session: its startup order, its shared state and its tasks.
+
+use std::convert::Infallible;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::{BatchPosition, ProviderId};
+use bucketlog_protocol::{Identity, Input};
+use bucketlog_rpc::{Routes, bind_listener, serve};
+use bucketlog_store::Store;
+use futures::FutureExt;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::SessionError;
+use crate::ledger::{self, FeedState, SubmissionQueue};
+use crate::metrics::Counters;
+use crate::node::{Node, run_blocking};
+use crate::peer::{self, PeerTable};
+use crate::reader::Reader;
+use crate::service::{self, Clients};
+use crate::shard::{self, ShardRouter};
+use crate::{RunError, metadata};
+
+/// How long startup waits for the ledger and for peers that have not yet answered the rollback check.
+const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(800);
+const RESUME_BATCH_LENGTH: usize = 1024;
+
+pub(crate) struct Session {
+    pub node: Arc<Node>,
+    pub identity: Identity,
+    pub store: Store,
+    pub shards: ShardRouter,
+    pub peers: PeerTable,
+    pub clients: Clients,
+    pub reader: Reader,
+    pub feed: FeedState,
+    pub submissions: SubmissionQueue,
+    pub counters: Counters,
+    is_started: AtomicBool,
+    cancellation: CancellationToken,
+    error_sender: mpsc::Sender<SessionError>,
+}
+
+/// Startup waits, up to its timeout, until every clone of this is dropped.
+pub(crate) type StartupCheck = mpsc::Sender<Infallible>;
+
+/// Serves until the session fails. Dropping the future cancels all of its tasks and closes its connections.
+pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infallible, SessionError> {
+    let incarnation = match metadata::load_incarnation(store)? {
+        Some(incarnation) if !store.has_lost_state() => incarnation,
+        _ => ledger::register_incarnation(node, store).await?,
+    };
+    let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
+    let (error_sender, mut error_receiver) = mpsc::channel(1);
+    let (submissions, submission_receiver) = SubmissionQueue::new();
+    let session = Arc::new(Session {
+        node: node.clone(),
+        identity: Identity {
+            key: node.key.clone(),
+            network: node.tls.network(),
+            incarnation,
+            boot_id: store.boot_id(),
+        },
+        store: store.clone(),
+        shards: ShardRouter::new(node.config.threads),
+        peers: PeerTable::default(),
+        clients: Clients::default(),
+        reader: Reader::default(),
+        feed: FeedState::default(),
+        submissions,
+        counters: Counters::default(),
+        is_started: AtomicBool::new(false),
+        cancellation: CancellationToken::new(),
+        error_sender,
+    });
+    let _stop_guard = StopGuard(session.clone());
+    node.monitor.set_session(&session);
+
+    // Nothing is signed until the ledger and the peers have had the chance to reveal a rollback.
+    let (startup_check, mut startup_checks) = mpsc::channel(1);
+    for record in metadata::load_providers(store)? {
+        peer::register_peer(&session, &record, Some(startup_check.clone()))?;
+        session.shards.broadcast_input(Input::Provider(record));
+    }
+    session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
+    let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
+    let tls = node.tls.clone();
+    session.spawn_task("server", async move { match serve(&listener, &tls, routes).await {} });
+    tokio::select! {
+        biased;
+        Some(error) = error_receiver.recv() => return Err(error),
+        _ = timeout(STARTUP_CHECK_TIMEOUT, startup_checks.recv()) => {}
+    }
+    // A check that failed has reported its error before it dropped its `StartupCheck`.
+    if let Ok(error) = error_receiver.try_recv() {
+        return Err(error);
+    }
+
+    for shard_index in 0..node.config.threads {
+        session.spawn_task("shard", shard::run_shard(session.clone(), shard_index));
+    }
+    session.spawn_task("feed", ledger::follow_feed(session.clone()));
+    session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
+    session.spawn_task("resume", resume_buckets(session.clone()));
+    session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
+    session.is_started.store(true, Ordering::Relaxed);
+    tracing::info!(provider = %session.id(), incarnation, address = %node.config.listen_address, "serving");
+    tokio::select! {
+        Some(error) = error_receiver.recv() => Err(error),
+        error = store.wait_for_failure() => Err(error.into()),
+    }
+}
+
+impl Session {
+    pub fn id(&self) -> ProviderId {
+        self.identity.key.public_key()
+    }
+
+    /// Returns true once the shards run and the feed has reached this incarnation's registration.
+    pub fn is_ready(&self) -> bool {
+        self.is_started.load(Ordering::Relaxed)
+            && !self.cancellation.is_cancelled()
+            && self.peers.get_own_incarnation() >= self.identity.incarnation
+    }
+
+    /// Runs `task` until the session ends. Its error or panic ends the session.
+    pub fn spawn_task(
+        &self,
+        name: &'static str,
+        task: impl Future<Output = Result<(), SessionError>> + Send + 'static,
+    ) {
+        let (cancellation, error_sender) = (self.cancellation.clone(), self.error_sender.clone());
+        tokio::spawn(async move {
+            let error = match cancellation.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await {
+                None | Some(Ok(Ok(()))) => return,
+                Some(Ok(Err(error))) => error,
+                Some(Err(_)) => RunError::Panic(name).into(),
+            };
+            error_sender.try_send(error).ok();
+        });
+    }
+
+    /// Ends the session, unless an earlier error already does.
+    pub fn report_error(&self, error: SessionError) {
+        self.error_sender.try_send(error).ok();
+    }
+
+    /// Checks that this disk holds everything that it held when the provider signed at `position`.
+    pub fn check_position(&self, position: &BatchPosition, witness: &str) -> Result<(), SessionError> {
+        let incarnation = self.identity.incarnation;
+        if position.incarnation < incarnation
+            || (position.incarnation == incarnation && self.store.covers_position(position))
+        {
+            return Ok(());
+        }
+        Err(SessionError::LostState(format!("the disk was rolled back: {witness} has seen {position:?}")))
+    }
+}
+
+struct StopGuard(Arc<Session>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        self.0.cancellation.cancel();
+        if let Err(error) = self.0.peers.save_last_batches(&self.0.store) {
+            tracing::debug!(%error, "cannot save the peers' last batches");
+        }
+    }
+}
+
+/// Names every bucket with an unfinished round, catch-up or recovery to its shard.
+async fn resume_buckets(session: Arc<Session>) -> Result<(), SessionError> {
+    let mut buckets = session.store.list_pending_buckets();
+    let (store, incarnation) = (session.store.clone(), session.identity.incarnation);
+    if incarnation > 1 {
+        buckets.extend(run_blocking(move || store.list_buckets_below_incarnation(incarnation)).await?);
+    }
+    for batch in buckets.chunks(RESUME_BATCH_LENGTH) {
+        session.shards.send_inputs(batch.iter().copied().map(Input::Resume).collect(), 0).await;
+    }
+    Ok(())
+}

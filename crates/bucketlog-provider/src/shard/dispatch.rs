@@ -1,0 +1,88 @@
+//! Carries out a step's outputs, with one flush per peer and per append stream.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::ProviderId;
+use bucketlog_protocol::{Message, Output};
+use bucketlog_rpc::provider::AppendResponse;
+use foldhash::HashMap;
+use tokio::time::Instant;
+
+use crate::peer::{self, Outbox, QueueResult};
+use crate::session::Session;
+
+/// How long a message that is not urgent waits for other traffic to its peer.
+const LAZY_DELAY: Duration = Duration::from_millis(25);
+/// A step also flushes the messages that are due this soon, which saves a wake-up.
+const LAZY_SLACK: Duration = Duration::from_millis(5);
+
+/// A flush that is unnecessary if `outbox` is flushed for another reason first.
+struct LazyFlush {
+    deadline: Instant,
+    outbox: Arc<Outbox>,
+    flush_count: u64,
+}
+
+pub(super) struct Dispatcher {
+    session: Arc<Session>,
+    urgent_outboxes: Vec<Arc<Outbox>>,
+    /// In deadline order.
+    lazy_flushes: VecDeque<LazyFlush>,
+    replies: HashMap<u64, Vec<AppendResponse>>,
+}
+
+impl Dispatcher {
+    pub fn new(session: Arc<Session>) -> Self {
+        Self { session, urgent_outboxes: Vec::new(), lazy_flushes: VecDeque::new(), replies: HashMap::default() }
+    }
+
+    pub fn dispatch_outputs(&mut self, outputs: &mut Vec<Output>, now: Instant) {
+        for output in outputs.drain(..) {
+            match output {
+                Output::Reply { token, reply } => {
+                    let response = AppendResponse { request_id: token.request_id, reply };
+                    self.replies.entry(token.connection_id).or_default().push(response);
+                }
+                Output::Settled { token, result } => self.session.clients.finish_settle(token, result),
+                Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
+                Output::Fetch { peer, request } => peer::start_fetch(&self.session, peer, request),
+                Output::Submit(submission) => self.session.submissions.add_submission(*submission),
+                Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),
+            }
+        }
+        self.urgent_outboxes.drain(..).for_each(|outbox| outbox.flush());
+        while let Some(lazy) = self.lazy_flushes.front() {
+            if lazy.outbox.get_flush_count() == lazy.flush_count {
+                if lazy.deadline > now + LAZY_SLACK {
+                    break;
+                }
+                lazy.outbox.flush();
+            }
+            self.lazy_flushes.pop_front();
+        }
+        for (stream_id, responses) in self.replies.drain() {
+            self.session.clients.send_responses(stream_id, responses);
+        }
+    }
+
+    /// Returns the time at which `dispatch_outputs` must next be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.lazy_flushes.front().map(|lazy| lazy.deadline)
+    }
+
+    fn queue_message(&mut self, peer: &ProviderId, message: &Message, is_urgent: bool, now: Instant) {
+        let Some(outbox) = self.session.peers.get_outbox(peer) else {
+            return self.session.counters.dropped_messages.add(1);
+        };
+        match outbox.queue_message(message, is_urgent) {
+            QueueResult::Dropped => self.session.counters.dropped_messages.add(1),
+            QueueResult::Queued => {}
+            QueueResult::NeedsFlush => self.urgent_outboxes.push(outbox),
+            QueueResult::NeedsLazyFlush { flush_count } => {
+                self.lazy_flushes.push_back(LazyFlush { deadline: now + LAZY_DELAY, outbox, flush_count });
+            }
+        }
+    }
+}
