@@ -3,6 +3,52 @@
 mod config;
 mod process;
 
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use bucketlog_ledger::LedgerConfig;
+use bucketlog_proof::{DirectVerifier, Genesis, SignatureVerifier, SigningKey};
+use bucketlog_provider::ProviderConfig;
+
 pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
-pub use self::process::{build_runtime, prepare_process, raise_open_file_limit};
+pub use self::process::raise_open_file_limit;
+use self::process::{build_runtime, prepare_process};
+use crate::files::check_public_address;
+
+/// Runs the ledger node of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.
+pub fn run_ledger_node(config_file: &Path) -> Result<()> {
+    prepare_process()?;
+    let NodeSetup { config, key, genesis } = NodeSetup::<LedgerConfig>::load(config_file)?;
+    ensure!(
+        genesis.ledger_nodes.iter().any(|node| node.key == key.public_key()),
+        "the genesis file does not list this node's key {}; check key_file and network_file in {}",
+        key.public_key(),
+        config_file.display()
+    );
+    Ok(build_runtime(config.threads)?.block_on(bucketlog_ledger::run_ledger(config, key, genesis))?)
+}
+
+/// Runs the provider of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.
+pub fn run_provider_node(config_file: &Path) -> Result<()> {
+    run_provider_node_with(config_file, async |config, key, genesis| {
+        Ok(bucketlog_provider::run_provider(config, key, genesis).await?)
+    })
+}
+
+/// Prepares the process and its runtime as [`run_provider_node`] does, and then calls `run_provider`.
+pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
+    config_file: &Path,
+    run_provider: impl FnOnce(ProviderConfig, SigningKey, Genesis) -> F,
+) -> Result<()> {
+    prepare_process()?;
+    let NodeSetup { config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
+    check_public_address(&config.advertised_address)?;
+    let certificate = config.operator.to_signed_digest(&genesis.network_id(), &key.public_key());
+    ensure!(
+        DirectVerifier.verify_signature(&certificate).is_ok(),
+        "the [operator] certificate in {} is not for this provider key and network; check key_file and network_file",
+        config_file.display()
+    );
+    build_runtime(config.threads)?.block_on(async { run_provider(config, key, genesis).await })
+}

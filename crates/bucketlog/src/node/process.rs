@@ -13,7 +13,7 @@ pub(crate) const PARENT_PID_VARIABLE: &str = "BUCKETLOG_PARENT_PID";
 const MAX_THREADS: usize = 1024;
 
 /// Starts logging to stderr, binds the process to its parent if requested, and raises the open-file limit.
-pub fn prepare_process() -> Result<()> {
+pub(super) fn prepare_process() -> Result<()> {
     if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
         #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
@@ -41,7 +41,7 @@ pub fn raise_open_file_limit() -> std::io::Result<()> {
 }
 
 /// With one thread, tasks run on the calling thread and never wake another.
-pub fn build_runtime(thread_count: usize) -> Result<Runtime> {
+pub(super) fn build_runtime(thread_count: usize) -> Result<Runtime> {
     ensure!((1..=MAX_THREADS).contains(&thread_count), "threads is {thread_count}, expected 1 to {MAX_THREADS}");
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")

@@ -1,0 +1,228 @@
+//! The command line's grammar. Doc comments here are the `--help` text.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog::cluster::MAX_PROVIDERS;
+use bucketlog::files::{MAX_LEDGER_NODES, check_public_address};
+use bucketlog_proof::{LedgerNode, Primaries, ProviderId, PublicKey};
+use clap::builder::RangedU64ValueParser;
+use clap::{Args, Parser, Subcommand};
+
+use crate::context::Context;
+
+const MAX_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
+
+const EXIT_CODES: &str = "Exit codes: 0 success, 1 other error, 2 usage, 3 verification failed or a provider is at \
+                          fault, 4 unavailable and worth retrying.";
+
+/// Stores encrypted data with independent providers, and proves what they promised.
+#[derive(Parser)]
+#[command(name = "bucketlog", version, after_help = EXIT_CODES)]
+pub struct Arguments {
+    #[command(flatten, next_help_heading = "Global options")]
+    pub context: Context,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a temporary cluster, show each promise on it, and clean up
+    Demo,
+    /// Run a cluster of processes on this machine
+    Cluster {
+        /// The cluster's directory [default: ~/.local/share/bucketlog/cluster]
+        #[arg(long, global = true, value_name = "DIR")]
+        dir: Option<PathBuf>,
+        #[command(subcommand)]
+        command: ClusterCommand,
+    },
+    /// Configure or run a provider
+    #[command(subcommand)]
+    Provider(ProviderCommand),
+    /// Configure or run a ledger node, or write a genesis file
+    #[command(subcommand)]
+    Ledger(LedgerCommand),
+    /// Create keys and a bucket, or recover them
+    Init {
+        /// The bucket's three primaries [default: active providers of three operators]
+        #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, conflicts_with = "recover")]
+        providers: Option<Primaries>,
+        /// Read a recovery phrase from stdin and find its bucket
+        #[arg(long)]
+        recover: bool,
+    },
+    /// Encrypt one blob of up to 1 MiB and return when it is saved
+    Append {
+        /// The plaintext; `-` is stdin
+        file: PathBuf,
+        /// Also write the leader's signed receipt to this file, for `verify`
+        #[arg(long, value_name = "FILE")]
+        receipt: Option<PathBuf>,
+    },
+    /// Write an entry's verified plaintext to stdout
+    Read {
+        /// The entry's sequence number, from 0
+        sequence: u64,
+        /// Read from this primary only, without failover
+        #[arg(long, value_name = "ID")]
+        provider: Option<ProviderId>,
+    },
+    /// Show the bucket's fresh, verified checkpoint
+    Head,
+    /// Write a self-contained proof that an entry is saved to stdout
+    Prove {
+        /// The entry's sequence number, from 0
+        sequence: u64,
+    },
+    /// Check a proof or receipt file offline, with the genesis file alone
+    Verify {
+        /// The file to check; `-` is stdin
+        file: PathBuf,
+    },
+    /// List the registered providers and measure their latency
+    Providers,
+    /// List the kept receipts of writes that are not known to be saved
+    Receipts {
+        /// Also write each receipt to a file in this directory, for `verify`
+        #[arg(long, value_name = "DIR")]
+        export_dir: Option<PathBuf>,
+    },
+    /// Show this profile's public key, for `grant`; creates it if necessary
+    Key,
+    /// Let another profile's key use the bucket, and print its invitation
+    Grant {
+        /// The output of `bucketlog key` on the other profile
+        key: PublicKey,
+        /// Allow reads but no appends
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// End another key's access to the bucket
+    Revoke { key: PublicKey },
+    /// List the keys that have access to the bucket
+    Grants,
+    /// Use the bucket of an invitation from `grant`
+    Join {
+        /// The invitation; `-` is stdin
+        invitation: String,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Create or resume the cluster, and return when it is ready
+    Up(ClusterShape),
+    /// List the nodes and their processes
+    Status,
+    /// Start one node
+    Start {
+        /// Such as provider-0 or ledger-0
+        name: String,
+    },
+    /// Stop one node
+    Stop {
+        /// Such as provider-0 or ledger-0
+        name: String,
+    },
+    /// Stop all nodes and keep their data
+    Down,
+}
+
+#[derive(Args)]
+pub struct ClusterShape {
+    /// The number of providers [default: 6]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_PROVIDERS as u64))]
+    pub providers: Option<usize>,
+    /// The number of ledger nodes [default: 5]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_LEDGER_NODES as u64))]
+    pub ledger_nodes: Option<usize>,
+    /// The length of a leader's window [default: 60s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_window)]
+    pub window: Option<NonZeroU64>,
+}
+
+#[derive(Subcommand)]
+pub enum ProviderCommand {
+    /// Create a provider's key and configuration file for the network of --network
+    Init {
+        #[command(flatten)]
+        node: NodeOptions,
+        /// The operator's secret key, which is created if missing. Use one key for all of your providers
+        /// [default: DIR/operator.key]
+        #[arg(long, value_name = "FILE")]
+        operator_key: Option<PathBuf>,
+    },
+    /// Run a provider in the foreground until SIGTERM
+    Run {
+        #[arg(long, value_name = "FILE", default_value = "provider.toml")]
+        config: PathBuf,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum LedgerCommand {
+    /// Create a ledger node's key and configuration file, and print its public identity
+    Init(NodeOptions),
+    /// Write the genesis file of a new network to stdout
+    Genesis {
+        /// Each node's identity, as printed by `ledger init`
+        #[arg(required = true, value_name = "KEY@HOST:PORT", value_parser = parse_ledger_node)]
+        nodes: Vec<LedgerNode>,
+        /// The length of a leader's window
+        #[arg(long, value_name = "DURATION", value_parser = parse_window, default_value = "60s")]
+        window: NonZeroU64,
+    },
+    /// Run a ledger node in the foreground until SIGTERM
+    Run {
+        #[arg(long, value_name = "FILE", default_value = "ledger.toml")]
+        config: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The directory for the node's key, configuration file and data
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    pub dir: PathBuf,
+    /// The address at which other machines reach this node
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_public_address)]
+    pub advertise: String,
+    /// The address to bind [default: all interfaces and the advertised port; a loopback address as advertised]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The address of /health and /metrics, in plain HTTP [default: 127.0.0.1 and the listening port plus 1]
+    #[arg(long, value_name = "IP:PORT")]
+    pub http: Option<SocketAddr>,
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!((Duration::from_millis(1)..=MAX_DURATION).contains(&duration), "expected a duration from 1ms to 24h");
+    Ok(duration)
+}
+
+/// Returns milliseconds.
+fn parse_window(text: &str) -> Result<NonZeroU64> {
+    Ok(u64::try_from(parse_duration(text)?.as_millis())?.try_into()?)
+}
+
+fn parse_primaries(text: &str) -> Result<Primaries> {
+    let ids = text.split(',').map(str::parse).collect::<Result<Vec<ProviderId>, _>>()?;
+    let [a, b, c] = ids.try_into().ok().context("expected three provider IDs, as listed by `bucketlog providers`")?;
+    ensure!(a != b && b != c && a != c, "the three provider IDs must differ");
+    Ok(Primaries([a, b, c]))
+}
+
+fn parse_public_address(text: &str) -> Result<String> {
+    check_public_address(text.trim()).map(|()| text.trim().to_owned())
+}
+
+fn parse_ledger_node(text: &str) -> Result<LedgerNode> {
+    let (key, address) = text.split_once('@').context("expected KEY@HOST:PORT, as printed by `ledger init`")?;
+    Ok(LedgerNode { key: key.parse()?, address: parse_public_address(address)? })
+}

@@ -1,0 +1,70 @@
+//! `key`, `grant`, `revoke`, `grants` and `join`.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_proof::PublicKey;
+use bucketlog_vault::{Invitation, Keys};
+use serde_json::json;
+
+use super::init::describe_bucket;
+use super::read_input;
+use crate::context::{Context, Session};
+use crate::output::format_table;
+
+const MAX_INVITATION_BYTES: usize = 64 << 10;
+
+pub fn print_key(context: &Context) -> Result<()> {
+    let key = Keys::derive(&context.get_profile()?.load_or_create_phrase()?).signing_key().public_key();
+    context.print_result(json!({ "key": key }), &key.to_string())
+}
+
+pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) -> Result<()> {
+    let session = open_owner_session(context, &key).await?;
+    let invitation = Invitation::create(&session.keys, &session.network, key)?.to_string();
+    let saved = match is_read_only {
+        true => session.bucket.grant_reader(key).await?,
+        false => session.bucket.grant_writer(key).await?,
+    };
+    let text =
+        format!("Granted in entry {}. On the other profile, run:\n  bucketlog join {invitation}", saved.sequence);
+    context.print_result(json!({ "sequence": saved.sequence, "invitation": invitation }), &text)
+}
+
+pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
+    let session = open_owner_session(context, &key).await?;
+    let has_access = session.bucket.get_policy().await?.may_read(&session.access.owner, &key);
+    ensure!(has_access, "key {key} has no access to revoke; `bucketlog grants` lists the keys that have");
+    let sequence = session.bucket.revoke_key(key).await?.sequence;
+    context.print_result(json!({ "sequence": sequence }), &format!("Revoked in entry {sequence}."))
+}
+
+pub async fn list_grants(context: &Context) -> Result<()> {
+    let session = context.open_session().await?;
+    let (owner, policy) = (session.access.owner, session.bucket.get_policy().await?);
+    let roles = [("owner", &[owner][..]), ("writer", &policy.writers), ("reader", &policy.readers)];
+    let rows = roles.iter().flat_map(|(role, keys)| keys.iter().map(|key| [key.to_string(), role.to_string()]));
+    let json = json!({ "owner": owner, "writers": policy.writers, "readers": policy.readers });
+    context.print_result(json, &format_table(["KEY", "ACCESS"], rows))
+}
+
+pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()> {
+    if invitation == "-" {
+        invitation = String::from_utf8_lossy(&read_input(Path::new("-"), MAX_INVITATION_BYTES)?).into_owned();
+    }
+    let (network, profile) = (context.load_genesis()?.network_id(), context.get_profile()?);
+    let phrase = profile.load_phrase()?.context("this profile has no key; check --profile")?;
+    let access = invitation.parse::<Invitation>()?.accept(&Keys::derive(&phrase), &network)?;
+    profile.save_access(&network, &access)?;
+    let (json, text) = describe_bucket(&context.open_session().await?.bucket);
+    context.print_result(json, &text)
+}
+
+/// Opens the bucket in order to change the access of `key`.
+async fn open_owner_session(context: &Context, key: &PublicKey) -> Result<Session> {
+    let session = context.open_session().await?;
+    let owner = session.access.owner;
+    ensure!(session.keys.signing_key().public_key() == owner, "only the bucket's owner, key {owner}, changes access");
+    ensure!(*key != owner, "key {key} is the owner's, which always has access; pass the other profile's key");
+    Ok(session)
+}

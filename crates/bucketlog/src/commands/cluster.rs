@@ -1,0 +1,125 @@
+//! `cluster up`, `status`, `start`, `stop` and `down`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use bucketlog::cluster::{Cluster, ClusterOptions, Health, Node, Role};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::run_until_signal;
+use crate::arguments::{ClusterCommand, ClusterShape};
+use crate::context::{Context, get_default_cluster_directory};
+use crate::output::format_table;
+
+pub async fn run_cluster_command(context: &Context, directory: Option<PathBuf>, command: ClusterCommand) -> Result<()> {
+    let is_default = directory.is_none();
+    let directory = directory.map_or_else(get_default_cluster_directory, Ok)?;
+    let cluster = match &command {
+        ClusterCommand::Up(shape) => open_or_create_cluster(&directory, shape)?,
+        _ => Cluster::open(&directory)?,
+    };
+    let summary = match command {
+        ClusterCommand::Up(_) => {
+            start_cluster(&cluster).await?;
+            Some(describe_ready_cluster(&cluster, is_default))
+        }
+        ClusterCommand::Status => None,
+        ClusterCommand::Start { name } => {
+            run_until_signal(cluster.start_node(&name)).await?;
+            Some(format!("{name} is running."))
+        }
+        ClusterCommand::Stop { name } => {
+            cluster.stop_node(&name).await?;
+            Some(format!("{name} is stopped."))
+        }
+        ClusterCommand::Down => {
+            cluster.stop_all().await?;
+            Some(format!("All nodes are stopped. Their data stays in {}.", cluster.directory().display()))
+        }
+    };
+    print_status(context, &cluster, summary).await
+}
+
+fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Cluster> {
+    let mut options = ClusterOptions::default();
+    options.provider_count = shape.providers.unwrap_or(options.provider_count);
+    options.ledger_node_count = shape.ledger_nodes.unwrap_or(options.ledger_node_count);
+    options.window.length_ms = shape.window.unwrap_or(options.window.length_ms);
+    let cluster = Cluster::open_or_create(directory, &options)?;
+
+    let provider_count = cluster.get_nodes(Role::Provider).count();
+    let ledger_node_count = cluster.get_nodes(Role::Ledger).count();
+    let window_ms = cluster.genesis().window.length_ms;
+    ensure!(
+        shape.providers.is_none_or(|count| count == provider_count)
+            && shape.ledger_nodes.is_none_or(|count| count == ledger_node_count)
+            && shape.window.is_none_or(|length_ms| length_ms == window_ms),
+        "{} already holds a cluster with --providers {provider_count} --ledger-nodes {ledger_node_count} --window \
+         {window_ms}ms; omit these options to resume it, or use another --dir",
+        directory.display()
+    );
+    Ok(cluster)
+}
+
+/// Starts all nodes. On failure, stops those that it started.
+async fn start_cluster(cluster: &Cluster) -> Result<()> {
+    let is_stopped = |node: &&Node| matches!(cluster.get_pid(&node.name), Ok(None));
+    let stopped_nodes: Vec<&Node> = cluster.nodes().iter().filter(is_stopped).collect();
+    let result = run_until_signal(cluster.start_all()).await;
+    if result.is_err() {
+        join_all(stopped_nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
+    }
+    result
+}
+
+fn describe_ready_cluster(cluster: &Cluster, is_default: bool) -> String {
+    let network_file = cluster.network_file();
+    let option = if is_default { String::new() } else { format!(" --network {network_file:?}") };
+    format!(
+        "{} ledger nodes and {} providers are ready.\nGenesis file: {}\nCreate a bucket with: bucketlog{option} init",
+        cluster.get_nodes(Role::Ledger).count(),
+        cluster.get_nodes(Role::Provider).count(),
+        network_file.display()
+    )
+}
+
+/// Every cluster command prints the same JSON. In text, a `summary` replaces the table.
+async fn print_status(context: &Context, cluster: &Cluster, summary: Option<String>) -> Result<()> {
+    if let Some(summary) = summary.as_ref().filter(|_| !context.json) {
+        return crate::output::print_line(summary);
+    }
+    let mut nodes: Vec<Value> = Vec::new();
+    let mut rows = Vec::new();
+    for (node, state) in
+        cluster.nodes().iter().zip(join_all(cluster.nodes().iter().map(|node| get_state(cluster, node))).await)
+    {
+        let (pid, state) = state?;
+        nodes.push(json!({
+            "name": node.name,
+            "role": node.role,
+            "id": node.id,
+            "pid": pid,
+            "state": state,
+            "address": node.address,
+            "http_url": node.http_url(),
+            "data_directory": node.data_directory().display().to_string(),
+            "config_file": node.config_file().display().to_string(),
+            "log_file": node.log_file().display().to_string(),
+        }));
+        let pid = pid.map_or("-".into(), |pid| pid.to_string());
+        rows.push([node.name.clone(), state.into(), pid, node.http_url(), node.id.to_string()]);
+    }
+    let json = json!({ "network": cluster.network_file().display().to_string(), "nodes": nodes });
+    context.print_result(json, &format_table(["NAME", "STATE", "PID", "HTTP", "ID"], rows))
+}
+
+async fn get_state(cluster: &Cluster, node: &Node) -> Result<(Option<u32>, &'static str)> {
+    let Some(pid) = cluster.get_pid(&node.name)? else { return Ok((None, "stopped")) };
+    let state = match node.check_health().await {
+        Health::Ready => "ready",
+        Health::NotReady => "not_ready",
+        Health::Unreachable => "unreachable",
+    };
+    Ok((Some(pid), state))
+}

@@ -1,0 +1,86 @@
+//! `append`, `read` and `head`.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_client::{ErrorKind, KeptReceipt, generate_write_id};
+use bucketlog_proof::{EntryKind, ProviderId};
+use bucketlog_vault::{BlobCipher, CipherError, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use serde_json::json;
+
+use super::evidence::write_receipt_file;
+use super::init::describe_bucket;
+use super::read_input;
+use crate::context::Context;
+use crate::output::{print_diagnostic, write_data};
+
+/// After a timeout the entry may still be saved. The profile keeps it, and the next append of the same plaintext
+/// submits that entry again, so a retry after exit code 4 does not duplicate it.
+pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&Path>) -> Result<()> {
+    let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
+    ensure!(plaintext.len() <= MAX_PLAINTEXT_BYTES, CipherError::PlaintextTooLarge);
+    let session = context.open_session().await?;
+    let cipher = BlobCipher::new(&session.access);
+    let fingerprint = cipher.compute_fingerprint(&plaintext);
+    let (write, is_retry) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
+        Some(write) => (write, true),
+        None => (UnconfirmedWrite { write_id: generate_write_id(), blob: cipher.encrypt_blob(&plaintext)? }, false),
+    };
+    let entry = session.bucket.sign_blob(write.write_id, write.blob.clone().into())?;
+    let (header, known_size) = (entry.entry.header.clone(), session.bucket.get_known_checkpoint().size);
+    let mut pending = session.bucket.submit(entry).await?;
+    let receipt = pending.wait_for_receipt().await;
+    let result = pending.await;
+    if result.as_ref().is_err_and(|error| is_retry || error.kind() != ErrorKind::Other) {
+        session.profile.keep_unconfirmed_write(&session.network, &fingerprint, &write)?;
+    }
+
+    // The exit code reports the append alone: a failure here must not cause a retry of a saved write.
+    let mut receipt_path = None;
+    if let Some(path) = receipt_file {
+        let export = async {
+            let receipt = receipt.context("no primary sent one")?;
+            write_receipt_file(&session.bucket, &KeptReceipt { header, receipt, known_size }, path).await
+        };
+        match export.await {
+            Ok(()) => receipt_path = Some(path.display().to_string()),
+            Err(error) => print_diagnostic(&format!("warning: no receipt was written: {error:#}")),
+        }
+    }
+
+    let saved = result.context("the write is not confirmed")?;
+    let (sequence, checkpoint) = (saved.sequence, saved.checkpoint.checkpoint());
+    let json =
+        json!({ "sequence": sequence, "size": checkpoint.size, "root": checkpoint.root, "receipt": receipt_path });
+    let text = format!("Saved as entry {sequence}.\nCheckpoint: size {}, root {}", checkpoint.size, checkpoint.root);
+    context.print_result(json, &text).with_context(|| format!("the write is saved as entry {sequence}"))
+}
+
+pub async fn read_entry(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {
+    let session = context.open_session().await?;
+    let entry = match provider {
+        Some(provider) => session.bucket.pin_provider(provider)?.read(sequence).await?,
+        None => session.bucket.read(sequence).await?,
+    };
+    ensure!(
+        entry.header.kind == EntryKind::Blob,
+        "entry {sequence} is a change of access and has no plaintext; `bucketlog grants` shows the current access"
+    );
+    let plaintext = BlobCipher::new(&session.access).decrypt_blob(&entry.blob);
+    write_data(&plaintext.with_context(|| format!("cannot decrypt entry {sequence} of key {}", entry.header.writer))?)
+}
+
+pub async fn print_head(context: &Context) -> Result<()> {
+    let session = context.open_session().await?;
+    let checkpoint = session.bucket.head().await?.checkpoint;
+    let (mut json, text) = describe_bucket(&session.bucket);
+    json["epoch"] = checkpoint.epoch.into();
+    json["size"] = checkpoint.size.into();
+    json["root"] = json!(checkpoint.root);
+    json["byte_count"] = checkpoint.byte_count.into();
+    let text = format!(
+        "{text}\nEpoch: {}\nSize: {} entries, {} bytes\nRoot: {}",
+        checkpoint.epoch, checkpoint.size, checkpoint.byte_count, checkpoint.root
+    );
+    context.print_result(json, &text)
+}

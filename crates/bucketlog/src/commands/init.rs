@@ -1,0 +1,88 @@
+//! `init` and `init --recover`.
+
+use std::io::{self, BufRead, IsTerminal};
+use std::path::Path;
+
+use anyhow::{Context as _, Result, bail};
+use bucketlog_client::{Bucket, Error};
+use bucketlog_proof::Primaries;
+use bucketlog_vault::{Keys, PhraseError, RecoveryPhrase};
+use serde_json::{Value, json};
+
+use super::read_input;
+use crate::context::Context;
+use crate::output::print_diagnostic;
+
+const MAX_PHRASE_BYTES: usize = 64 << 10;
+
+/// The phrase is durable before the bucket exists, so that repeating an interrupted `init` finds the same bucket.
+pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> Result<()> {
+    let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
+    if let Some(access) = profile.load_access(client.network_id())? {
+        bail!(
+            "profile {} already has bucket {}; use it, or pass another --profile directory for a new bucket",
+            profile.directory().display(),
+            access.bucket()
+        );
+    }
+    let primaries = match primaries {
+        Some(primaries) => Some(primaries),
+        None if profile.load_phrase()?.is_some() => None,
+        // Fails before a phrase is generated if the network is unavailable.
+        None => Some(client.select_primaries().await?),
+    };
+    let phrase = profile.load_or_create_phrase()?;
+    let keys = Keys::derive(&phrase);
+    let access = keys.derive_owner_access();
+    let bucket = client.create_bucket(keys.signing_key(), access.bucket_index, primaries).await?;
+    profile.save_access(client.network_id(), &access)?;
+    context.open_session().await?;
+
+    let (mut json, text) = describe_bucket(&bucket);
+    let words = phrase.expose_words();
+    json["recovery_phrase"] = words.as_str().into();
+    let advice = "Write the phrase down and keep it secret. It alone restores the bucket on another device.";
+    context.print_result(json, &format!("{text}\nRecovery phrase:\n  {words}\n{advice}"))
+}
+
+/// Stores nothing unless the ledger knows the phrase's bucket.
+pub async fn recover_bucket(context: &Context) -> Result<()> {
+    let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
+    let phrase = read_phrase()?;
+    let keys = Keys::derive(&phrase);
+    let access = keys.derive_owner_access();
+    match client.open_bucket(access.bucket(), keys.signing_key()).await {
+        Err(Error::BucketNotFound { .. }) => {
+            bail!("the phrase is valid but owns no bucket on network {:.12}; check --network", client.network_id())
+        }
+        result => result?,
+    };
+    profile.save_phrase(&phrase)?;
+    profile.save_access(client.network_id(), &access)?;
+    let (json, text) = describe_bucket(&context.open_session().await?.bucket);
+    context.print_result(json, &text)
+}
+
+pub fn describe_bucket(bucket: &Bucket) -> (Value, String) {
+    let providers = bucket.record().primaries.0;
+    let [first, second, third] = providers;
+    let text = format!("Bucket: {}\nProviders:\n  {first}\n  {second}\n  {third}", bucket.id());
+    (json!({ "bucket": bucket.id(), "providers": providers }), text)
+}
+
+fn read_phrase() -> Result<RecoveryPhrase> {
+    if !io::stdin().is_terminal() {
+        let bytes = read_input(Path::new("-"), MAX_PHRASE_BYTES)?;
+        return Ok(str::from_utf8(&bytes).context("the recovery phrase is not UTF-8 text")?.parse()?);
+    }
+    print_diagnostic("Type the 24 words of the recovery phrase:");
+    let mut text = String::new();
+    loop {
+        let byte_count = io::stdin().lock().read_line(&mut text).context("cannot read stdin")?;
+        match text.parse() {
+            // An empty line or the end of input ends an incomplete phrase.
+            Err(PhraseError::WordCount { actual: ..24 }) if byte_count > 1 => {}
+            result => return Ok(result?),
+        }
+    }
+}

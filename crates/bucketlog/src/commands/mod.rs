@@ -1,0 +1,78 @@
+//! One function per command.
+
+mod access;
+mod cluster;
+mod demo;
+mod entries;
+mod evidence;
+mod init;
+mod node;
+mod providers;
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context as _, Result, bail};
+use bucketlog::files::read_bounded;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::arguments::{Command, LedgerCommand, ProviderCommand};
+use crate::context::Context;
+
+pub fn run_command(context: &Context, command: Command) -> Result<()> {
+    match command {
+        Command::Demo => block_on(demo::run_demo(context)),
+        Command::Cluster { dir, command } => block_on(cluster::run_cluster_command(context, dir, command)),
+        Command::Provider(ProviderCommand::Init { node, operator_key }) => {
+            node::init_provider(context, &node, operator_key)
+        }
+        Command::Provider(ProviderCommand::Run { config }) => bucketlog::node::run_provider_node(&config),
+        Command::Ledger(LedgerCommand::Init(node)) => node::init_ledger_node(context, &node),
+        Command::Ledger(LedgerCommand::Genesis { nodes, window }) => node::print_genesis(nodes, window),
+        Command::Ledger(LedgerCommand::Run { config }) => bucketlog::node::run_ledger_node(&config),
+        Command::Init { providers, recover: false } => block_on(init::create_bucket(context, providers)),
+        Command::Init { recover: true, .. } => block_on(init::recover_bucket(context)),
+        Command::Append { file, receipt } => block_on(entries::append_file(context, &file, receipt.as_deref())),
+        Command::Read { sequence, provider } => block_on(entries::read_entry(context, sequence, provider)),
+        Command::Head => block_on(entries::print_head(context)),
+        Command::Prove { sequence } => block_on(evidence::prove_entry(context, sequence)),
+        Command::Verify { file } => evidence::verify_file(context, &file),
+        Command::Providers => block_on(providers::list_providers(context)),
+        Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
+        Command::Key => access::print_key(context),
+        Command::Grant { key, read_only } => block_on(access::grant_key(context, key, read_only)),
+        Command::Revoke { key } => block_on(access::revoke_key(context, key)),
+        Command::Grants => block_on(access::list_grants(context)),
+        Command::Join { invitation } => block_on(access::join_bucket(context, invitation)),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for a name lookup that has already timed out.
+    runtime.shutdown_background();
+    result
+}
+
+/// Reads up to `max_bytes + 1` bytes of `path`, or of stdin if `path` is `-`.
+fn read_input(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+    if path == Path::new("-") {
+        return read_bounded(std::io::stdin().lock(), max_bytes).context("cannot read stdin");
+    }
+    let bytes = File::open(path).and_then(|file| read_bounded(file, max_bytes));
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Runs `operation`, and cancels it at an await point on SIGINT, SIGTERM or SIGHUP, so that the caller can clean up.
+async fn run_until_signal<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    tokio::select! {
+        result = operation => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+    }
+}

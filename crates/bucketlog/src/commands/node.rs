@@ -1,0 +1,96 @@
+//! `provider init`, `ledger init` and `ledger genesis`.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog::cluster::NETWORK_FILE_NAME;
+use bucketlog::files::{check_genesis, format_genesis, load_genesis, load_or_create_key};
+use bucketlog::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
+use bucketlog_proof::transaction::OperatorCertificate;
+use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
+use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_directory};
+use serde_json::json;
+use toml::Table;
+
+use crate::arguments::NodeOptions;
+use crate::context::Context;
+use crate::output::write_stdout;
+
+pub fn init_provider(context: &Context, options: &NodeOptions, operator_key_file: Option<PathBuf>) -> Result<()> {
+    let genesis = context.load_genesis()?;
+    let settings = build_settings(options)?;
+    let (id, config_file) = create_node_key(options, Role::Provider)?;
+    let network_file = options.dir.join(NETWORK_FILE_NAME);
+    if network_file.exists() {
+        let is_same_network = load_genesis(&network_file)?.network_id() == genesis.network_id();
+        ensure!(is_same_network, "{} is of another network; use another --dir", network_file.display());
+    } else {
+        create_file(&network_file, format_genesis(&genesis).as_bytes(), PUBLIC_MODE)?;
+    }
+    let operator_key_file = operator_key_file.unwrap_or_else(|| options.dir.join("operator.key"));
+    let operator = OperatorCertificate::sign(&load_or_create_key(&operator_key_file)?, &genesis.network_id(), &id);
+    let provider = ProviderIdentity { advertised_address: options.advertise.clone(), operator };
+    write_node_config(&config_file, Path::new(NETWORK_FILE_NAME), Some(provider), settings)?;
+
+    let text = format!(
+        "Provider: {id}\nOperator: {} (the provider does not need {})\nStart it with: bucketlog provider run --config \
+         {config_file:?}",
+        operator.key,
+        operator_key_file.display()
+    );
+    let json = json!({ "id": id, "operator": operator.key, "config_file": config_file.display().to_string() });
+    context.print_result(json, &text)
+}
+
+pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> {
+    let settings = build_settings(options)?;
+    let (id, config_file) = create_node_key(options, Role::Ledger)?;
+    write_node_config(&config_file, Path::new(NETWORK_FILE_NAME), None, settings)?;
+
+    let identity = format!("{id}@{}", options.advertise);
+    let text = format!(
+        "Identity: {identity}\nPass all ledger nodes' identities to `bucketlog ledger genesis`, and save its output as \
+         {}.\nThen start this node with: bucketlog ledger run --config {config_file:?}",
+        options.dir.join(NETWORK_FILE_NAME).display()
+    );
+    let json = json!({ "id": id, "identity": identity, "config_file": config_file.display().to_string() });
+    context.print_result(json, &text)
+}
+
+/// Sorts the nodes by key, so that operators who list them in different orders get the same network ID.
+pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64) -> Result<()> {
+    ledger_nodes.sort_by_key(|node| node.key);
+    let genesis = Genesis { ledger_nodes, window: WindowConfig { length_ms: window_ms, is_aligned: false } };
+    check_genesis(&genesis)?;
+    write_stdout(format_genesis(&genesis).as_bytes())
+}
+
+/// Returns the node's ID and the path of its future configuration file. A key left by an earlier attempt is reused.
+fn create_node_key(options: &NodeOptions, role: Role) -> Result<(PublicKey, PathBuf)> {
+    for config_file in [Role::Ledger, Role::Provider].map(|role| role.get_config_file(&options.dir)) {
+        ensure!(!config_file.exists(), "{} already exists; edit it, or use another --dir", config_file.display());
+    }
+    create_private_directory(&options.dir).with_context(|| format!("cannot create {}", options.dir.display()))?;
+    Ok((load_or_create_key(&options.dir.join(KEY_FILE_NAME))?.public_key(), role.get_config_file(&options.dir)))
+}
+
+fn build_settings(options: &NodeOptions) -> Result<Table> {
+    let listen = options.listen.map_or_else(|| derive_listen_address(&options.advertise), Ok)?;
+    let default_http = listen.port().checked_add(1).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let http = options.http.or(default_http).context("there is no default HTTP port above 65535; pass --http")?;
+    let (listen_address, http_address) = (listen.to_string(), http.to_string());
+    Ok(toml::toml! { listen_address = listen_address http_address = http_address })
+}
+
+fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr> {
+    let (host, port) = advertised_address.rsplit_once(':').context("--advertise has no port")?;
+    let ip: IpAddr = match advertised_address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address.ip(),
+        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok(SocketAddr::new(ip, port.parse()?))
+}

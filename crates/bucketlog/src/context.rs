@@ -1,0 +1,108 @@
+//! The global options, and the network, profile and bucket that they select.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog::cluster::NETWORK_FILE_NAME;
+use bucketlog::files::load_genesis;
+use bucketlog_client::{Bucket, Client, ClientConfig, DiskStore, MemoryStore, StateStore};
+use bucketlog_proof::{Genesis, NetworkId};
+use bucketlog_vault::{BucketAccess, Keys, Profile};
+use clap::Args;
+use etcetera::BaseStrategy;
+use serde_json::Value;
+
+use crate::arguments::parse_duration;
+use crate::output;
+
+#[derive(Args)]
+pub struct Context {
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// The genesis file [default: that of the default local cluster]
+    #[arg(long, global = true, env = "BUCKETLOG_NETWORK", value_name = "FILE")]
+    pub network: Option<PathBuf>,
+    /// The client's keys and state [default: ~/.local/share/bucketlog/profile]
+    #[arg(long, global = true, env = "BUCKETLOG_PROFILE", value_name = "DIR")]
+    pub profile: Option<PathBuf>,
+    /// How long a request may take before the command exits 4 [default: 15s for an append, otherwise 10s]
+    #[arg(long, global = true, env = "BUCKETLOG_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+}
+
+/// A profile's open bucket.
+pub struct Session {
+    pub network: NetworkId,
+    pub profile: Profile,
+    pub keys: Keys,
+    pub access: BucketAccess,
+    pub bucket: Bucket,
+}
+
+impl Context {
+    /// Prints `json` or `text`, according to `--json`.
+    pub fn print_result(&self, json: Value, text: &str) -> Result<()> {
+        if self.json { output::print_line(&json.to_string()) } else { output::print_line(text) }
+    }
+
+    pub fn load_genesis(&self) -> Result<Genesis> {
+        if let Some(path) = &self.network {
+            return load_genesis(path).context("cannot load --network");
+        }
+        let path = get_default_cluster_directory()?.join(NETWORK_FILE_NAME);
+        ensure!(
+            path.exists(),
+            "no network is selected: pass a genesis file with --network FILE or BUCKETLOG_NETWORK, or start the \
+             default local cluster with `bucketlog cluster up`"
+        );
+        load_genesis(&path)
+    }
+
+    pub fn get_profile(&self) -> Result<Profile> {
+        let get_default = || get_user_directory().map(|directory| directory.join("profile"));
+        self.profile.clone().map_or_else(get_default, Ok).map(Profile::new)
+    }
+
+    /// Creates a client that persists nothing.
+    pub fn create_transient_client(&self) -> Result<Client> {
+        self.create_client(self.load_genesis()?, Arc::new(MemoryStore::default()))
+    }
+
+    /// Opens the bucket that the profile has on the network.
+    pub async fn open_session(&self) -> Result<Session> {
+        let (genesis, profile) = (self.load_genesis()?, self.get_profile()?);
+        let network = genesis.network_id();
+        let (phrase, access) = profile.load_phrase()?.zip(profile.load_access(&network)?).with_context(|| {
+            format!(
+                "profile {} has no bucket on network {network:.12}; run `bucketlog init` or `bucketlog init \
+                 --recover`, or check --profile and --network",
+                profile.directory().display()
+            )
+        })?;
+        let keys = Keys::derive(&phrase);
+        let store = DiskStore::open(profile.create_state_directory(&network)?)?;
+        let client = self.create_client(genesis, Arc::new(store))?;
+        let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+        Ok(Session { network, profile, keys, access, bucket })
+    }
+
+    fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
+        let mut config = ClientConfig::default();
+        if let Some(timeout) = self.timeout {
+            (config.append_timeout, config.read_timeout) = (timeout, timeout);
+        }
+        Ok(Client::new(genesis, config, store)?)
+    }
+}
+
+pub fn get_default_cluster_directory() -> Result<PathBuf> {
+    Ok(get_user_directory()?.join("cluster"))
+}
+
+fn get_user_directory() -> Result<PathBuf> {
+    let strategy = etcetera::choose_base_strategy().context("cannot find the home directory; set HOME")?;
+    Ok(strategy.data_dir().join("bucketlog"))
+}

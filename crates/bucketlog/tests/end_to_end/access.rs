@@ -1,0 +1,87 @@
+//! Confidentiality and authorization.
+
+use std::fs;
+
+use bucketlog_vault::{Keys, Profile};
+
+use crate::harness::{Owner, TestCluster, User, list_files};
+
+#[test]
+fn nodes_hold_no_plaintext_or_client_secret() {
+    let cluster = TestCluster::start();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let plaintext = "confidential plaintext marker ".repeat(100);
+    user.append_blob(plaintext.as_bytes());
+    assert_eq!(cluster.recover_user(&phrase).read_blob(0), plaintext.as_bytes());
+    cluster.kill_all();
+
+    let access = Keys::derive(&phrase.parse().unwrap()).derive_owner_access();
+    let data_key = serde_json::to_value(&access).unwrap()["data_key"].as_str().unwrap().to_owned();
+    let first_words = phrase.split(' ').take(4).collect::<Vec<_>>().join(" ");
+    let secrets = [plaintext.as_bytes()[..16].to_vec(), first_words.into_bytes(), hex::decode(&data_key).unwrap()];
+    let mut has_found_bucket = false;
+    for path in list_files(cluster.cluster.directory()) {
+        let bytes = fs::read(&path).unwrap();
+        let contains = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();
+        for secret in &secrets {
+            assert!(!contains(secret) && !contains(hex::encode(secret).as_bytes()), "{}", path.display());
+        }
+        has_found_bucket |= contains(&access.bucket().0);
+    }
+    assert!(has_found_bucket, "the search must cover the files that store the bucket");
+}
+
+#[test]
+fn client_without_a_grant_can_neither_append_nor_read() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    owner.user.append_blob(b"note");
+
+    // Even the data key gives no access without the owner's grant.
+    let user = cluster.create_user();
+    let profile = Profile::new(user.get_path(".local/share/bucketlog/profile"));
+    profile.load_or_create_phrase().unwrap();
+    let access = Keys::derive(&owner.phrase.parse().unwrap()).derive_owner_access();
+    profile.save_access(&cluster.cluster.genesis().network_id(), &access).unwrap();
+    assert_no_access(&user, &owner);
+    assert_eq!(owner.user.get_json(&["head"])["size"], 1);
+}
+
+#[test]
+fn grant_and_revoke_control_appends_and_reads() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    owner.user.append_blob(b"note");
+    let device = cluster.create_user();
+    let key = device.get_json(&["key"])["key"].as_str().unwrap().to_owned();
+
+    let invitation = owner.user.get_json(&["grant", &key, "--read-only"])["invitation"].as_str().unwrap().to_owned();
+    cluster.create_owner().user.assert_failure(&["join", &invitation], b"", 1, "is for key");
+    device.get_stdout(&["join", "-"], invitation.as_bytes());
+    assert_eq!(device.get_json(&["grants"])["readers"][0], key.as_str());
+    assert_eq!(device.read_blob(0), b"note");
+    device.assert_failure(&["read", "1"], b"", 1, "change of access");
+    device.assert_failure(&["append", "-"], b"denied", 1, "not authorized");
+
+    owner.user.get_json(&["grant", &key]);
+    assert_eq!(device.append_blob(b"from the device"), 3);
+    assert_eq!(owner.user.read_blob(3), b"from the device");
+    device.assert_failure(&["revoke", &key], b"", 1, "only the bucket's owner");
+
+    let sequence = owner.user.get_json(&["revoke", &key])["sequence"].as_u64().unwrap();
+    // A revocation applies at each primary once that primary has the entry.
+    for primary in &owner.primaries {
+        owner.user.get_stdout(&["read", "0", "--provider", primary], b"");
+    }
+    assert_no_access(&device, &owner);
+    assert_eq!(owner.user.get_json(&["head"])["size"], sequence + 1);
+    owner.user.assert_failure(&["revoke", &key], b"", 1, "no access to revoke");
+}
+
+fn assert_no_access(user: &User, owner: &Owner) {
+    user.assert_failure(&["append", "-"], b"denied", 1, "not authorized");
+    user.assert_failure(&["read", "0"], b"", 1, "not authorized");
+    for primary in &owner.primaries {
+        user.assert_failure(&["read", "0", "--provider", primary], b"", 1, "not authorized");
+    }
+}

@@ -1,0 +1,101 @@
+//! A network built as `docs/operations.md` describes, with one directory standing for each machine.
+
+use std::fs;
+use std::process::{Child, Stdio};
+
+use bucketlog::cluster::{Cluster, ClusterOptions, Signal};
+use rustix::process::{Pid, kill_process};
+
+use crate::harness::{User, wait_until};
+
+/// A foreground node that is killed when the test ends.
+struct NodeProcess(Child);
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[test]
+fn nodes_run_from_configuration_files() {
+    // A cluster that is never started supplies free ports.
+    let client = User::new(None);
+    let options = ClusterOptions { provider_count: 3, ledger_node_count: 3, ..ClusterOptions::default() };
+    let nodes = Cluster::open_or_create(&client.get_path("ports"), &options).unwrap().nodes().to_vec();
+    let machines: Vec<User> = nodes.iter().map(|_| User::new(None)).collect();
+    let init_node = |index: usize, extra_arguments: &[&str]| {
+        let node = &nodes[index];
+        let (role, http) = (node.role.to_string(), node.http_address.to_string());
+        let address = format!("localhost:{}", node.address.port());
+        let arguments = [&role, "init", "--dir", "node", "--advertise", &address, "--http", &http];
+        let result = machines[index].get_json(&[&arguments, extra_arguments].concat());
+        machines[index].assert_failure(&[&arguments, extra_arguments].concat(), b"", 1, "already exists");
+        result
+    };
+
+    let identities = [0, 1, 2].map(|index| init_node(index, &[])["identity"].as_str().unwrap().to_owned());
+    let [a, b, c] = identities.each_ref().map(String::as_str);
+    let genesis = client.get_stdout(&["ledger", "genesis", a, b, c], b"");
+    assert_eq!(client.get_stdout(&["ledger", "genesis", c, a, b], b""), genesis);
+    client.assert_failure(&["ledger", "genesis", a, a], b"", 1, "appears twice");
+    for machine in &machines[..3] {
+        fs::write(machine.get_path("node/network.json"), &genesis).unwrap();
+    }
+    let network_file = client.get_path("network.json");
+    fs::write(&network_file, save_as_windows_text(str::from_utf8(&genesis).unwrap())).unwrap();
+    for (index, machine) in machines.iter().enumerate().skip(3) {
+        init_node(index, &["--network", network_file.to_str().unwrap()]);
+        fs::remove_file(machine.get_path("node/operator.key")).unwrap();
+    }
+
+    let mut processes = Vec::new();
+    for (node, machine) in nodes.iter().zip(&machines) {
+        let config_file = node.role.get_config_file("node".as_ref());
+        let path = machine.home.path().join(&config_file);
+        fs::write(&path, save_as_windows_text(&fs::read_to_string(&path).unwrap())).unwrap();
+        let mut command = machine.build_command(&[&node.role.to_string(), "run", "--config"]);
+        command.arg(config_file).stdout(Stdio::null()).stderr(Stdio::null());
+        processes.push(NodeProcess(command.spawn().unwrap()));
+    }
+    let client = User { network_file: Some(network_file), ..client };
+    wait_until("3 providers are registered", || client.get_json(&["providers"])["providers"].get(2).cloned());
+    client.get_json(&["init"]);
+    assert_eq!(client.append_blob(b"note"), 0);
+    assert_eq!(client.read_blob(0), b"note");
+    assert!(machines.iter().all(|machine| machine.get_path("node/data").is_dir()));
+    for NodeProcess(process) in &mut processes {
+        kill_process(Pid::from_child(process), Signal::TERM).unwrap();
+        assert_eq!(wait_until("the node exits", || process.try_wait().unwrap()).code(), Some(0));
+    }
+}
+
+#[test]
+fn invalid_configuration_is_rejected_with_its_cause() {
+    let user = User::new(None);
+    let cluster = Cluster::open_or_create(&user.get_path("cluster"), &ClusterOptions::default()).unwrap();
+    for name in ["ledger-0", "provider-0"] {
+        let node = cluster.get_node(name).unwrap();
+        let config_file = node.config_file();
+        let valid = fs::read_to_string(&config_file).unwrap();
+        let cases = [
+            (format!("thread_count = 2\n{valid}"), "unknown field `thread_count`"),
+            (valid.replace("key_file =", "# key_file ="), "missing key `key_file`"),
+            (valid.replace("node.key", "absent.key"), "absent.key"),
+            (valid.replace("node.key", "../provider-1/node.key"), "check key_file"),
+            (valid.replace("listen_address = \"", "listen_address = \"x"), "listen_address"),
+            (valid.replace("threads =", "threads = 0 #"), "threads is 0"),
+            (format!("{valid}\n= 1"), "line"),
+        ];
+        for (text, expected_message) in cases {
+            fs::write(&config_file, text).unwrap();
+            let arguments = [&node.role.to_string(), "run", "--config", config_file.to_str().unwrap()];
+            user.assert_failure(&arguments, b"", 1, expected_message);
+        }
+    }
+}
+
+fn save_as_windows_text(text: &str) -> String {
+    format!("\u{feff}{}", text.replace('\n', "\r\n"))
+}

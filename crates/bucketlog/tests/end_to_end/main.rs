@@ -1,0 +1,9 @@
+//! Tests that run the real `bucketlog` binary against real node processes.
+
+mod access;
+mod commands;
+mod deployment;
+mod evidence;
+mod faults;
+mod harness;
+mod local_cluster;
