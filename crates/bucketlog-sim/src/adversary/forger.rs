@@ -1,0 +1,142 @@
+//! Signs and sends arbitrary statements about one bucket with the Byzantine provider's real key.
+
+use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::{
+    BatchPosition, BucketId, Canonical, Checkpoint, Entry, Proposal, ProviderId, RoundValue, SignedEntry, Statement,
+    StatementSignature, Submission, Support, SupportKind,
+};
+use bucketlog_protocol::Message;
+use bucketlog_protocol::message::{Commit, Offer};
+
+use crate::checker::compute_log_root;
+use crate::environment::Environment;
+use crate::ledger::LedgerNode;
+use crate::packet::{Envelope, Node, Packet};
+use crate::transcript::Candidate;
+
+pub struct Forger<'a> {
+    /// The incarnation that signatures claim. It starts as the one on the ledger.
+    pub incarnation: u32,
+    pub(super) index: usize,
+    pub(super) bucket: BucketId,
+    pub(super) ledger: &'a mut LedgerNode,
+    pub(super) env: &'a mut Environment,
+}
+
+impl<'a> Forger<'a> {
+    pub(crate) fn new(index: usize, bucket: BucketId, ledger: &'a mut LedgerNode, env: &'a mut Environment) -> Self {
+        let incarnation = ledger.get_incarnation(&env.topology.get_provider_id(index));
+        Self { incarnation, index, bucket, ledger, env }
+    }
+
+    /// Returns a proposal of `entries` for the round after the latest one that an honest primary co-signed.
+    pub fn create_candidate(&self, entries: Vec<SignedEntry>) -> Candidate {
+        let latest = self.env.checker.get_history(&self.bucket).checkpoints.values().last();
+        let parent = latest.copied().unwrap_or(Checkpoint::initial(self.bucket));
+        let tree = build_entry_tree(entries.iter().map(|signed| signed.entry.header.id()));
+        let proposal = Proposal {
+            bucket: self.bucket,
+            epoch: parent.epoch,
+            round: parent.round + 1,
+            proposer: self.get_own_id(),
+            parent: parent.digest(),
+            entry_count: tree.size(),
+            entries_root: tree.root(),
+            time_ms: self.env.get_unix_ms(0),
+        };
+        Candidate { proposal, entries: entries.into() }
+    }
+
+    /// Returns the checkpoint that results if `candidate` is decided.
+    pub fn compute_checkpoint(&self, candidate: &Candidate) -> Checkpoint {
+        let Proposal { bucket, epoch, round, .. } = candidate.proposal;
+        let history = self.env.checker.get_history(&bucket);
+        let parent_size = history.checkpoints.get(&round.wrapping_sub(1)).map_or(0, |parent| parent.size as usize);
+        let new_entries = candidate.entries.iter().map(|signed| &signed.entry);
+        let log: Vec<&Entry> = history.entries[..parent_size].iter().chain(new_entries).collect();
+        let byte_count = log.iter().map(|entry| entry.blob.len() as u64).sum();
+        let root = compute_log_root(&log);
+        Checkpoint { bucket, epoch, round, size: log.len() as u64, byte_count, root, is_sealed: false }
+    }
+
+    pub fn sign_statement(&self, statement: Statement) -> StatementSignature {
+        let (key, network) = (&self.env.topology.provider_keys[self.index], &self.env.topology.network);
+        let position = BatchPosition { incarnation: self.incarnation, boot_id: 0, journal_sequence: 0 };
+        let signature = StatementSignature::sign_statements([statement].iter(), key, network, position).remove(0);
+        self.env.verifier.insert_valid(signature.to_signed_digest(&statement, network).expect("the path is valid"));
+        signature
+    }
+
+    pub fn sign_support(&self, kind: SupportKind, value: RoundValue) -> Support {
+        Support { kind, signature: self.sign_statement(kind.to_statement(value)) }
+    }
+
+    /// Offers `candidate` to `recipient`, with the third primary's vote if that was ever sent.
+    pub fn send_offer(&mut self, recipient: usize, candidate: &Candidate, kind: SupportKind) {
+        let value = candidate.proposal.to_value();
+        let (support, third_vote) = (self.sign_support(kind, value), self.find_third_vote(recipient, value));
+        let offer = Offer { proposal: candidate.proposal, entries: candidate.entries.clone(), support, third_vote };
+        self.send_message(recipient, Message::Propose(offer));
+    }
+
+    pub fn send_support(&mut self, recipient: usize, value: RoundValue, kind: SupportKind) {
+        self.send_message(recipient, Message::Support { value, support: self.sign_support(kind, value) });
+    }
+
+    /// Claims that `candidate` was decided directly. If the third primary has not voted, it passes off its own vote.
+    pub fn send_commit(&mut self, recipient: usize, candidate: &Candidate) {
+        let (value, checkpoint) = (candidate.proposal.to_value(), self.compute_checkpoint(candidate));
+        let cosignature = self.sign_statement(Statement::Checkpoint(checkpoint));
+        let vote = self.find_third_vote(recipient, value).unwrap_or_else(|| {
+            let own_vote = self.sign_statement(Statement::Vote(value));
+            let is_relabeled = checkpoint.root.0[0].is_multiple_of(2);
+            StatementSignature { signer: if is_relabeled { self.get_third_id(recipient) } else { own_vote.signer }, ..own_vote }
+        });
+        self.send_message(recipient, Message::Commit(Commit { value, checkpoint, cosignature, vote, is_urgent: true }));
+    }
+
+    pub fn send_cosignature(&mut self, recipient: usize, checkpoint: Checkpoint) {
+        let cosignature = self.sign_statement(Statement::Checkpoint(checkpoint));
+        self.send_message(recipient, Message::Cosign { checkpoint, cosignature, is_retry: false });
+    }
+
+    /// Submits `value` with each vote or yield that was ever sent for it, and returns their number.
+    pub fn submit_value(&mut self, value: RoundValue) -> usize {
+        let own_support = self.sign_support(SupportKind::Vote, value);
+        let supports = self.env.transcript.list_supports(value);
+        for support in &supports {
+            let submission = Submission { value, supports: [own_support.clone(), support.clone()] };
+            self.send_packet(Node::Ledger, Packet::Submit(Box::new(submission)));
+        }
+        supports.len()
+    }
+
+    pub fn send_message(&mut self, recipient: usize, message: Message) {
+        self.send_packet(Node::Provider(recipient), Packet::Peer(message));
+    }
+
+    pub fn send_packet(&mut self, recipient: Node, packet: Packet) {
+        self.env.send_envelope(Envelope { sender: Node::Provider(self.index), recipient, packet }, 0);
+    }
+
+    pub(super) fn get_own_id(&self) -> ProviderId {
+        self.env.topology.get_provider_id(self.index)
+    }
+
+    /// Returns the indexes of the bucket's two honest primaries.
+    pub(super) fn list_peers(&self) -> [usize; 2] {
+        let members = self.env.topology.get_bucket(&self.bucket).members;
+        let position = members.iter().position(|member| *member == self.index).expect("the adversary is a primary");
+        [members[(position + 1) % 3], members[(position + 2) % 3]]
+    }
+
+    fn get_third_id(&self, recipient: usize) -> ProviderId {
+        let [first, second] = self.list_peers();
+        self.env.topology.get_provider_id(if first == recipient { second } else { first })
+    }
+
+    fn find_third_vote(&self, recipient: usize, value: RoundValue) -> Option<StatementSignature> {
+        let votes = self.env.transcript.list_signatures(&Statement::Vote(value));
+        votes.iter().rfind(|vote| vote.signer == self.get_third_id(recipient)).cloned()
+    }
+}

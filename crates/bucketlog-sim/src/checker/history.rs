@@ -1,0 +1,113 @@
+//! One bucket's only permitted history, rebuilt from what honest primaries co-sign.
+//!
+//! Roots come from the recursive definition in RFC 6962, not from the product's MMR.
+
+use std::collections::BTreeMap;
+
+use bucketlog_proof::{Checkpoint, Digest, Entry, EntryKind, Leaf, Policy, Proposal, PublicKey};
+use sha2::{Digest as _, Sha256};
+
+#[derive(Debug, Default)]
+pub struct History {
+    pub entries: Vec<Entry>,
+    /// The co-signed checkpoint of each round.
+    pub checkpoints: BTreeMap<u64, Checkpoint>,
+    /// The proposal that the ledger decided in each round.
+    pub decisions: BTreeMap<u64, Proposal>,
+    /// The size of the largest checkpoint in which a client has seen its write saved.
+    pub saved_size: u64,
+    writers: Vec<PublicKey>,
+}
+
+impl History {
+    /// Returns the highest round that is co-signed or that the ledger has decided.
+    pub fn get_decided_round(&self) -> u64 {
+        self.checkpoints.keys().last().max(self.decisions.keys().last()).copied().unwrap_or(0)
+    }
+
+    pub fn find_entry(&self, entry: &Entry) -> Option<usize> {
+        self.entries.iter().position(|other| other.header == entry.header)
+    }
+
+    /// Checks that `log` and the history agree wherever both have an entry.
+    pub(super) fn check_prefix<'a>(&self, log: impl Iterator<Item = &'a Entry>) {
+        for (sequence, (expected, actual)) in self.entries.iter().zip(log).enumerate() {
+            assert!(expected == actual, "fork: sequence {sequence} holds {:?} and {:?}", expected.header, actual.header);
+        }
+    }
+
+    /// Records that an honest primary co-signed `checkpoint` over `log`.
+    pub(super) fn record_checkpoint(&mut self, checkpoint: Checkpoint, log: &[&Entry], owner: &PublicKey) {
+        let known = *self.checkpoints.entry(checkpoint.round).or_insert(checkpoint);
+        assert!(known == checkpoint, "fork: honest primaries co-signed {known:?} and {checkpoint:?}");
+        self.check_prefix(log.iter().copied());
+        let byte_count: usize = log.iter().map(|entry| entry.blob.len()).sum();
+        assert!(checkpoint.byte_count == byte_count as u64, "invalid checkpoint: expected {byte_count} bytes");
+        for entry in log.iter().skip(self.entries.len()) {
+            self.append_entry(entry, owner);
+        }
+        let previous_size = self.get_size(checkpoint.round - 1);
+        assert!(previous_size.is_some(), "gap: no honest primary co-signed the round before {checkpoint:?}");
+        assert!(previous_size < Some(log.len()), "invalid checkpoint: {checkpoint:?} adds no entry");
+        self.check_decision(checkpoint.round);
+    }
+
+    pub(super) fn record_decision(&mut self, proposal: Proposal) {
+        let known = *self.decisions.entry(proposal.round).or_insert(proposal);
+        assert!(known == proposal, "fork: the ledger decided {known:?} and {proposal:?}");
+        self.check_decision(proposal.round);
+    }
+
+    fn get_size(&self, round: u64) -> Option<usize> {
+        if round == 0 { Some(0) } else { self.checkpoints.get(&round).map(|checkpoint| checkpoint.size as usize) }
+    }
+
+    /// Checks that the ledger's decision of `round` and the co-signed checkpoint contain the same entries.
+    fn check_decision(&self, round: u64) {
+        if let Some(proposal) = self.decisions.get(&round)
+            && let (Some(start), Some(end)) = (self.get_size(round - 1), self.get_size(round))
+        {
+            let entries_root = compute_entries_root(self.entries[start..end].iter());
+            assert!(entries_root == proposal.entries_root, "fork: the ledger's {proposal:?} is not what was co-signed");
+        }
+    }
+
+    fn append_entry(&mut self, entry: &Entry, owner: &PublicKey) {
+        let header = &entry.header;
+        assert!(self.find_entry(entry).is_none(), "duplicate: the log contains {header:?} twice");
+        let is_guest_allowed = header.kind == EntryKind::Blob && self.writers.contains(&header.writer);
+        assert!(header.writer == *owner || is_guest_allowed, "invalid entry: {header:?} is not authorized");
+        if header.kind == EntryKind::Policy {
+            self.writers = borsh::from_slice::<Policy>(&entry.blob).expect("invalid entry: malformed policy").writers;
+        }
+        self.entries.push(entry.clone());
+    }
+}
+
+/// Returns the root of the log that consists of `entries`.
+pub fn compute_log_root(entries: &[&Entry]) -> Digest {
+    let mut byte_offset = 0;
+    let encode_leaf = |(entry, sequence): (&&Entry, u64)| {
+        let leaf = Leaf { bucket: entry.header.bucket, sequence, byte_offset, entry_id: entry.header.id() };
+        byte_offset += entry.blob.len() as u64;
+        leaf.to_bytes()
+    };
+    compute_root(&entries.iter().zip(0..).map(encode_leaf).collect::<Vec<_>>())
+}
+
+/// Returns the `entries_root` of a proposal of `entries`.
+pub fn compute_entries_root<'a>(entries: impl Iterator<Item = &'a Entry>) -> Digest {
+    compute_root(&entries.map(|entry| entry.header.id().0).collect::<Vec<_>>())
+}
+
+fn compute_root(leaves: &[impl AsRef<[u8]>]) -> Digest {
+    let hasher = match leaves {
+        [] => Sha256::new(),
+        [leaf] => Sha256::new_with_prefix([0]).chain_update(leaf),
+        _ => {
+            let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+            Sha256::new_with_prefix([1]).chain_update(compute_root(left).0).chain_update(compute_root(right).0)
+        }
+    };
+    Digest(hasher.finalize().into())
+}

@@ -1,0 +1,159 @@
+//! The safety checks. They see only packets, disks and ledger records, and use none of the protocol's logic.
+//!
+//! A violation panics with a message whose first words, up to the colon, name the property.
+
+mod history;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bucketlog_proof::{
+    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, Statement, StatementSignature,
+};
+use foldhash::{HashMap, HashSet};
+
+pub use self::history::{History, compute_log_root};
+use self::history::compute_entries_root;
+use crate::disk::{Disk, Image};
+use crate::packet::Packet;
+use crate::topology::Topology;
+use crate::transcript::Transcript;
+
+/// The most candidates that a primary may keep for one bucket: its own, 4 from each peer and the ledger's decision.
+const MAX_CANDIDATE_COUNT: usize = 10;
+
+/// One incarnation of a provider.
+type Signer = (ProviderId, u32);
+
+/// The hash maps are never iterated, so their order cannot affect a run.
+pub struct Checker {
+    topology: Rc<Topology>,
+    histories: BTreeMap<BucketId, History>,
+    /// The entries that their writers really signed.
+    issued_entries: HashMap<EntryHeader, Entry>,
+    checked_statements: HashSet<(Signer, Statement)>,
+    first_votes: HashMap<(Signer, BucketId, u64), RoundValue>,
+    /// Incarnations that ran on an old disk without knowing it, and so may vote twice.
+    rolled_back_signers: HashSet<Signer>,
+}
+
+impl Checker {
+    pub(crate) fn new(topology: Rc<Topology>) -> Self {
+        Self {
+            histories: topology.buckets.iter().map(|layout| (layout.id, History::default())).collect(),
+            topology,
+            issued_entries: HashMap::default(),
+            checked_statements: HashSet::default(),
+            first_votes: HashMap::default(),
+            rolled_back_signers: HashSet::default(),
+        }
+    }
+
+    pub fn get_history(&self, bucket: &BucketId) -> &History {
+        &self.histories[bucket]
+    }
+
+    pub(crate) fn record_issued_entry(&mut self, entry: &Entry) {
+        self.issued_entries.insert(entry.header.clone(), entry.clone());
+    }
+
+    pub(crate) fn record_undetected_rollback(&mut self, provider: ProviderId, incarnation: u32) {
+        self.rolled_back_signers.insert((provider, incarnation));
+    }
+
+    pub(crate) fn record_decision(&mut self, proposal: Proposal) {
+        self.get_history_mut(&proposal.bucket).record_decision(proposal);
+    }
+
+    /// Checks each signature of the honest provider `sender` that leaves it for the first time in `packet`.
+    pub(crate) fn check_packet(&mut self, sender: ProviderId, packet: &Packet, disk: &Disk, transcript: &Transcript) {
+        for (statement, signature) in packet.list_signatures() {
+            let signer = (signature.signer, signature.position.incarnation);
+            if signature.signer == sender && self.checked_statements.insert((signer, statement)) {
+                self.check_statement(statement, signature, &disk.durable, transcript);
+            }
+        }
+    }
+
+    /// Checks the log that an honest provider has stored for `bucket`.
+    pub(crate) fn check_stored_log(&self, bucket: &BucketId, image: &Image) {
+        self.get_history(bucket).check_prefix(image.buckets[bucket].entries.iter().map(|stored| &stored.entry));
+    }
+
+    /// Checks a saved reply that a client has verified.
+    pub(crate) fn check_saved_write(&mut self, entry: &Entry, sequence: u64, checkpoint: &Checkpoint) {
+        self.check_verified_checkpoint(checkpoint);
+        let history = self.get_history_mut(&checkpoint.bucket);
+        let actual = history.find_entry(entry);
+        assert!(actual == Some(sequence as usize), "lost write: saved at {sequence}, but found at {actual:?}");
+        history.saved_size = history.saved_size.max(checkpoint.size);
+    }
+
+    /// Checks the result of a fresh read that began when `saved_size` entries were known to be saved.
+    pub(crate) fn check_fresh_read(&self, checkpoint: &Checkpoint, saved_size: u64) {
+        if checkpoint.round > 0 {
+            self.check_verified_checkpoint(checkpoint);
+        }
+        assert!(checkpoint.size >= saved_size, "stale read: {checkpoint:?} omits writes saved below {saved_size}");
+    }
+
+    fn check_verified_checkpoint(&self, checkpoint: &Checkpoint) {
+        let expected = self.get_history(&checkpoint.bucket).checkpoints.get(&checkpoint.round);
+        assert!(expected == Some(checkpoint), "fork: a client verified {checkpoint:?}, expected {expected:?}");
+    }
+
+    fn get_history_mut(&mut self, bucket: &BucketId) -> &mut History {
+        self.histories.get_mut(bucket).expect("the bucket exists")
+    }
+
+    fn check_statement(
+        &mut self,
+        statement: Statement,
+        signature: &StatementSignature,
+        durable: &Image,
+        transcript: &Transcript,
+    ) {
+        let position = signature.position;
+        assert!(position.journal_sequence <= durable.sequence, "not durable: {position:?} of {statement:?}");
+        let signer = (signature.signer, position.incarnation);
+        match statement {
+            Statement::Checkpoint(checkpoint) => self.check_cosignature(checkpoint, durable),
+            Statement::Yield(value) => check_support(value, durable, transcript),
+            Statement::Vote(value) => {
+                check_support(value, durable, transcript);
+                let first = *self.first_votes.entry((signer, value.bucket, value.round)).or_insert(value);
+                let is_excused = self.rolled_back_signers.contains(&signer);
+                assert!(first == value || is_excused, "double vote: {signer:?} voted for {first:?} and {value:?}");
+            }
+        }
+    }
+
+    fn check_cosignature(&mut self, checkpoint: Checkpoint, durable: &Image) {
+        let stored = durable.buckets.get(&checkpoint.bucket).map_or(&[][..], |stored| &stored.entries);
+        let candidates = durable.list_candidates(&checkpoint.bucket);
+        let suffixes = [&[][..]].into_iter().chain(candidates.iter().map(|entries| &entries[..]));
+        let mut logs = suffixes.map(|suffix| {
+            let entries = stored.iter().map(|each| &each.entry).chain(suffix.iter().map(|each| &each.entry));
+            entries.take(checkpoint.size as usize).collect::<Vec<_>>()
+        });
+        let log = logs.find(|log| log.len() as u64 == checkpoint.size && compute_log_root(log) == checkpoint.root);
+        let log = log.unwrap_or_else(|| panic!("not durable: the signer does not hold the log of {checkpoint:?}"));
+        for entry in log.iter().skip(self.get_history(&checkpoint.bucket).entries.len()) {
+            let is_authentic = self.issued_entries.get(&entry.header) == Some(entry);
+            assert!(is_authentic && entry.header.bucket == checkpoint.bucket, "invalid entry: forged {entry:?}");
+        }
+        let owner = self.topology.owner_key.public_key();
+        self.get_history_mut(&checkpoint.bucket).record_checkpoint(checkpoint, &log, &owner);
+    }
+}
+
+/// Checks that the signer of a vote or yield for `value` durably holds its entries, and few other candidates.
+fn check_support(value: RoundValue, durable: &Image, transcript: &Transcript) {
+    let proposal = transcript.get_proposal(&value);
+    let proposal = proposal.unwrap_or_else(|| panic!("invalid vote: nobody proposed {value:?}"));
+    let candidates = durable.list_candidates(&value.bucket);
+    assert!(candidates.len() <= MAX_CANDIDATE_COUNT, "unbounded state: {} candidates", candidates.len());
+    let mut roots = candidates.iter().map(|entries| compute_entries_root(entries.iter().map(|each| &each.entry)));
+    let is_held = durable.get_round(&value.bucket) >= value.round || roots.any(|root| root == proposal.entries_root);
+    assert!(is_held, "not durable: the signer does not hold the entries of {value:?}");
+}

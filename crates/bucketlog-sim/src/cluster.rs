@@ -1,0 +1,219 @@
+//! A simulated network of providers, a ledger and clients, and the operations that tests apply to it.
+
+use bucketlog_proof::{BucketId, Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
+use bucketlog_protocol::ShardConfig;
+
+use crate::adversary::{Adversary, Forger};
+use crate::client::{Clients, Outcome, WriteOptions};
+use crate::disk::Image;
+use crate::environment::{Environment, Event, ProviderEvent};
+use crate::ledger::LedgerNode;
+use crate::packet::{Envelope, Node};
+use crate::provider::Provider;
+use crate::random::Random;
+use crate::topology::Topology;
+
+/// A run that schedules more events than this is in a message loop.
+const MAX_EVENT_COUNT: u64 = 2_000_000;
+/// The time in which new providers connect and read their feeds.
+const STARTUP_US: u64 = 300_000;
+const POLL_INTERVAL_US: u64 = 10_000;
+
+pub struct Cluster {
+    pub env: Environment,
+    pub providers: Vec<Provider>,
+    pub ledger: LedgerNode,
+    pub clients: Clients,
+    pub adversary: Option<Adversary>,
+}
+
+impl Cluster {
+    /// Returns a running cluster whose providers know their buckets.
+    pub fn start(topology: Topology, config: ShardConfig, random: Random) -> Self {
+        let mut env = Environment::new(topology, random);
+        let mut ledger = LedgerNode::new(&mut env);
+        let indexes = 0..env.topology.provider_keys.len();
+        let mut providers: Vec<_> = indexes.map(|index| Provider::new(index, config.clone(), &mut env)).collect();
+        providers.iter_mut().for_each(|provider| provider.power_on(&mut ledger, &mut env));
+        ledger.create_buckets(&mut env);
+        let mut cluster = Self { env, providers, ledger, clients: Clients::default(), adversary: None };
+        cluster.run_for(STARTUP_US);
+        cluster
+    }
+
+    /// Handles the events of the next `duration_us`. Panics at the first safety violation.
+    pub fn run_for(&mut self, duration_us: u64) {
+        let end_us = self.env.now_us + duration_us;
+        while let Some(event) = self.env.pop_event(end_us) {
+            self.handle_event(event);
+            assert!(self.env.get_event_count() < MAX_EVENT_COUNT, "unbounded state: {MAX_EVENT_COUNT} events");
+        }
+    }
+
+    /// Runs until `is_done` returns true. Returns false if it has not after `timeout_us`.
+    #[must_use]
+    pub fn run_until(&mut self, timeout_us: u64, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let end_us = self.env.now_us + timeout_us;
+        while !is_done(self) {
+            if self.env.now_us >= end_us {
+                return false;
+            }
+            self.run_for(POLL_INTERVAL_US);
+        }
+        true
+    }
+
+    pub fn is_honest(&self, provider: usize) -> bool {
+        self.adversary.as_ref().is_none_or(|adversary| adversary.index != provider)
+    }
+
+    /// Returns the means to sign and send anything as the Byzantine provider, which must exist.
+    pub fn get_forger(&mut self, bucket: BucketId) -> Forger<'_> {
+        let index = self.adversary.as_ref().expect("the cluster has an adversary").index;
+        Forger::new(index, bucket, &mut self.ledger, &mut self.env)
+    }
+
+    /// Returns a new entry of random bytes from the bucket's owner.
+    pub fn create_entry(&mut self, bucket: BucketId) -> SignedEntry {
+        let owner_key = self.env.topology.owner_key.clone();
+        issue_blob_entry(bucket, &owner_key, &mut self.env)
+    }
+
+    /// Returns a new entry of random bytes from the guest.
+    pub fn create_guest_entry(&mut self, bucket: BucketId) -> SignedEntry {
+        let guest_key = self.env.topology.guest_key.clone();
+        issue_blob_entry(bucket, &guest_key, &mut self.env)
+    }
+
+    /// Returns the owner's entry that grants or revokes the guest's write access.
+    pub fn create_policy_entry(&mut self, bucket: BucketId, is_guest_allowed: bool) -> SignedEntry {
+        let topology = self.env.topology.clone();
+        let writers = is_guest_allowed.then(|| topology.guest_key.public_key()).into_iter().collect();
+        let blob = encode(&Policy { writers, readers: Vec::new() });
+        issue_entry(bucket, EntryKind::Policy, blob, &topology.owner_key, &mut self.env)
+    }
+
+    /// Starts appending `entry`, and returns the request's index.
+    pub fn start_write(&mut self, entry: SignedEntry, options: WriteOptions) -> usize {
+        self.clients.start_write(entry, options, &mut self.env)
+    }
+
+    /// Starts a fresh read, and returns the request's index. Without the ledger, it needs all three primaries.
+    pub fn start_read(&mut self, client: usize, bucket: BucketId, is_ledger_allowed: bool) -> usize {
+        self.clients.start_read(client, bucket, is_ledger_allowed, &mut self.env)
+    }
+
+    pub fn get_outcome(&self, request_index: usize) -> Option<Outcome> {
+        self.clients.requests[request_index].outcome
+    }
+
+    pub fn cut_power(&mut self, provider: usize) {
+        self.env.trace_event(|| format!("provider {provider} loses power"));
+        self.providers[provider].cut_power(&mut self.env);
+    }
+
+    /// Starts `provider` unless it is running.
+    pub fn power_on(&mut self, provider: usize) {
+        self.providers[provider].power_on(&mut self.ledger, &mut self.env);
+    }
+
+    pub fn restart_provider(&mut self, provider: usize) {
+        self.cut_power(provider);
+        self.power_on(provider);
+    }
+
+    /// Stops `provider` and replaces its disk with `image`. Unless `is_detected`, it starts as if nothing happened.
+    pub fn replace_disk(&mut self, provider: usize, image: Image, is_detected: bool) {
+        self.cut_power(provider);
+        self.env.trace_event(|| format!("provider {provider} gets disk {}, detected: {is_detected}", image.sequence));
+        if is_detected || image.incarnation == 0 {
+            self.providers[provider].detect_disk_loss();
+        } else {
+            self.env.checker.record_undetected_rollback(self.env.topology.get_provider_id(provider), image.incarnation);
+        }
+        self.providers[provider].disk.0.borrow_mut().load_image(image);
+    }
+
+    /// Stops `provider` as it does when it learns that its disk is old. It registers an incarnation at its next start.
+    pub fn detect_rollback(&mut self, provider: usize) {
+        self.cut_power(provider);
+        self.providers[provider].detect_disk_loss();
+    }
+
+    /// Drops all packets between `first` and `second`.
+    pub fn cut_link(&mut self, first: Node, second: Node) {
+        self.env.network.blocked_links.extend([(first, second), (second, first)]);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Deliver(envelope) => self.deliver_envelope(*envelope),
+            Event::Provider(index, event) => self.handle_provider_event(index, event),
+            Event::Retry { request_index, attempt } => self.clients.handle_timeout(request_index, attempt, &mut self.env),
+            Event::LedgerTick => self.ledger.handle_tick(&mut self.env),
+            Event::Attack { is_periodic } => {
+                if let Some(adversary) = &self.adversary {
+                    adversary.run_attack(is_periodic, &mut self.ledger, &mut self.env);
+                }
+            }
+        }
+    }
+
+    fn deliver_envelope(&mut self, envelope: Envelope) {
+        match envelope.recipient {
+            Node::Provider(index) => {
+                let adversary = self.adversary.as_ref().filter(|adversary| adversary.index == index);
+                if adversary.is_none_or(|adversary| adversary.accept_envelope(&envelope, &mut self.ledger, &mut self.env)) {
+                    self.providers[index].handle_envelope(envelope, &mut self.env);
+                }
+            }
+            Node::Client(_) => {
+                let is_sender_honest = !matches!(envelope.sender, Node::Provider(index) if !self.is_honest(index));
+                self.clients.handle_envelope(envelope, is_sender_honest, &mut self.env);
+            }
+            Node::Ledger => self.ledger.handle_envelope(envelope, &mut self.env),
+        }
+    }
+
+    fn handle_provider_event(&mut self, index: usize, event: ProviderEvent) {
+        let is_running: Vec<bool> = self.providers.iter().map(|provider| provider.process.is_some()).collect();
+        let (provider, env) = (&mut self.providers[index], &mut self.env);
+        let envelopes = provider.handle_event(event, &is_running, &mut self.ledger, env);
+        let committed = provider.process.as_mut().map(|process| std::mem::take(&mut process.committed_buckets));
+        let adversary = self.adversary.as_ref().filter(|adversary| adversary.index == index);
+        let disk = provider.disk.0.borrow();
+        for (mut envelope, hold_us) in envelopes {
+            env.transcript.record_proposal(&envelope.packet);
+            match adversary {
+                Some(adversary) if !adversary.tamper_with_envelope(&mut envelope, env) => continue,
+                Some(_) => {}
+                None => env.checker.check_packet(env.topology.get_provider_id(index), &envelope.packet, &disk, &env.transcript),
+            }
+            env.send_envelope(envelope, hold_us);
+        }
+        for bucket in committed.iter().flatten().filter(|_| adversary.is_none()) {
+            env.checker.check_stored_log(bucket, &disk.current);
+        }
+    }
+}
+
+/// Returns a new entry of random bytes that `writer` has signed.
+pub(crate) fn issue_blob_entry(bucket: BucketId, writer: &SigningKey, env: &mut Environment) -> SignedEntry {
+    let blob = env.random.draw_bytes::<32>()[..env.random.draw_index(33)].to_vec();
+    issue_entry(bucket, EntryKind::Blob, blob, writer, env)
+}
+
+pub(crate) fn issue_entry(
+    bucket: BucketId,
+    kind: EntryKind,
+    blob: Vec<u8>,
+    writer: &SigningKey,
+    env: &mut Environment,
+) -> SignedEntry {
+    let write_id = WriteId(env.random.draw_bytes());
+    let entry = Entry::new(bucket, kind, write_id, writer.public_key(), blob.into()).expect("the blob is small");
+    env.checker.record_issued_entry(&entry);
+    let signed = SignedEntry::sign_entries(vec![entry], writer, &env.topology.network).remove(0);
+    env.verifier.insert_valid(signed.to_signed_digest(&env.topology.network).expect("the path is valid"));
+    signed
+}

@@ -1,0 +1,249 @@
+//! An in-memory [`Storage`] that loses its unsynced suffix at a crash and asserts the storage contract.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::rc::Rc;
+
+use bucketlog_proof::{
+    BucketId, Checkpoint, Digest, Entry, LogPosition, NodeId, ProviderId, ProviderRecord, SignedCheckpoint, SignedEntry,
+};
+use bucketlog_protocol::storage::{
+    BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry,
+};
+use bucketlog_protocol::{LogReader, Pending, Storage, StorageError};
+
+/// The state that a prefix of the journal produces. A backup is a copy of one.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub sequence: JournalSequence,
+    /// The incarnation that this disk registered, or 0 if it has none.
+    pub incarnation: u32,
+    /// The ledger history index at which the feed resumes.
+    pub feed_cursor: u64,
+    pub providers: BTreeMap<ProviderId, ProviderRecord>,
+    pub buckets: BTreeMap<BucketId, StoredBucket>,
+    staged: BTreeMap<u64, Rc<[SignedEntry]>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredBucket {
+    pub state: BucketState,
+    pub signed_checkpoint: Option<SignedCheckpoint>,
+    pub entries: Vec<StoredEntry>,
+    sequences: BTreeMap<Digest, u64>,
+    nodes: BTreeMap<NodeId, Digest>,
+}
+
+#[derive(Clone, Debug)]
+pub enum JournalRecord {
+    Incarnation(u32),
+    FeedCursor(u64),
+    /// The record at `index` of the ledger's history.
+    Provider { record: ProviderRecord, index: u64 },
+    Staged(Rc<[SignedEntry]>),
+    Update(Rc<Update>),
+}
+
+#[derive(Debug)]
+pub struct Update {
+    info: BucketInfo,
+    entries: Vec<Entry>,
+    checkpoint: Option<SignedCheckpoint>,
+    pending: Option<Pending>,
+}
+
+impl Image {
+    /// Returns the entries of each candidate that `bucket`'s pending state refers to.
+    pub fn list_candidates(&self, bucket: &BucketId) -> Vec<Rc<[SignedEntry]>> {
+        let pending = self.buckets.get(bucket).and_then(|stored| stored.state.pending.as_ref());
+        let staged_ids = pending.iter().flat_map(|pending| pending.list_staged().to_vec());
+        staged_ids.map(|staged| self.staged[&staged.position].clone()).collect()
+    }
+
+    /// Returns the round of `bucket`'s latest checkpoint, or 0.
+    pub fn get_round(&self, bucket: &BucketId) -> u64 {
+        self.buckets.get(bucket).map_or(0, |stored| stored.state.checkpoint.round)
+    }
+
+    fn apply_record(&mut self, record: &JournalRecord) {
+        self.sequence += 1;
+        match record {
+            JournalRecord::Incarnation(incarnation) => self.incarnation = *incarnation,
+            JournalRecord::FeedCursor(cursor) => self.feed_cursor = *cursor,
+            JournalRecord::Provider { record, index } => {
+self.providers.insert(record.provider, record.clone());
+self.feed_cursor = index + 1;
+}
+            JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
+            JournalRecord::Update(update) => self.apply_update(update),
+        }
+    }
+
+    fn apply_update(&mut self, update: &Update) {
+        let bucket = update.info.record.bucket;
+        let stored = self.buckets.entry(bucket).or_insert_with(|| StoredBucket {
+            state: BucketState {
+                info: update.info.clone(),
+                end: LogPosition::default(),
+                checkpoint: Checkpoint::initial(bucket),
+                pending: None,
+            },
+            signed_checkpoint: None,
+            entries: Vec::new(),
+            sequences: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+        });
+        let state = &mut stored.state;
+        for entry in &update.entries {
+            let entry_id = entry.header.id();
+            stored.sequences.insert(entry_id, stored.entries.len() as u64);
+            stored.entries.push(StoredEntry { byte_offset: state.end.byte_count, entry: entry.clone() });
+            state.end.append_entry(bucket, entry_id, entry.header.blob_length, |node, hash| {
+                stored.nodes.insert(node, hash);
+            });
+        }
+        if let Some(signed) = &update.checkpoint {
+            let (old, new) = (state.checkpoint, signed.checkpoint);
+            assert!(new.round >= old.round, "storage contract: checkpoint {new:?} replaces the later {old:?}");
+            let log_end = (state.end.frontier.size(), state.end.frontier.root());
+            assert_eq!((new.size, new.root), log_end, "storage contract: the checkpoint is not at the log's end");
+            state.checkpoint = new;
+            stored.signed_checkpoint = Some(signed.clone());
+        }
+        state.info = update.info.clone();
+        state.pending = update.pending.clone();
+    }
+
+    /// Drops the staged entries that no pending state refers to, as a real store may at startup.
+    fn drop_unreferenced_entries(&mut self) {
+        let pending_states = self.buckets.values().filter_map(|stored| stored.state.pending.as_ref());
+        let referenced: Vec<StagedId> = pending_states.flat_map(|pending| pending.list_staged().to_vec()).collect();
+        self.staged.retain(|position, _| referenced.iter().any(|staged| staged.position == *position));
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Disk {
+    /// What reads see.
+    pub current: Image,
+    /// What survives every crash.
+    pub durable: Image,
+    pub is_full: bool,
+    /// The highest sequence number passed to `request_sync`.
+    pub requested_sequence: JournalSequence,
+    unsynced: VecDeque<JournalRecord>,
+}
+
+impl Disk {
+    pub fn append_record(&mut self, record: JournalRecord) -> JournalSequence {
+        self.current.apply_record(&record);
+        self.unsynced.push_back(record);
+        self.current.sequence
+    }
+
+    /// Makes all records up to `sequence` durable.
+    pub fn complete_sync(&mut self, sequence: JournalSequence) {
+        while self.durable.sequence < sequence {
+            let record = self.unsynced.pop_front().expect("the sequence number was written");
+            self.durable.apply_record(&record);
+        }
+    }
+
+    /// Replaces the disk's contents with `image`, as a restart finds them.
+    pub fn load_image(&mut self, mut image: Image) {
+        image.drop_unreferenced_entries();
+        *self = Self { current: image.clone(), durable: image, is_full: self.is_full, ..Self::default() };
+    }
+}
+
+/// A handle that a shard and the simulator share.
+#[derive(Clone, Debug, Default)]
+pub struct SharedDisk(pub Rc<RefCell<Disk>>);
+
+impl SharedDisk {
+    fn read_bucket<T>(&self, bucket: &BucketId, read: impl FnOnce(&StoredBucket) -> Option<T>) -> Option<T> {
+        self.0.borrow().current.buckets.get(bucket).and_then(read)
+    }
+}
+
+impl LogReader for SharedDisk {
+    fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
+        Ok(self.read_bucket(bucket, |stored| Some(stored.state.clone())))
+    }
+
+    fn get_checkpoint(&self, bucket: &BucketId) -> Result<Option<SignedCheckpoint>, StorageError> {
+        Ok(self.read_bucket(bucket, |stored| stored.signed_checkpoint.clone()))
+    }
+
+    fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
+        Ok(self.read_bucket(bucket, |stored| stored.sequences.get(entry_id).copied()))
+    }
+
+    fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
+        let hash = self.read_bucket(bucket, |stored| stored.nodes.get(&node).copied());
+        Ok(hash.expect("storage contract: the node lies within the log"))
+    }
+
+    /// Returns at most 3 entries, so that short logs exercise catch-up in several ranges.
+    fn read_entries(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>, StorageError> {
+        let indexes = sequences.start as usize..sequences.end as usize;
+        let max_count = if max_bytes == 0 { 1 } else { 3 };
+        let entries = self.read_bucket(bucket, |stored| {
+            Some(stored.entries.get(indexes)?.iter().take(max_count).cloned().collect::<Vec<_>>())
+        });
+        Ok(entries.filter(|entries| !entries.is_empty()).expect("storage contract: the range lies within the log"))
+    }
+
+    fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
+        let disk = self.0.borrow();
+        Ok(disk.current.staged.get(&staged.position).expect("storage contract: the staged ID is valid").to_vec())
+    }
+}
+
+impl Storage for SharedDisk {
+    fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
+        let position = self.0.borrow_mut().append_record(JournalRecord::Staged(entries.into()));
+        Ok(StagedId { position, length: entries.len() as u32 })
+    }
+
+    fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
+        match self.load_bucket(&update.info.record.bucket)? {
+            Some(state) => {
+                assert_eq!(&state.end, update.previous_end, "storage contract: previous_end");
+                assert_eq!(&state.checkpoint, update.previous_checkpoint, "storage contract: previous_checkpoint");
+                assert!(update.is_info_changed || &state.info == update.info, "storage contract: is_info_changed");
+            }
+            None => assert!(update.is_info_changed, "storage contract: the first update sets is_info_changed"),
+        }
+        let entries = match update.entries {
+            NewEntries::None => Vec::new(),
+            NewEntries::Copied(entries) => entries.to_vec(),
+            NewEntries::Staged(staged, entries) => {
+                assert!(self.read_staged(staged)? == entries, "storage contract: the entries differ from {staged:?}");
+                entries.iter().map(|signed| signed.entry.clone()).collect()
+            }
+        };
+        let (checkpoint, pending) = (update.checkpoint.cloned(), update.pending.cloned());
+        let update = Update { info: update.info.clone(), entries, checkpoint, pending };
+        Ok(self.0.borrow_mut().append_record(JournalRecord::Update(Rc::new(update))))
+    }
+
+    fn request_sync(&mut self, sequence: JournalSequence) {
+        let mut disk = self.0.borrow_mut();
+        disk.requested_sequence = disk.requested_sequence.max(sequence);
+    }
+
+    fn get_durable_sequence(&self) -> JournalSequence {
+        self.0.borrow().durable.sequence
+    }
+
+    fn has_capacity(&self) -> bool {
+        !self.0.borrow().is_full
+    }
+}

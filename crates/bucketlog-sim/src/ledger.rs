@@ -1,0 +1,122 @@
+//! The real ledger state machine as one node that is either available or not. Raft is not simulated.
+
+use bucketlog_ledger::state::{
+    Command, FeedPage, Ledger, MemoryStore, TICK_INTERVAL_MS, VerifiedBucketRequest, VerifiedRegistration,
+};
+use bucketlog_proof::{
+    AnchorRecord, BatchPosition, BucketId, Digest, Operation, ProviderId, Record, RoundValue, Submission, Transaction,
+};
+
+use crate::environment::{Environment, Event, ProviderEvent};
+use crate::packet::{Envelope, Node, Packet};
+
+const STORE_ERROR: &str = "a memory store cannot fail";
+
+pub struct LedgerNode {
+    pub is_available: bool,
+    state: Ledger<MemoryStore>,
+}
+
+impl LedgerNode {
+    pub(crate) fn new(env: &mut Environment) -> Self {
+        env.schedule_event(0, Event::LedgerTick);
+        Self { is_available: true, state: Ledger::open(MemoryStore::default()).expect(STORE_ERROR) }
+    }
+
+    pub fn get_decision(&self, bucket: &BucketId) -> Option<RoundValue> {
+        self.state.view().get_bucket(bucket).expect(STORE_ERROR)?.decision
+    }
+
+    /// Returns the current incarnation of `provider`, or 0 if it is not registered.
+    pub fn get_incarnation(&self, provider: &ProviderId) -> u32 {
+        self.state.view().get_provider(provider).expect(STORE_ERROR).map_or(0, |info| info.record.incarnation)
+    }
+
+    pub(crate) fn get_history_size(&self) -> u64 {
+        self.state.view().summary.frontier.size()
+    }
+
+    pub(crate) fn read_feed(&self, provider: &ProviderId, from_index: u64) -> FeedPage {
+        self.state.view().read_feed(provider, from_index, 1024).expect(STORE_ERROR)
+    }
+
+    pub(crate) fn create_buckets(&mut self, env: &mut Environment) {
+        let owner = env.topology.owner_key.public_key();
+        let requests = env.topology.buckets.iter().zip(0..).map(|(layout, bucket_index)| {
+            Ok(VerifiedBucketRequest { owner, bucket_index, primaries: layout.primaries })
+        });
+        self.apply_command(&Command::CreateBuckets(requests.collect()), env);
+    }
+
+    /// Registers the next incarnation of `provider`, which is its own operator, and returns it.
+    pub(crate) fn register_incarnation(&mut self, provider: ProviderId, env: &mut Environment) -> u32 {
+        let previous = self.state.view().get_provider(&provider).expect(STORE_ERROR);
+        let incarnation = self.get_incarnation(&provider) + 1;
+        let registration = VerifiedRegistration {
+            provider,
+            operator: provider,
+            address: "provider:1".into(),
+            incarnation,
+            previous_record_index: previous.map(|info| info.record_index),
+        };
+        self.apply_command(&Command::RegisterProvider(registration), env);
+        incarnation
+    }
+
+    pub(crate) fn post_heartbeat(&mut self, provider: ProviderId, position: BatchPosition, env: &mut Environment) {
+        let anchor = AnchorRecord { provider, position, checkpoint_count: 0, root: Digest([0; 32]) };
+        self.apply_command(&Command::PostAnchor(anchor), env);
+    }
+
+    pub(crate) fn handle_tick(&mut self, env: &mut Environment) {
+        env.schedule_event(TICK_INTERVAL_MS * 1000, Event::LedgerTick);
+        if self.is_available {
+            self.apply_command(&Command::Tick, env);
+        }
+    }
+
+    pub(crate) fn handle_envelope(&mut self, envelope: Envelope, env: &mut Environment) {
+        if !self.is_available {
+            return;
+        }
+        let reply = match (envelope.sender, envelope.packet) {
+            (Node::Provider(sender), Packet::Submit(submission)) => {
+                let bucket = submission.value.bucket;
+                self.submit_round(sender, *submission, env);
+                self.get_decision(&bucket).map(Packet::SubmitReply)
+            }
+            (_, Packet::GetRound { request_id, bucket }) => {
+                let round = self.get_decision(&bucket).map_or(0, |value| value.round);
+                Some(Packet::GetRoundReply { request_id, round })
+            }
+            (_, packet) => unreachable!("the ledger does not serve {packet:?}"),
+        };
+        if let Some(packet) = reply {
+            env.send_envelope(Envelope { sender: Node::Ledger, recipient: envelope.sender, packet }, 0);
+        }
+    }
+
+    fn submit_round(&mut self, sender: usize, submission: Submission, env: &mut Environment) {
+        let (key, network) = (&env.topology.provider_keys[sender], &env.topology.network);
+        let transaction = Transaction::sign(Operation::SubmitRounds(vec![submission]), key, network);
+        env.verifier.insert_valid(transaction.to_signed_digest(network));
+        let command = Command::verify(&transaction, network, &env.verifier).expect("the transaction is well formed");
+        self.apply_command(&command, env);
+    }
+
+    fn apply_command(&mut self, command: &Command, env: &mut Environment) {
+        for appended in self.state.apply(command, env.get_unix_ms(0)).expect(STORE_ERROR).records {
+            env.trace_event(|| format!("ledger appends {:?}", appended.record.record));
+            if let Record::Decision(value) = &appended.record.record {
+                let proposal = env.transcript.get_proposal(value);
+                env.checker.record_decision(*proposal.unwrap_or_else(|| panic!("fork: nobody proposed {value:?}")));
+            }
+            for index in 0..env.topology.provider_keys.len() {
+                if appended.audience.contains(&env.topology.get_provider_id(index)) {
+                    let delay_us = 1 + env.random.draw_below(env.network.conditions.max_delay_us);
+                    env.schedule_event(delay_us, Event::Provider(index, ProviderEvent::Feed));
+                }
+            }
+        }
+    }
+}

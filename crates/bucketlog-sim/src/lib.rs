@@ -1,0 +1,26 @@
+//! A deterministic simulation of Bucketlog's real state machines, and a model of its voting rules.
+//!
+//! [`Cluster`] runs shards and the ledger's state machine on a simulated network, disks and clocks. [`run_seed`]
+//! drives one with random requests and faults; tests script it step by step. A failed check panics.
+
+pub mod adversary;
+pub mod checker;
+pub mod client;
+mod cluster;
+pub mod disk;
+pub mod environment;
+mod faults;
+pub mod ledger;
+pub mod network;
+pub mod packet;
+pub mod process;
+mod progress;
+pub mod provider;
+pub mod random;
+mod scenario;
+pub mod topology;
+pub mod transcript;
+
+pub use cluster::Cluster;
+pub use progress::PROGRESS_TIMEOUT_US;
+pub use scenario::{Summary, run_seed};

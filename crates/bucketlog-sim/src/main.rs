@@ -1,0 +1,82 @@
+//! Runs ranges of simulation seeds in parallel, or traces one.
+
+use std::num::NonZeroUsize;
+use std::panic;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use bucketlog_sim::{Summary, run_seed};
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Checks Bucketlog's protocol under simulated faults.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds, and prints each one that fails.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1000)]
+        seed_count: u64,
+        /// The default is the number of cores.
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+        /// Stops after this many failures.
+        #[arg(long, default_value_t = 10)]
+        max_failures: u64,
+    },
+    /// Runs one seed, and prints every packet, fault and ledger record.
+    Trace { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let is_passed = match Command::parse() {
+        Command::Run { first_seed, seed_count, threads, max_failures } => {
+            run_seeds(first_seed..first_seed.saturating_add(seed_count), get_thread_count(threads), max_failures)
+        }
+        Command::Trace { seed } => {
+            println!("{:?}", run_seed(seed, true));
+            true
+        }
+    };
+    if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn get_thread_count(threads: Option<NonZeroUsize>) -> usize {
+    threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+}
+
+/// Returns true if all seeds pass.
+fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64) -> bool {
+    // Each failure is printed with its seed instead.
+    panic::set_hook(Box::new(|_| ()));
+    let start = Instant::now();
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let (pass_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let take_seed = || seeds.lock().ok()?.next().filter(|_| failure_count.load(Ordering::Relaxed) < max_failures);
+    let run_worker = || {
+        while let Some(seed) = take_seed() {
+            match panic::catch_unwind(|| run_seed(seed, false)) {
+                Ok(summary) => {
+                    *total.lock().expect("no holder of the lock panics") += summary;
+                    pass_count.fetch_add(1, Ordering::Relaxed);
+                }
+                Err(payload) => {
+                    let message = payload.downcast_ref::<String>().map(String::as_str);
+                    let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+                    println!("seed {seed} failed: {message}");
+                    failure_count.fetch_add(1, Ordering::Relaxed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+    let (pass_count, failure_count) = (pass_count.into_inner(), failure_count.into_inner());
+    println!("{pass_count} seeds passed and {failure_count} failed in {:.1?}", start.elapsed());
+    println!("{:#?}", total.into_inner().expect("no holder of the lock panics"));
+    failure_count == 0
+}

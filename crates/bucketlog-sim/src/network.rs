@@ -1,0 +1,57 @@
+//! A network that delays, drops, duplicates and reorders packets.
+
+use std::collections::BTreeSet;
+
+use crate::packet::{Envelope, Node};
+use crate::random::Random;
+
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkConditions {
+    pub max_delay_us: u64,
+    pub loss_probability: f64,
+    pub duplicate_probability: f64,
+    /// The probability that a packet takes up to `MAX_STRAGGLER_DELAY_US`.
+    pub straggler_probability: f64,
+}
+
+pub const MAX_STRAGGLER_DELAY_US: u64 = 3_000_000;
+
+impl Default for NetworkConditions {
+    fn default() -> Self {
+        Self { max_delay_us: 2_000, loss_probability: 0.0, duplicate_probability: 0.0, straggler_probability: 0.0 }
+    }
+}
+
+type Filter = Box<dyn FnMut(&Envelope) -> bool>;
+
+#[derive(Default)]
+pub struct Network {
+    pub conditions: NetworkConditions,
+    /// The (sender, recipient) pairs whose packets are dropped.
+    pub blocked_links: BTreeSet<(Node, Node)>,
+    /// Drops the packets for which it returns false. Unlike a blocked link, providers cannot detect it.
+    pub filter: Option<Filter>,
+}
+
+impl Network {
+    pub fn is_connected(&self, first: Node, second: Node) -> bool {
+        !self.blocked_links.contains(&(first, second)) && !self.blocked_links.contains(&(second, first))
+    }
+
+    /// Returns the delay of each copy of `envelope` that arrives.
+    pub(crate) fn draw_delays(&mut self, envelope: &Envelope, random: &mut Random) -> Vec<u64> {
+        let conditions = self.conditions;
+        if self.filter.as_mut().is_some_and(|filter| !filter(envelope))
+            || self.blocked_links.contains(&(envelope.sender, envelope.recipient))
+            || random.draw_bool(conditions.loss_probability)
+        {
+            return Vec::new();
+        }
+        let copy_count = 1 + usize::from(random.draw_bool(conditions.duplicate_probability));
+        let draw_delay = |_| match random.draw_bool(conditions.straggler_probability) {
+            true => random.draw_duration(MAX_STRAGGLER_DELAY_US),
+            false => 50 + random.draw_below(conditions.max_delay_us),
+        };
+        (0..copy_count).map(draw_delay).collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! What simulated nodes send to each other.
+
+use std::fmt;
+
+use bucketlog_proof::{
+    BucketId, Checkpoint, RoundValue, SignedCheckpoint, SignedEntry, Statement, StatementSignature, Submission, Support,
+};
+use bucketlog_protocol::message::{Commit, Message, Report};
+use bucketlog_protocol::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Provider(usize),
+    Client(usize),
+    Ledger,
+}
+
+#[derive(Clone, Debug)]
+pub enum Packet {
+    Peer(Message),
+    Fetch { request_id: u64, request: FetchRequest },
+    FetchReply { request_id: u64, response: Box<FetchResponse> },
+    Append { request_id: u64, entry: SignedEntry, is_takeover: bool },
+    AppendReply { request_id: u64, reply: AppendReply },
+    /// A fresh read of a bucket's latest checkpoint.
+    Read { request_id: u64, bucket: BucketId, min_round: u64 },
+    ReadReply { request_id: u64, result: Result<Option<SignedCheckpoint>, Refusal> },
+    Submit(Box<Submission>),
+    SubmitReply(RoundValue),
+    /// Asks the ledger for a bucket's latest decided round.
+    GetRound { request_id: u64, bucket: BucketId },
+    GetRoundReply { request_id: u64, round: u64 },
+}
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub sender: Node,
+    pub recipient: Node,
+    pub packet: Packet,
+}
+
+impl Packet {
+    pub fn get_checkpoint(&self) -> Option<&SignedCheckpoint> {
+        match self {
+            Self::Peer(Message::Checkpoint(signed)) => Some(signed),
+            Self::Peer(Message::Report(report)) => report.checkpoint.as_ref(),
+            Self::FetchReply { response, .. } => response.checkpoint.as_ref(),
+            Self::AppendReply { reply: AppendReply::Saved { checkpoint, .. }, .. } => Some(checkpoint),
+            Self::ReadReply { result: Ok(checkpoint), .. } => checkpoint.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Lists every provider signature in the packet, with the statement that it claims to cover.
+    pub fn list_signatures<'a>(&'a self) -> Vec<(Statement, &'a StatementSignature)> {
+        if let Some(signed) = self.get_checkpoint() {
+            return signed.signatures.iter().map(|each| (Statement::Checkpoint(signed.checkpoint), each)).collect();
+        }
+        let expand = |value, support: &'a Support| (support.kind.to_statement(value), &support.signature);
+        match self {
+            Self::Peer(Message::Propose(offer)) => {
+                let value = offer.proposal.to_value();
+                let third_vote = offer.third_vote.iter().map(|vote| (Statement::Vote(value), vote));
+[expand(value, &offer.support)].into_iter().chain(third_vote).collect()
+            }
+            Self::Peer(Message::Support { value, support }) => vec![expand(*value, support)],
+            Self::Peer(Message::Commit(Commit { value, checkpoint, cosignature, vote, .. })) => {
+                vec![(Statement::Checkpoint(*checkpoint), cosignature), (Statement::Vote(*value), vote)]
+            }
+            Self::Peer(Message::Cosign { checkpoint, cosignature, .. }) => {
+                vec![(Statement::Checkpoint(*checkpoint), cosignature)]
+            }
+            Self::Submit(submission) => submission.supports.iter().map(|each| expand(submission.value, each)).collect(),
+            Self::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } => {
+                vec![(Statement::Vote(receipt.proposal.to_value()), &receipt.signature)]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// One line of a trace: the packet's kind and the fields that identify it.
+impl fmt::Display for Envelope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} > {:?}: ", self.sender, self.recipient)?;
+        let list_ids = |entries: &[SignedEntry]| entries.iter().map(|each| each.entry.header.id()).collect::<Vec<_>>();
+        match &self.packet {
+            Packet::Peer(Message::Propose(offer)) => {
+                write!(formatter, "Propose by {:.4} {:?}", offer.proposal.proposer, list_ids(&offer.entries))
+            }
+            Packet::Peer(Message::Support { .. }) => write!(formatter, "Support"),
+            Packet::Peer(Message::Commit(_)) => write!(formatter, "Commit"),
+            Packet::Peer(Message::Cosign { .. }) => write!(formatter, "Cosign"),
+            Packet::Peer(Message::Checkpoint(_)) => write!(formatter, "Checkpoint"),
+            Packet::Peer(Message::Forward { bucket, entries }) => {
+                write!(formatter, "Forward {bucket:.4} {:?}", list_ids(entries))
+            }
+            Packet::Peer(Message::Report(Report { bucket, incarnation, values, .. })) => {
+                write!(formatter, "Report {bucket:.4} #{incarnation} {values:?}")
+            }
+            Packet::FetchReply { request_id, response } => {
+                let entry_count = response.range.as_ref().map(|range| range.entries.len());
+                write!(formatter, "FetchReply {request_id} {entry_count:?}")
+            }
+            Packet::Append { request_id, entry, is_takeover } => {
+                let header = &entry.entry.header;
+                write!(formatter, "Append {request_id} {:.4} {:?} takeover={is_takeover}", header.bucket, header.id())
+            }
+            Packet::AppendReply { request_id, reply: AppendReply::Acknowledged(_) } => {
+                write!(formatter, "Acknowledged {request_id}")
+            }
+            Packet::AppendReply { request_id, reply: AppendReply::Saved { .. } } => {
+                write!(formatter, "Saved {request_id}")
+            }
+            Packet::ReadReply { request_id, result: Ok(_) } => write!(formatter, "ReadReply {request_id}"),
+            Packet::Submit(_) => write!(formatter, "Submit"),
+            packet => write!(formatter, "{packet:?}"),
+        }?;
+        for (statement, signature) in self.packet.list_signatures() {
+            let (kind, bucket, round, digest) = match statement {
+                Statement::Vote(value) => ("vote", value.bucket, value.round, value.proposal),
+                Statement::Yield(value) => ("yield", value.bucket, value.round, value.proposal),
+                Statement::Checkpoint(Checkpoint { bucket, round, root, .. }) => ("cosign", bucket, round, root),
+            };
+            let (signer, incarnation) = (signature.signer, signature.position.incarnation);
+            write!(formatter, " [{signer:.4}#{incarnation} {kind} {bucket:.4}/{round} {digest:.6}]")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! One run of a provider process: a real [`Shard`], and the driver that its interface requires.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketlog_proof::{BatchPosition, BucketId, ProviderId, ProviderRecord, Record};
+use bucketlog_protocol::api::read_range;
+use bucketlog_protocol::storage::JournalSequence;
+use bucketlog_protocol::{Identity, Input, LogReader, Now, Output, RequestToken, Shard, ShardConfig, Storage};
+
+use crate::disk::{JournalRecord, SharedDisk};
+use crate::environment::{Environment, Event, ProviderEvent};
+use crate::ledger::LedgerNode;
+use crate::packet::{Envelope, Node, Packet};
+use crate::provider::MachineConditions;
+
+const FETCH_TIMEOUT_US: u64 = 2_000_000;
+/// The longest that a message that is not urgent waits for other traffic.
+const MAX_HOLD_US: u64 = 25_000;
+const STORAGE_ERROR: &str = "the simulated disk returns no error";
+
+struct Fetch {
+    peer: ProviderId,
+    bucket: BucketId,
+    deadline_us: u64,
+}
+
+pub struct Process {
+    pub shard: Shard<SharedDisk>,
+    pub boot_id: u32,
+    pub(crate) received: Vec<Envelope>,
+    /// The buckets with a new checkpoint that the checker has not seen.
+    pub(crate) committed_buckets: Vec<BucketId>,
+    pub(crate) is_syncing: bool,
+    /// True once the feed has shown a later incarnation of this provider.
+    pub(crate) is_superseded: bool,
+    index: usize,
+    incarnation: u32,
+    max_queued_entries: usize,
+    disk: SharedDisk,
+    inputs: Vec<Input>,
+    connected_nodes: BTreeSet<Node>,
+    fetches: BTreeMap<u64, Fetch>,
+    fetch_count: u64,
+    /// The bucket of each read that waits for `Output::Settled`.
+    reads: BTreeMap<RequestToken, BucketId>,
+    feed_cursor: u64,
+    /// The provider record at `feed_cursor`, which blocks the feed until its journal record is durable.
+    unsynced_record: Option<(JournalSequence, ProviderRecord)>,
+    /// The durable sequence number at the shard's latest step.
+    stepped_sequence: JournalSequence,
+}
+
+impl Process {
+    pub(crate) fn start(index: usize, boot_id: u32, config: ShardConfig, disk: SharedDisk, env: &Environment) -> Self {
+        let image = &disk.0.borrow().current;
+        let incarnation = image.incarnation;
+        let key = env.topology.provider_keys[index].clone();
+        let identity = Identity { key, network: env.topology.network, incarnation, boot_id };
+        let unfinished_buckets = image
+            .buckets
+            .iter()
+            .filter(|(_, stored)| stored.state.pending.is_some() || stored.state.info.incarnation < incarnation);
+        let provider_inputs = image.providers.values().cloned().map(Input::Provider);
+        Self {
+            max_queued_entries: config.max_queued_entries,
+            shard: Shard::with_verifier(config, identity, disk.clone(), env.verifier.clone()),
+            boot_id,
+            received: Vec::new(),
+            committed_buckets: Vec::new(),
+            is_syncing: false,
+            is_superseded: false,
+            index,
+            incarnation,
+            disk: disk.clone(),
+            inputs: provider_inputs.chain(unfinished_buckets.map(|(bucket, _)| Input::Resume(*bucket))).collect(),
+            connected_nodes: BTreeSet::new(),
+            fetches: BTreeMap::new(),
+            fetch_count: u64::from(boot_id) << 32,
+            reads: BTreeMap::new(),
+            feed_cursor: image.feed_cursor,
+            unsynced_record: None,
+            stepped_sequence: 0,
+        }
+    }
+
+    pub(crate) fn get_position(&self) -> BatchPosition {
+        let journal_sequence = self.disk.get_durable_sequence();
+        BatchPosition { incarnation: self.incarnation, boot_id: self.boot_id, journal_sequence }
+    }
+
+    /// Reports changed links and expired fetches to the shard.
+    pub(crate) fn poll_links(&mut self, is_running: &[bool], can_reach_ledger: bool, env: &Environment) {
+        for peer_index in (0..is_running.len()).filter(|peer_index| *peer_index != self.index) {
+            let peer_node = Node::Provider(peer_index);
+            let own_node = Node::Provider(self.index);
+            let is_connected = is_running[peer_index] && env.network.is_connected(own_node, peer_node);
+            if self.update_link(peer_node, is_connected) {
+                self.inputs.push(Input::PeerLink { peer: env.topology.get_provider_id(peer_index), is_connected });
+            }
+        }
+        if self.update_link(Node::Ledger, can_reach_ledger) {
+            self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
+        }
+        let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
+        self.inputs.extend(expired.map(|(_, Fetch { peer, bucket, .. })| Input::Fetched { peer, bucket, response: None }));
+    }
+
+    /// Passes on the feed's records that are at least `lag_ms` old.
+    pub(crate) fn read_feed(&mut self, ledger: &LedgerNode, lag_ms: u64, env: &mut Environment) {
+        let durable_sequence = self.disk.get_durable_sequence();
+        if let Some((_, record)) = self.unsynced_record.take_if(|(sequence, _)| *sequence <= durable_sequence) {
+            self.inputs.push(Input::Provider(record));
+            self.feed_cursor += 1;
+        }
+        if self.unsynced_record.is_some() || self.feed_cursor == ledger.get_history_size() {
+            return;
+        }
+        let own_id = env.topology.get_provider_id(self.index);
+        let page = ledger.read_feed(&own_id, self.feed_cursor);
+        for item in page.records {
+            self.feed_cursor = item.index;
+            if item.time_ms + lag_ms > env.get_unix_ms(0) {
+                return;
+            }
+            match item.record {
+                Record::Bucket(record) => self.inputs.push(Input::Bucket(record)),
+                Record::Decision(value) => self.inputs.push(Input::Decision(value)),
+                // What the earlier records write precedes a provider record in the journal.
+                Record::Provider(_) if !self.inputs.is_empty() => {
+                    return env.schedule_event(1, Event::Provider(self.index, ProviderEvent::Feed));
+                }
+                Record::Provider(record) if record.provider == own_id && record.incarnation > self.incarnation => {
+                    self.is_superseded = true;
+                    return;
+                }
+                Record::Provider(record) => {
+                    let journal_record = JournalRecord::Provider { record: record.clone(), index: item.index };
+                    let sequence = self.disk.0.borrow_mut().append_record(journal_record);
+                    self.disk.request_sync(sequence);
+                    self.unsynced_record = Some((sequence, record));
+                    return;
+                }
+                record => unreachable!("a feed does not contain {record:?}"),
+            }
+        }
+        self.feed_cursor = page.next_index;
+    }
+
+    /// Steps the shard if its interface calls for that, and returns the packets to send with their hold times.
+    pub(crate) fn run_step(&mut self, conditions: MachineConditions, env: &mut Environment) -> Vec<(Envelope, u64)> {
+        let mut packets = Vec::new();
+        for envelope in std::mem::take(&mut self.received) {
+            packets.extend(self.receive_envelope(envelope, env));
+        }
+        let durable_sequence = self.disk.get_durable_sequence();
+        let is_synced = self.shard.is_waiting_for_sync() && durable_sequence > self.stepped_sequence;
+        let is_due = self.shard.get_deadline_us().is_some_and(|deadline_us| deadline_us <= env.now_us);
+        if is_synced || is_due || !self.inputs.is_empty() {
+            self.stepped_sequence = durable_sequence;
+            let now = Now { monotonic_us: env.now_us, unix_ms: env.get_unix_ms(conditions.clock_offset_ms) };
+            self.shard.step(&mut self.inputs, now).expect(STORAGE_ERROR);
+            for output in self.shard.drain_outputs().collect::<Vec<_>>() {
+                packets.extend(self.convert_output(output, env));
+            }
+            // A restart puts the entries of each bucket's own proposal back, whatever the limit.
+            let queued_count = self.shard.get_statistics().queued_entry_count;
+            let max_count = self.max_queued_entries * (1 + env.topology.buckets.len());
+            assert!(queued_count <= max_count, "unbounded state: {queued_count} queued entries");
+        }
+        self.update_journal(conditions, env);
+        let sender = Node::Provider(self.index);
+        packets.into_iter().map(|(recipient, packet, hold_us)| (Envelope { sender, recipient, packet }, hold_us)).collect()
+    }
+
+    /// Records the feed cursor, and starts a requested sync.
+    fn update_journal(&mut self, conditions: MachineConditions, env: &mut Environment) {
+        let mut disk = self.disk.0.borrow_mut();
+        if self.feed_cursor > disk.current.feed_cursor {
+            disk.append_record(JournalRecord::FeedCursor(self.feed_cursor));
+        }
+        if !self.is_syncing && disk.requested_sequence > disk.durable.sequence {
+            self.is_syncing = true;
+            let event = ProviderEvent::SyncCompleted { boot_id: self.boot_id, sequence: disk.requested_sequence };
+            let delay_us = 1 + env.random.draw_below(conditions.max_sync_delay_us);
+            env.schedule_event(delay_us, Event::Provider(self.index, event));
+        }
+    }
+
+    /// Returns true if the link's state changed.
+    fn update_link(&mut self, node: Node, is_connected: bool) -> bool {
+        if is_connected { self.connected_nodes.insert(node) } else { self.connected_nodes.remove(&node) }
+    }
+
+    /// Turns `envelope` into an input, or answers it from storage.
+    fn receive_envelope(&mut self, envelope: Envelope, env: &Environment) -> Option<(Node, Packet, u64)> {
+        let input = match (envelope.sender, envelope.packet) {
+            (Node::Provider(sender), Packet::Peer(message)) => {
+                Input::Message { sender: env.topology.get_provider_id(sender), message }
+            }
+            (sender, Packet::Fetch { request_id, request }) => {
+                let response = read_range(&self.disk, &request.bucket, request.first_sequence, u64::MAX);
+                let response = Box::new(response.expect(STORAGE_ERROR));
+                return Some((sender, Packet::FetchReply { request_id, response }, 0));
+            }
+            (_, Packet::FetchReply { request_id, response }) => {
+                let Fetch { peer, bucket, .. } = self.fetches.remove(&request_id)?;
+                Input::Fetched { peer, bucket, response: Some(response) }
+            }
+            (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
+                Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry, is_takeover }
+            }
+            (Node::Client(client), Packet::Read { request_id, bucket, min_round }) => {
+                let token = RequestToken { connection_id: client as u64, request_id };
+                self.reads.insert(token, bucket);
+                Input::Settle { token, bucket, min_round, is_fresh: true }
+            }
+            (_, Packet::SubmitReply(value)) => Input::Decision(value),
+            (_, packet) => unreachable!("a provider does not serve {packet:?}"),
+        };
+        self.inputs.push(input);
+        None
+    }
+
+    /// Returns the recipient, the packet and its hold time.
+    fn convert_output(&mut self, output: Output, env: &mut Environment) -> Option<(Node, Packet, u64)> {
+        let get_client = |token: RequestToken| Node::Client(token.connection_id as usize);
+        match output {
+            Output::Reply { token, reply } => {
+                Some((get_client(token), Packet::AppendReply { request_id: token.request_id, reply }, 0))
+            }
+            Output::Settled { token, result } => {
+                let bucket = self.reads.remove(&token)?;
+                let result = result.map(|()| self.disk.get_checkpoint(&bucket).expect(STORAGE_ERROR));
+                Some((get_client(token), Packet::ReadReply { request_id: token.request_id, result }, 0))
+            }
+            Output::Send { peer, message, is_urgent } => {
+                let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
+                Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
+            }
+            Output::Fetch { peer, request } => {
+                self.fetch_count += 1;
+                let fetch = Fetch { peer, bucket: request.bucket, deadline_us: env.now_us + FETCH_TIMEOUT_US };
+                self.fetches.insert(self.fetch_count, fetch);
+                let packet = Packet::Fetch { request_id: self.fetch_count, request };
+                Some((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0))
+            }
+            Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
+            Output::Committed { bucket } => {
+                self.committed_buckets.push(bucket);
+                None
+            }
+        }
+    }
+}

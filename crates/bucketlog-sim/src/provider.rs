@@ -1,0 +1,179 @@
+//! A provider's machine: its disk and clock, and the process that runs on them.
+
+use bucketlog_protocol::ShardConfig;
+
+use crate::disk::{Image, JournalRecord, SharedDisk};
+use crate::environment::{Environment, Event, ProviderEvent};
+use crate::ledger::LedgerNode;
+use crate::packet::{Envelope, Node};
+use crate::process::Process;
+
+const TICK_INTERVAL_US: u64 = 100_000;
+const HEARTBEAT_INTERVAL_TICKS: u64 = 10;
+
+/// Properties of a machine that faults change.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineConditions {
+    pub clock_offset_ms: i64,
+    pub max_sync_delay_us: u64,
+    /// The age that a ledger record reaches before the feed delivers it.
+    pub feed_lag_ms: u64,
+}
+
+impl Default for MachineConditions {
+    fn default() -> Self {
+        Self { clock_offset_ms: 0, max_sync_delay_us: 1_000, feed_lag_ms: 0 }
+    }
+}
+
+pub struct Provider {
+    pub disk: SharedDisk,
+    pub conditions: MachineConditions,
+    /// `None` while the machine is off or waits for the ledger to register an incarnation.
+    pub process: Option<Process>,
+    /// A paused process handles nothing, and finds its input waiting when it resumes.
+    pub is_paused: bool,
+    index: usize,
+    config: ShardConfig,
+    is_powered: bool,
+    /// True from the detection of lost disk state until the next incarnation is registered.
+    needs_incarnation: bool,
+    boot_count: u32,
+    tick_count: u64,
+    /// The shard's deadline for which a step is scheduled.
+    scheduled_step_us: Option<u64>,
+}
+
+impl Provider {
+    pub(crate) fn new(index: usize, config: ShardConfig, env: &mut Environment) -> Self {
+        let delay_us = env.random.draw_below(TICK_INTERVAL_US);
+        env.schedule_event(delay_us, Event::Provider(index, ProviderEvent::Tick));
+        Self {
+            disk: SharedDisk::default(),
+            conditions: MachineConditions::default(),
+            process: None,
+            is_paused: false,
+            index,
+            config,
+            is_powered: false,
+            needs_incarnation: true,
+            boot_count: 0,
+            tick_count: 0,
+            scheduled_step_us: None,
+        }
+    }
+
+    /// Returns a copy of what is durable now.
+    pub fn create_backup(&self) -> Image {
+        self.disk.0.borrow().durable.clone()
+    }
+
+    /// Stops the process. The disk keeps a random prefix of its unsynced records, most often none.
+    pub(crate) fn cut_power(&mut self, env: &mut Environment) {
+        (self.process, self.is_powered, self.is_paused) = (None, false, false);
+        let mut disk = self.disk.0.borrow_mut();
+        let unsynced_count = disk.current.sequence - disk.durable.sequence;
+        let kept_count = if env.random.draw_bool(0.6) { 0 } else { env.random.draw_below(unsynced_count + 1) };
+        let sequence = disk.durable.sequence + kept_count;
+        disk.complete_sync(sequence);
+        let image = disk.durable.clone();
+        disk.load_image(image);
+    }
+
+    /// Makes the next start register a new incarnation.
+    pub(crate) fn detect_disk_loss(&mut self) {
+        self.needs_incarnation = true;
+    }
+
+    pub(crate) fn power_on(&mut self, ledger: &mut LedgerNode, env: &mut Environment) {
+        self.is_powered = true;
+        if self.process.is_some() || (self.needs_incarnation && !self.can_reach_ledger(ledger, env)) {
+            return;
+        }
+        if std::mem::take(&mut self.needs_incarnation) {
+            let incarnation = ledger.register_incarnation(env.topology.get_provider_id(self.index), env);
+            let mut disk = self.disk.0.borrow_mut();
+            let sequence = disk.append_record(JournalRecord::Incarnation(incarnation));
+            disk.complete_sync(sequence);
+        }
+        self.boot_count += 1;
+        self.process = Some(Process::start(self.index, self.boot_count, self.config.clone(), self.disk.clone(), env));
+        self.schedule_step(0, env);
+    }
+
+    pub(crate) fn handle_envelope(&mut self, envelope: Envelope, env: &mut Environment) {
+        if let Some(process) = &mut self.process {
+            process.received.push(envelope);
+            let delay_us = env.random.draw_below(200);
+            self.schedule_step(delay_us, env);
+        }
+    }
+
+    /// Returns the packets to send, each with the time for which the provider holds it back.
+    /// `is_running` tells which providers answer a connection attempt.
+    pub(crate) fn handle_event(
+        &mut self,
+        event: ProviderEvent,
+        is_running: &[bool],
+        ledger: &mut LedgerNode,
+        env: &mut Environment,
+    ) -> Vec<(Envelope, u64)> {
+        match event {
+            ProviderEvent::Step => self.scheduled_step_us = self.scheduled_step_us.filter(|time| *time > env.now_us),
+            ProviderEvent::Tick => self.handle_tick(is_running, ledger, env),
+            ProviderEvent::Feed => {}
+            ProviderEvent::SyncCompleted { boot_id, sequence } => {
+                if let Some(process) = self.process.as_mut().filter(|process| process.boot_id == boot_id) {
+                    process.is_syncing = false;
+                    self.disk.0.borrow_mut().complete_sync(sequence);
+                }
+            }
+        }
+        let can_reach_ledger = self.can_reach_ledger(ledger, env);
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return Vec::new() };
+        if can_reach_ledger {
+            process.read_feed(ledger, self.conditions.feed_lag_ms, env);
+        }
+        if process.is_superseded {
+            self.cut_power(env);
+            self.detect_disk_loss();
+            self.power_on(ledger, env);
+            return Vec::new();
+        }
+        let envelopes = process.run_step(self.conditions, env);
+        if let Some(deadline_us) = process.shard.get_deadline_us() {
+            self.schedule_step(deadline_us.saturating_sub(env.now_us).max(1), env);
+        }
+        envelopes
+    }
+
+    fn handle_tick(&mut self, is_running: &[bool], ledger: &mut LedgerNode, env: &mut Environment) {
+        env.schedule_event(TICK_INTERVAL_US, Event::Provider(self.index, ProviderEvent::Tick));
+        if self.is_powered {
+            self.power_on(ledger, env);
+        }
+        let can_reach_ledger = self.can_reach_ledger(ledger, env);
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+        process.poll_links(is_running, can_reach_ledger, env);
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(HEARTBEAT_INTERVAL_TICKS) {
+            let mut disk = self.disk.0.borrow_mut();
+            disk.requested_sequence = disk.current.sequence;
+            drop(disk);
+            if can_reach_ledger {
+                ledger.post_heartbeat(env.topology.get_provider_id(self.index), process.get_position(), env);
+            }
+        }
+    }
+
+    fn can_reach_ledger(&self, ledger: &LedgerNode, env: &Environment) -> bool {
+        ledger.is_available && env.network.is_connected(Node::Provider(self.index), Node::Ledger)
+    }
+
+    fn schedule_step(&mut self, delay_us: u64, env: &mut Environment) {
+        if self.scheduled_step_us.is_none_or(|time_us| env.now_us + delay_us < time_us) {
+            self.scheduled_step_us = Some(env.now_us + delay_us);
+            env.schedule_event(delay_us, Event::Provider(self.index, ProviderEvent::Step));
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! One seeded run: random requests and faults, and then the progress checks.
+
+use std::num::NonZeroU64;
+
+use bucketlog_proof::{BucketId, WindowConfig};
+use bucketlog_protocol::ShardConfig;
+
+use crate::adversary::Adversary;
+use crate::client::{Outcome, WriteOptions};
+use crate::cluster::Cluster;
+use crate::environment::Event;
+use crate::faults::{Fault, FaultInjector};
+use crate::random::Random;
+use crate::topology::Topology;
+
+pub(crate) const CLIENT_COUNT: usize = 3;
+
+/// What happened in a run that passed. Equal seeds give equal summaries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub simulated_us: u64,
+    pub event_count: u64,
+    pub fault_count: u64,
+    pub saved_write_count: u64,
+    pub fresh_read_count: u64,
+    pub round_count: u64,
+    pub ledger_round_count: u64,
+    pub byzantine_run_count: u64,
+    pub disk_loss_run_count: u64,
+}
+
+impl std::ops::AddAssign for Summary {
+    fn add_assign(&mut self, other: Self) {
+        self.simulated_us += other.simulated_us;
+        self.event_count += other.event_count;
+        self.fault_count += other.fault_count;
+        self.saved_write_count += other.saved_write_count;
+        self.fresh_read_count += other.fresh_read_count;
+        self.round_count += other.round_count;
+        self.ledger_round_count += other.ledger_round_count;
+        self.byzantine_run_count += other.byzantine_run_count;
+        self.disk_loss_run_count += other.disk_loss_run_count;
+    }
+}
+
+/// Runs the scenario of `seed`. Panics if a check fails.
+pub fn run_seed(seed: u64, is_tracing: bool) -> Summary {
+    let mut cluster = start_cluster(Random::from_seed(seed), is_tracing);
+    let mut injector = FaultInjector::default();
+    let fault_count = run_faults(&mut cluster, &mut injector);
+    check_recovery(&mut cluster, &mut injector);
+
+    let count_outcomes = |is_counted: fn(Outcome) -> bool| {
+        cluster.clients.requests.iter().filter(|request| request.outcome.is_some_and(is_counted)).count() as u64
+    };
+    let histories = cluster.env.topology.buckets.iter().map(|layout| cluster.env.checker.get_history(&layout.id));
+    Summary {
+        simulated_us: cluster.env.now_us,
+        event_count: cluster.env.get_event_count(),
+        fault_count,
+        saved_write_count: count_outcomes(|outcome| matches!(outcome, Outcome::Saved { .. })),
+        fresh_read_count: count_outcomes(|outcome| matches!(outcome, Outcome::Read { .. })),
+        round_count: histories.clone().map(|history| history.checkpoints.len() as u64).sum(),
+        ledger_round_count: histories.map(|history| history.decisions.len() as u64).sum(),
+        byzantine_run_count: cluster.adversary.is_some().into(),
+        disk_loss_run_count: injector.has_lost_disk().into(),
+    }
+}
+
+fn start_cluster(mut random: Random, is_tracing: bool) -> Cluster {
+    let provider_count = random.draw_value(&[3, 3, 4, 5]);
+    let bucket_count = random.draw_value(&[1, 1, 2, 4]);
+    let draw_members = |_| {
+        let mut indexes: Vec<usize> = (0..provider_count).collect();
+        random.shuffle_items(&mut indexes);
+        [indexes[0], indexes[1], indexes[2]]
+    };
+    let memberships: Vec<_> = (0..bucket_count).map(draw_members).collect();
+    let length_ms = NonZeroU64::new(random.draw_value(&[50, 700, 60_000])).expect("the length is positive");
+    let window = WindowConfig { length_ms, is_aligned: random.draw_bool(0.5) };
+    let config = ShardConfig {
+        window,
+        cached_bucket_count: random.draw_value(&[0, 1, 4096]),
+        max_queued_entries: random.draw_value(&[16, 8192, 8192]),
+        max_catch_up_count: random.draw_value(&[1, 128]),
+        ..ShardConfig::default()
+    };
+    let adversary = random.draw_bool(0.5).then(|| Adversary::draw(memberships[0][0], &mut random));
+    let mut cluster = Cluster::start(Topology::new(provider_count, &memberships, window), config.clone(), random);
+    cluster.env.is_tracing = is_tracing;
+    cluster.env.trace_event(|| format!("{config:?}\n{:?}\n{adversary:?}", cluster.env.topology.buckets));
+    cluster.env.schedule_event(0, Event::Attack { is_periodic: true });
+    cluster.adversary = adversary;
+    cluster
+}
+
+/// Interleaves requests with a random subset of the faults. Returns the number of faults.
+fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector) -> u64 {
+    let random = &mut cluster.env.random;
+    let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| random.draw_bool(0.4)).collect();
+    if faults.contains(&Fault::LoseDisk) {
+        faults.extend([Fault::LoseDisk; 2]);
+    }
+    let fault_probability = random.draw_value(&[0.1, 0.25, 0.5]);
+    let max_gap_us = random.draw_value(&[50_000, 500_000, 2_000_000]);
+    let mut fault_count = 0;
+    for _ in 0..random.draw_value(&[20, 60, 120]) {
+        if !cluster.env.random.draw_bool(fault_probability) {
+            start_request(cluster);
+        } else if cluster.env.random.draw_bool(0.5) {
+            injector.repair_fault(cluster);
+            injector.create_backup(cluster);
+        } else if let Some(fault) = cluster.env.random.choose_item(&faults) {
+            injector.inject_fault(*fault, cluster);
+            fault_count += 1;
+        }
+        let gap_us = cluster.env.random.draw_duration(max_gap_us);
+        cluster.run_for(gap_us);
+    }
+    fault_count
+}
+
+fn start_request(cluster: &mut Cluster) {
+    let topology = cluster.env.topology.clone();
+    let random = &mut cluster.env.random;
+    let layout = random.draw_value(&topology.buckets);
+    let (bucket, client, flag) = (layout.id, random.draw_index(CLIENT_COUNT), random.draw_bool(0.7));
+    let options = WriteOptions {
+        client,
+        first_provider: random.draw_bool(0.3).then(|| random.draw_value(&layout.members)),
+        is_receipt_final: random.draw_bool(0.15),
+        clock_offset_ms: random.draw_value(&[0, 0, 500, 3_600_000]),
+    };
+    let entry = match random.draw_index(20) {
+        0..4 => {
+            cluster.start_read(client, bucket, flag);
+            return;
+        }
+        4..6 => cluster.create_policy_entry(bucket, flag),
+        6..9 => cluster.create_guest_entry(bucket),
+        // A second device retries a write, which may be saved or in flight.
+        9..11 => {
+            let index = random.draw_index(cluster.clients.requests.len());
+            let Some(entry) = cluster.clients.requests.get(index).and_then(|request| request.get_entry()) else { return };
+            cluster.start_write(entry.clone(), WriteOptions { first_provider: None, ..options });
+            return;
+        }
+        _ => cluster.create_entry(bucket),
+    };
+    cluster.start_write(entry, options);
+}
+
+/// Ends the faults and requires progress. The adversary stays active; without one, a provider may stay down.
+fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
+    injector.repair_all_faults(cluster);
+    let topology = cluster.env.topology.clone();
+    let adversary_index = cluster.adversary.as_ref().map(|adversary| adversary.index);
+    let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4);
+    if is_provider_lost {
+        let any_provider = cluster.env.random.draw_index(cluster.providers.len());
+        let provider = injector.find_recovering_provider(cluster).unwrap_or(any_provider);
+        cluster.cut_power(provider);
+    }
+    // A cheating primary and one that lost its disk are two faults, under which only safety is promised.
+    let has_two_faults =
+        |members: [usize; 3]| injector.has_lost_disk() && adversary_index.is_some_and(|index| members.contains(&index));
+    let layouts = topology.buckets.iter().filter(|layout| !has_two_faults(layout.members));
+    let buckets: Vec<BucketId> = layouts.map(|layout| layout.id).collect();
+    cluster.env.trace_event(|| "faults end".into());
+    cluster.run_for(if buckets.len() < topology.buckets.len() { 5_000_000 } else { 0 });
+    cluster.check_progress(&buckets);
+    if adversary_index.is_none() && !is_provider_lost {
+        cluster.check_quiescence();
+    }
+}

@@ -1,0 +1,61 @@
+//! The keys, providers and buckets of one simulated network.
+
+use bucketlog_proof::{BucketId, Genesis, LedgerNode, NetworkId, Primaries, ProviderId, SigningKey, WindowConfig};
+
+pub struct Topology {
+    pub genesis: Genesis,
+    pub network: NetworkId,
+    pub provider_keys: Vec<SigningKey>,
+    /// Owns every bucket.
+    pub owner_key: SigningKey,
+    /// May write a bucket only while the bucket's policy lists it.
+    pub guest_key: SigningKey,
+    pub buckets: Vec<BucketLayout>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct BucketLayout {
+    pub id: BucketId,
+    /// The indexes of the providers in `primaries`.
+    pub members: [usize; 3],
+    pub primaries: Primaries,
+}
+
+impl Topology {
+    /// Creates one bucket for each element of `memberships`.
+    pub fn new(provider_count: usize, memberships: &[[usize; 3]], window: WindowConfig) -> Self {
+        let node = LedgerNode { key: derive_key("ledger", 0).public_key(), address: "ledger:1".into() };
+        let genesis = Genesis { ledger_nodes: vec![node], window };
+        let provider_keys: Vec<_> = (0..provider_count).map(|index| derive_key("provider", index)).collect();
+        let owner_key = derive_key("owner", 0);
+        let create_layout = |(members, bucket_index): (&[usize; 3], u32)| BucketLayout {
+            id: BucketId::derive(&owner_key.public_key(), bucket_index),
+            members: *members,
+            primaries: Primaries(members.map(|index| provider_keys[index].public_key())),
+        };
+        let buckets = memberships.iter().zip(0..).map(create_layout).collect();
+        let guest_key = derive_key("guest", 0);
+        Self { network: genesis.network_id(), genesis, provider_keys, owner_key, guest_key, buckets }
+    }
+
+    pub fn get_provider_id(&self, index: usize) -> ProviderId {
+        self.provider_keys[index].public_key()
+    }
+
+    pub fn get_provider_index(&self, provider: &ProviderId) -> usize {
+        self.provider_keys.iter().position(|key| key.public_key() == *provider).expect("the provider exists")
+    }
+
+    pub fn get_bucket(&self, bucket: &BucketId) -> &BucketLayout {
+        self.buckets.iter().find(|layout| layout.id == *bucket).expect("the bucket exists")
+    }
+
+    /// Lists the buckets of which provider `index` is a primary.
+    pub fn list_buckets(&self, index: usize) -> impl Iterator<Item = &BucketLayout> {
+        self.buckets.iter().filter(move |layout| layout.members.contains(&index))
+    }
+}
+
+pub fn derive_key(role: &str, index: usize) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(format!("{role}/{index}").as_bytes()).as_bytes())
+}
