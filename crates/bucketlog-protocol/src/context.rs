@@ -1,5 +1,7 @@
 //! The state that all buckets of a shard share.
 
+use std::sync::Arc;
+
 use bucketlog_proof::{CachingVerifier, ProviderId, Statement, StatementSignature, VerifyError};
 
 use crate::api::{AppendReply, Refusal};
@@ -7,8 +9,6 @@ use crate::peers::PeerTable;
 use crate::storage::JournalSequence;
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
 
-/// Covers the signatures of the largest round and of one preloaded batch.
-const CACHED_SIGNATURE_COUNT: usize = 8192;
 const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
 
 /// Why a handler stopped.
@@ -45,7 +45,7 @@ pub(crate) struct Context<S> {
     pub config: ShardConfig,
     pub identity: Identity,
     pub storage: S,
-    pub verifier: CachingVerifier,
+    pub verifier: Arc<CachingVerifier>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub now: Now,
@@ -59,12 +59,12 @@ pub(crate) struct Context<S> {
 }
 
 impl<S: Storage> Context<S> {
-    pub fn new(config: ShardConfig, identity: Identity, storage: S) -> Self {
+    pub fn new(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
         Self {
             config,
             identity,
             storage,
-            verifier: CachingVerifier::new(CACHED_SIGNATURE_COUNT),
+            verifier,
             peers: PeerTable::default(),
             is_ledger_connected: false,
             now: Now { monotonic_us: 0, unix_ms: 0 },
@@ -99,7 +99,7 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
-        signature.verify(statement, &self.identity.network, &self.verifier)
+        signature.verify(statement, &self.identity.network, &*self.verifier)
     }
 
     /// Counts and drops a peer's invalid message, and passes a storage error on.

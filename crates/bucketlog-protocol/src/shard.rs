@@ -1,8 +1,9 @@
 //! A set of buckets that one thread drives.
 
+use std::sync::Arc;
 use std::vec::Drain;
 
-use bucketlog_proof::{BatchPosition, BucketId, BucketRecord, SignedDigest, Statement, StatementSignature};
+use bucketlog_proof::{BatchPosition, BucketId, BucketRecord, CachingVerifier, SignedDigest, Statement, StatementSignature};
 
 use crate::api::Refusal;
 use crate::bucket::Bucket;
@@ -13,6 +14,8 @@ use crate::{Identity, Input, Message, Now, Output, ShardConfig, Storage, Storage
 
 /// Inputs are handled in groups whose signatures, about this many, are verified as one batch.
 const PRELOAD_SIGNATURE_COUNT: usize = 1024;
+/// Covers the signatures of the largest round and of one preloaded batch.
+const CACHED_SIGNATURE_COUNT: usize = 8192;
 
 /// Counters since the shard's creation, and current queue sizes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,7 +41,13 @@ pub struct Shard<S> {
 
 impl<S: Storage> Shard<S> {
     pub fn new(config: ShardConfig, identity: Identity, storage: S) -> Self {
-        Self { context: Context::new(config, identity, storage), table: BucketTable::default(), signatures: Vec::new() }
+        Self::with_verifier(config, identity, storage, Arc::new(CachingVerifier::new(CACHED_SIGNATURE_COUNT)))
+    }
+
+    /// Like `new`, but with a cache of valid signatures that the shard shares with others.
+    pub fn with_verifier(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
+        let context = Context::new(config, identity, storage, verifier);
+        Self { context, table: BucketTable::default(), signatures: Vec::new() }
     }
 
     /// Drains `inputs`, fires due timers, and signs every statement whose records are durable.
@@ -190,6 +199,10 @@ impl<S: Storage> Shard<S> {
         let position = BatchPosition { incarnation: *incarnation, boot_id: *boot_id, journal_sequence };
         let signatures = StatementSignature::sign_statements(statements.iter(), key, network, position);
         context.statistics.signed_batch_count += 1;
+        // Peers return this signature in checkpoints.
+        if let Ok(signed) = signatures[0].to_signed_digest(&statements[0], network) {
+            context.verifier.insert_valid(signed);
+        }
         for (statement, signature) in statements.into_iter().zip(signatures) {
             self.table.visit(context, get_bucket(&statement), |bucket, context| {
                 bucket.handle_signed(context, statement, signature);

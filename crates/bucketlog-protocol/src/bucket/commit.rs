@@ -36,7 +36,7 @@ impl Bucket {
         signed: SignedCheckpoint,
     ) -> Result<VerifiedCheckpoint, VerifyError> {
         check_field("epoch", self.info.record.epoch, signed.checkpoint.epoch)?;
-        signed.verify(&context.identity.network, &self.id(), &self.info.record.primaries, &context.verifier)
+        signed.verify(&context.identity.network, &self.id(), &self.info.record.primaries, &*context.verifier)
     }
 
     /// Returns the highest checkpoint that this primary knows.
