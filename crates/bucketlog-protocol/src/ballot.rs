@@ -19,9 +19,9 @@ pub enum Ballot<V> {
     Proposed { value: V, has_cosigned: bool, has_yielded: bool },
     /// The first vote is for another primary's proposal. `incarnations` are those that were known at the time.
     Followed { value: V, incarnations: [u32; 3] },
-    /// The primary casts no first vote. After a loss of disk state, `reports` holds the values that each peer
+    /// The primary casts no first vote. After a loss of disk state, `reports` holds the first vote that each peer
     /// reported, since an earlier incarnation may have helped to decide one of them.
-    Abstained { reports: [Vec<V>; 3] },
+    Abstained { reports: [Option<V>; 3] },
 }
 
 /// The verified statements that a primary holds for one value. Arrays are indexed by primary.
@@ -58,25 +58,23 @@ pub fn get_third_index(first: usize, second: usize) -> usize {
     3 - first - second
 }
 
-impl<V: Copy + Ord> Ballot<V> {
-    /// Returns the ballot of a primary that lost disk state, from the values that each peer reported.
-    pub fn recover(reports: [Vec<V>; 3]) -> Self {
-        if reports.iter().all(Vec::is_empty) { Self::Open } else { Self::Abstained { reports } }
+impl<V: Copy + Eq> Ballot<V> {
+    /// Returns the ballot of a primary that lost disk state, from the first vote that each peer reported.
+    pub fn recover(reports: [Option<V>; 3]) -> Self {
+        if reports == [None; 3] { Self::Open } else { Self::Abstained { reports } }
     }
 
-    /// Lists the values to report to a recovering peer. Two different values already rule out every yield.
-    pub fn list_reported_values(&self) -> Vec<V> {
+    /// Returns the value to report to a recovering peer.
+    pub fn get_first_vote(&self) -> Option<V> {
         match self {
-            Self::Open => Vec::new(),
-            Self::Proposed { value, .. } | Self::Followed { value, .. } => vec![*value],
-            Self::Abstained { reports } => {
-                let mut values = reports.concat();
-                values.sort_unstable();
-                values.dedup();
-                values.truncate(2);
-                values
-            }
+            Self::Proposed { value, .. } | Self::Followed { value, .. } => Some(*value),
+            Self::Open | Self::Abstained { .. } => None,
         }
+    }
+
+    /// Returns true if an earlier incarnation may have cast a first vote that decided the round.
+    pub fn is_uncertain(&self) -> bool {
+        matches!(self, Self::Abstained { reports } if *reports != [None; 3])
     }
 
     /// Casts the first vote for the primary's own proposal. Returns false if the ballot is not open.
@@ -101,7 +99,7 @@ impl<V: Copy + Ord> Ballot<V> {
                     *self = Self::Followed { value: tally.value, incarnations: tally.incarnations };
                     return Some(SupportKind::Vote);
                 }
-                *self = Self::Abstained { reports: Default::default() };
+                *self = Self::Abstained { reports: [None; 3] };
                 true
             }
             Self::Proposed { value, .. } | Self::Followed { value, .. } if *value == tally.value => {
@@ -117,8 +115,8 @@ impl<V: Copy + Ord> Ballot<V> {
             }
             // Either the supporting peer is honest, or the other one is and reported no other value.
             Self::Abstained { reports } => peers.iter().any(|&peer| {
-                let other_values = &reports[get_third_index(tally.own_index, peer)];
-                tally.has_current_support(peer) && other_values.iter().all(|value| *value == tally.value)
+                let other_vote = reports[get_third_index(tally.own_index, peer)];
+                tally.has_current_support(peer) && other_vote.is_none_or(|value| value == tally.value)
             }),
         };
         may_yield.then_some(SupportKind::Yield)

@@ -49,9 +49,9 @@ pub struct Report {
     pub incarnation: u32,
     /// The highest checkpoint that the sender knows.
     pub checkpoint: Option<SignedCheckpoint>,
-    /// The values that the sender may have cast a first vote for in the next round.
-    pub values: Vec<RoundValue>,
-    /// True if the sender has lost disk state too.
+    /// The first vote of the sender's current incarnation in the next round.
+    pub vote: Option<RoundValue>,
+    /// True if the sender has lost disk state too, and cannot tell how it voted in the next round.
     pub is_recovering: bool,
 }
 

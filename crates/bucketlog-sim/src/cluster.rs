@@ -179,20 +179,19 @@ impl Cluster {
         let is_running: Vec<bool> = self.providers.iter().map(|provider| provider.process.is_some()).collect();
         let (provider, env) = (&mut self.providers[index], &mut self.env);
         let envelopes = provider.handle_event(event, &is_running, &mut self.ledger, env);
-        let committed = provider.process.as_mut().map(|process| std::mem::take(&mut process.committed_buckets));
         let adversary = self.adversary.as_ref().filter(|adversary| adversary.index == index);
-        let disk = provider.disk.0.borrow();
+        let (provider_id, mut disk) = (env.topology.get_provider_id(index), provider.disk.0.borrow_mut());
+        for signed in std::mem::take(&mut disk.new_checkpoints).into_iter().filter(|_| adversary.is_none()) {
+            env.checker.check_stored_checkpoint(provider_id, signed, &disk, &env.transcript);
+        }
         for (mut envelope, hold_us) in envelopes {
             env.transcript.record_proposal(&envelope.packet);
             match adversary {
                 Some(adversary) if !adversary.tamper_with_envelope(&mut envelope, env) => continue,
                 Some(_) => {}
-                None => env.checker.check_packet(env.topology.get_provider_id(index), &envelope.packet, &disk, &env.transcript),
+                None => env.checker.check_packet(provider_id, &envelope.packet, &disk, &env.transcript),
             }
             env.send_envelope(envelope, hold_us);
-        }
-        for bucket in committed.iter().flatten().filter(|_| adversary.is_none()) {
-            env.checker.check_stored_log(bucket, &disk.current);
         }
     }
 }

@@ -132,6 +132,8 @@ pub struct Disk {
     pub is_full: bool,
     /// The highest sequence number passed to `request_sync`.
     pub requested_sequence: JournalSequence,
+    /// The checkpoints that were written since the checker last took them.
+    pub new_checkpoints: Vec<SignedCheckpoint>,
     unsynced: VecDeque<JournalRecord>,
 }
 
@@ -230,6 +232,7 @@ impl Storage for SharedDisk {
             }
         };
         let (checkpoint, pending) = (update.checkpoint.cloned(), update.pending.cloned());
+        self.0.borrow_mut().new_checkpoints.extend(checkpoint.clone());
         let update = Update { info: update.info.clone(), entries, checkpoint, pending };
         Ok(self.0.borrow_mut().append_record(JournalRecord::Update(Rc::new(update))))
     }

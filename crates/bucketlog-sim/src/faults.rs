@@ -1,6 +1,6 @@
 //! Random faults that stay within the fault model: each bucket has at most one primary that lost disk state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::BucketId;
 
@@ -67,6 +67,8 @@ pub(crate) struct FaultInjector {
     active_faults: Vec<(Fault, usize)>,
     backups: Vec<(usize, Image)>,
     disk_loss: Option<DiskLoss>,
+    /// The earlier losses, whose providers hold all data again but may still abstain from a round.
+    earlier_losses: Vec<DiskLoss>,
 }
 
 impl FaultInjector {
@@ -154,8 +156,23 @@ impl FaultInjector {
         self.disk_loss.is_some()
     }
 
+    /// Lists the providers that count as faulty: one that is recovering, and those that have resumed voting but are
+    /// still in the round that was open at the time.
+    pub fn list_faulty_providers(&mut self, cluster: &Cluster) -> BTreeSet<usize> {
+        let recovering_provider = self.find_recovering_provider(cluster);
+        let is_in_open_round = |loss: &&DiskLoss| {
+            let image = &cluster.providers[loss.provider].disk.0.borrow().durable;
+            loss.decided_rounds.iter().flatten().any(|(bucket, round)| {
+                let state = image.buckets.get(bucket).map(|stored| &stored.state);
+                state.is_none_or(|state| state.checkpoint.round <= *round && state.pending.is_some())
+            })
+        };
+        let losses = self.earlier_losses.iter().chain(&self.disk_loss);
+        losses.filter(is_in_open_round).map(|loss| loss.provider).chain(recovering_provider).collect()
+    }
+
     /// Returns the provider that lost disk state, until it durably holds all that was decided before it recovered.
-    pub fn find_recovering_provider(&mut self, cluster: &Cluster) -> Option<usize> {
+    fn find_recovering_provider(&mut self, cluster: &Cluster) -> Option<usize> {
         let loss = self.disk_loss.as_mut()?;
         let (topology, disk) = (&cluster.env.topology, cluster.providers[loss.provider].disk.0.borrow());
         let image = &disk.durable;
@@ -180,7 +197,8 @@ impl FaultInjector {
         // Until it is detected, a rollback is a Byzantine fault, and the model allows only one of those.
         let is_detected = image.incarnation == 0 || cluster.adversary.is_some() || random.draw_bool(0.5);
         let incarnation = cluster.ledger.get_incarnation(&cluster.env.topology.get_provider_id(provider));
-        self.disk_loss = Some(DiskLoss { provider, incarnation, is_detected, decided_rounds: None });
+        let loss = DiskLoss { provider, incarnation, is_detected, decided_rounds: None };
+        self.earlier_losses.extend(self.disk_loss.replace(loss));
         cluster.replace_disk(provider, image, is_detected);
         cluster.power_on(provider);
         provider

@@ -95,8 +95,8 @@ impl fmt::Display for Envelope {
             Packet::Peer(Message::Forward { bucket, entries }) => {
                 write!(formatter, "Forward {bucket:.4} {:?}", list_ids(entries))
             }
-            Packet::Peer(Message::Report(Report { bucket, incarnation, values, .. })) => {
-                write!(formatter, "Report {bucket:.4} #{incarnation} {values:?}")
+            Packet::Peer(Message::Report(Report { bucket, incarnation, vote, .. })) => {
+                write!(formatter, "Report {bucket:.4} #{incarnation} {vote:?}")
             }
             Packet::FetchReply { request_id, response } => {
                 let entry_count = response.range.as_ref().map(|range| range.entries.len());

@@ -28,8 +28,6 @@ pub struct Process {
     pub shard: Shard<SharedDisk>,
     pub boot_id: u32,
     pub(crate) received: Vec<Envelope>,
-    /// The buckets with a new checkpoint that the checker has not seen.
-    pub(crate) committed_buckets: Vec<BucketId>,
     pub(crate) is_syncing: bool,
     /// True once the feed has shown a later incarnation of this provider.
     pub(crate) is_superseded: bool,
@@ -66,7 +64,6 @@ impl Process {
             shard: Shard::with_verifier(config, identity, disk.clone(), env.verifier.clone()),
             boot_id,
             received: Vec::new(),
-            committed_buckets: Vec::new(),
             is_syncing: false,
             is_superseded: false,
             index,
@@ -90,9 +87,10 @@ impl Process {
 
     /// Reports changed links and expired fetches to the shard.
     pub(crate) fn poll_links(&mut self, is_running: &[bool], can_reach_ledger: bool, env: &Environment) {
-        for peer_index in (0..is_running.len()).filter(|peer_index| *peer_index != self.index) {
+        let own_index = self.index;
+        for peer_index in (0..is_running.len()).filter(|peer_index| *peer_index != own_index) {
             let peer_node = Node::Provider(peer_index);
-            let own_node = Node::Provider(self.index);
+            let own_node = Node::Provider(own_index);
             let is_connected = is_running[peer_index] && env.network.is_connected(own_node, peer_node);
             if self.update_link(peer_node, is_connected) {
                 self.inputs.push(Input::PeerLink { peer: env.topology.get_provider_id(peer_index), is_connected });
@@ -245,10 +243,7 @@ impl Process {
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0))
             }
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
-            Output::Committed { bucket } => {
-                self.committed_buckets.push(bucket);
-                None
-            }
+            Output::Committed { .. } => None,
         }
     }
 }

@@ -155,11 +155,11 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     injector.repair_all_faults(cluster);
     let topology = cluster.env.topology.clone();
     let adversary_index = cluster.adversary.as_ref().map(|adversary| adversary.index);
-    let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4);
+    let faulty_providers = injector.list_faulty_providers(cluster);
+    let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4) && faulty_providers.len() < 2;
     if is_provider_lost {
         let any_provider = cluster.env.random.draw_index(cluster.providers.len());
-        let provider = injector.find_recovering_provider(cluster).unwrap_or(any_provider);
-        cluster.cut_power(provider);
+        cluster.cut_power(faulty_providers.first().copied().unwrap_or(any_provider));
     }
     // A cheating primary and one that lost its disk are two faults, under which only safety is promised.
     let has_two_faults =

@@ -4,7 +4,6 @@
 //! then in the ledger's feed, or in the report of each honest peer.
 
 use bucketlog_proof::RoundValue;
-use bucketlog_proof::error::check_limit;
 
 use super::Bucket;
 use super::persistence::Change;
@@ -26,13 +25,14 @@ impl Bucket {
             return Ok(());
         }
         let (bucket, epoch, round) = (self.id(), self.info.record.epoch, self.get_next_round());
-        let proposals = self.round.iter().flat_map(|round| round.ballot.list_reported_values());
+        // The ballot on an old disk is void. Reporting it could leave two recovering primaries unable to yield.
+        let ballot = self.round.as_ref().filter(|_| !self.is_recovering(context)).map(|round| &round.ballot);
         let report = Report {
             bucket,
             incarnation,
             checkpoint: self.get_highest_checkpoint(context)?,
-            values: proposals.map(|proposal| RoundValue { bucket, epoch, round, proposal }).collect(),
-            is_recovering: self.is_recovering(context),
+            vote: ballot.and_then(Ballot::get_first_vote).map(|proposal| RoundValue { bucket, epoch, round, proposal }),
+            is_recovering: self.is_recovering(context) || ballot.is_some_and(Ballot::is_uncertain),
         };
         context.send_message(self.get_primary(sender_index), Message::Report(report), true);
         Ok(())
@@ -47,7 +47,6 @@ impl Bucket {
         if !self.is_recovering(context) || report.incarnation != context.identity.incarnation {
             return Ok(());
         }
-        check_limit("reported value count", report.values.len(), 2)?;
         if let Some(signed) = report.checkpoint.take() {
             self.handle_checkpoint(context, signed)?;
         }
@@ -69,8 +68,7 @@ impl Bucket {
             return Ok(());
         }
         let ballot = Ballot::recover(catch_up.reports.each_ref().map(|report| {
-            let values = report.iter().flat_map(|report| &report.values);
-            values.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal).collect()
+            report.as_ref()?.vote.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal)
         }));
         // The ledger may have decided a candidate that survived on this disk, so those are kept.
         let mut candidates = self.round.take().map_or_else(Vec::new, |round| round.candidates);

@@ -1,7 +1,7 @@
 //! The actions that the Byzantine provider takes on its own initiative.
 
 use bucketlog_proof::{
-    Digest, EntryKind, Policy, RoundValue, SignedCheckpoint, SignedEntry, Statement, SupportKind, encode,
+    Digest, EntryKind, Policy, SignedCheckpoint, SignedEntry, Statement, SupportKind, encode,
 };
 use bucketlog_protocol::Message;
 use bucketlog_protocol::message::Report;
@@ -126,17 +126,16 @@ impl Forger<'_> {
     }
 
     pub(super) fn send_false_report(&mut self, recipient: usize) {
-        let value_count = self.env.random.draw_index(3);
-        let mut values: Vec<RoundValue> =
-            (0..value_count).filter_map(|_| Some(self.choose_candidate()?.proposal.to_value())).collect();
-        if self.env.random.draw_bool(0.3) {
-            values.push(self.create_valid_candidate().proposal.to_value());
-        }
+        let candidate = match self.env.random.draw_index(4) {
+            0 => self.choose_candidate(),
+            1 => Some(self.create_valid_candidate()),
+            _ => None,
+        };
         let report = Report {
             bucket: self.bucket,
             incarnation: self.ledger.get_incarnation(&self.env.topology.get_provider_id(recipient)),
             checkpoint: self.choose_checkpoint(),
-            values,
+            vote: candidate.map(|candidate| candidate.proposal.to_value()),
             is_recovering: self.env.random.draw_bool(0.2),
         };
         self.send_message(recipient, Message::Report(report));

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, Statement, StatementSignature,
+    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, SignedCheckpoint, Statement, StatementSignature,
 };
+use bucketlog_protocol::Message;
 use foldhash::{HashMap, HashSet};
 
 pub use self::history::{History, compute_log_root};
@@ -75,9 +76,19 @@ impl Checker {
         }
     }
 
-    /// Checks the log that an honest provider has stored for `bucket`.
-    pub(crate) fn check_stored_log(&self, bucket: &BucketId, image: &Image) {
-        self.get_history(bucket).check_prefix(image.buckets[bucket].entries.iter().map(|stored| &stored.entry));
+    /// Checks a checkpoint that the honest provider `holder` has stored, and so may send, and the log below it.
+    pub(crate) fn check_stored_checkpoint(
+        &mut self,
+        holder: ProviderId,
+        signed: SignedCheckpoint,
+        disk: &Disk,
+        transcript: &Transcript,
+    ) {
+        let checkpoint = signed.checkpoint;
+        self.check_packet(holder, &Packet::Peer(Message::Checkpoint(signed)), disk, transcript);
+        self.check_verified_checkpoint(&checkpoint);
+        let log = disk.current.buckets[&checkpoint.bucket].entries.iter().map(|stored| &stored.entry);
+        self.get_history(&checkpoint.bucket).check_prefix(log);
     }
 
     /// Checks a saved reply that a client has verified.
@@ -99,7 +110,7 @@ impl Checker {
 
     fn check_verified_checkpoint(&self, checkpoint: &Checkpoint) {
         let expected = self.get_history(&checkpoint.bucket).checkpoints.get(&checkpoint.round);
-        assert!(expected == Some(checkpoint), "fork: a client verified {checkpoint:?}, expected {expected:?}");
+        assert!(expected == Some(checkpoint), "fork: {checkpoint:?} was accepted, expected {expected:?}");
     }
 
     fn get_history_mut(&mut self, bucket: &BucketId) -> &mut History {

@@ -1,0 +1,22 @@
+//! The fixed subset of seeds that runs with the other tests.
+
+use bucketlog_sim::{Summary, run_seed};
+
+#[test]
+fn first_seeds_pass_and_cover_each_fault_class() {
+    let mut total = Summary::default();
+    for seed in 0..400 {
+        println!("seed {seed}");
+        total += run_seed(seed, false);
+    }
+    assert!(total.byzantine_run_count > 100 && total.disk_loss_run_count > 50, "{total:?}");
+    assert!(total.saved_write_count > 4000 && total.fresh_read_count > 1000, "{total:?}");
+    assert!(total.ledger_round_count > 1000 && total.round_count - total.ledger_round_count > 1000, "{total:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 1000..1040 {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
+    }
+}
