@@ -11,6 +11,7 @@ pub mod disk;
 pub mod environment;
 mod faults;
 pub mod ledger;
+pub mod model;
 pub mod network;
 pub mod packet;
 pub mod process;

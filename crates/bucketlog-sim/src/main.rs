@@ -1,4 +1,4 @@
-//! Runs ranges of simulation seeds in parallel, or traces one.
+//! Runs ranges of simulation seeds in parallel, traces one, or checks the model.
 
 use std::num::NonZeroUsize;
 use std::panic;
@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use bucketlog_sim::model::RoundModel;
 use bucketlog_sim::{Summary, run_seed};
 use clap::Parser;
 
@@ -31,6 +32,15 @@ enum Command {
     },
     /// Runs one seed, and prints every packet, fault and ledger record.
     Trace { seed: u64 },
+    /// Explores every state of the model of the voting rules.
+    Model {
+        /// Runs only the small models of the test suite.
+        #[arg(long)]
+        quick: bool,
+        /// The default is the number of cores.
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -42,12 +52,27 @@ fn main() -> ExitCode {
             println!("{:?}", run_seed(seed, true));
             true
         }
+        Command::Model { quick, threads } => {
+            let models = if quick { &RoundModel::QUICK[..] } else { &RoundModel::FULL[..] };
+            models.iter().all(|model| check_model(*model, get_thread_count(threads)))
+        }
     };
     if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn get_thread_count(threads: Option<NonZeroUsize>) -> usize {
     threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+}
+
+/// Returns true if all properties hold.
+fn check_model(model: RoundModel, thread_count: usize) -> bool {
+    let start = Instant::now();
+    let result = model.check_states(thread_count);
+    match &result {
+        Ok(state_count) => println!("{model:?} passed: {state_count} states in {:.1?}", start.elapsed()),
+        Err(violation) => println!("{model:?} failed: {violation}"),
+    }
+    result.is_ok()
 }
 
 /// Returns true if all seeds pass.

@@ -1,0 +1,123 @@
+//! An exhaustive model of one bucket's rounds, checked with stateright.
+//!
+//! The voting rules are the protocol's own [`bucketlog_protocol::ballot::Ballot`]. The ledger, catch-up and the
+//! exchange of reports are abstractions, whose real code the simulator checks. The Byzantine primary has signed every
+//! possible statement. Blobs, timeouts and epochs are not modeled.
+
+mod state;
+mod steps;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::state::{MAX_ROUND_COUNT, State};
+use self::steps::Step;
+
+const BYZANTINE_INDEX: usize = 0;
+const ALL_PRIMARIES: [usize; 3] = [0, 1, 2];
+
+/// The bounds of one check.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundModel {
+    /// At most 3.
+    pub round_count: u8,
+    pub has_byzantine_primary: bool,
+    /// The number of honest primaries that may lose their disks, once each and at any time.
+    pub disk_loss_count: usize,
+}
+
+impl RoundModel {
+    /// The checks that the tests run.
+    pub const QUICK: [Self; 3] = [Self::new(2, true, 0), Self::new(1, true, 1), Self::new(1, false, 1)];
+    pub const FULL: [Self; 4] =
+        [Self::new(3, true, 0), Self::new(2, true, 1), Self::new(2, false, 1), Self::new(1, false, 2)];
+
+    pub const fn new(round_count: u8, has_byzantine_primary: bool, disk_loss_count: usize) -> Self {
+        assert!(round_count as usize <= MAX_ROUND_COUNT, "round_count exceeds MAX_ROUND_COUNT");
+        Self { round_count, has_byzantine_primary, disk_loss_count }
+    }
+
+    /// Explores every state. Returns their number, or a violated property with the steps that lead to it.
+    pub fn check_states(self, thread_count: usize) -> Result<usize, String> {
+        let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+        let checker = builder.spawn_bfs().join();
+        for name in [NO_FORK, NOT_BLOCKED] {
+            if let Some(path) = checker.discovery(name) {
+                let steps: Vec<String> = path.into_actions().iter().map(|step| format!("  {step:?}")).collect();
+                return Err(format!("violated \"{name}\" after:\n{}", steps.join("\n")));
+            }
+        }
+        match checker.discovery(FINISHES) {
+            Some(_) => Ok(checker.unique_state_count()),
+            None => Err(format!("violated \"{FINISHES}\"")),
+        }
+    }
+
+    fn is_honest(&self, index: usize) -> bool {
+        !self.has_byzantine_primary || index != BYZANTINE_INDEX
+    }
+
+    fn list_honest(&self) -> impl Iterator<Item = usize> {
+        ALL_PRIMARIES.into_iter().filter(|index| self.is_honest(*index))
+    }
+
+    /// Returns true if two honest primaries that are not faulty cannot continue with the ledger alone, or if three
+    /// honest ones cannot although one of them holds each outcome.
+    ///
+    /// Protocol steps cannot repeat forever and lead to states that are checked too. So if no state is blocked, each
+    /// group has a path to the end of the last round from every state.
+    fn is_blocked(&self, state: &State) -> bool {
+        let is_usable = |index: &usize| self.is_honest(*index) && !state.is_faulty(*index);
+        let is_outcome_held = |round: u8| {
+            state.rounds[usize::from(round)].outcome.is_none()
+                || self.list_honest().any(|index| state.holds_outcome(index, round))
+        };
+        let pairs = [[0, 1], [0, 2], [1, 2]];
+        pairs.iter().any(|pair| pair.iter().all(is_usable) && self.is_group_blocked(state, pair))
+            || (!self.has_byzantine_primary
+                && (0..self.round_count).all(is_outcome_held)
+                && self.is_group_blocked(state, &ALL_PRIMARIES))
+    }
+
+    fn is_group_blocked(&self, state: &State, group: &[usize]) -> bool {
+        let mut steps = Vec::new();
+        self.list_protocol_steps(state, group, &mut steps);
+        group.iter().any(|index| state.replicas[*index].round < self.round_count)
+            && steps.into_iter().all(|step| self.apply_step(state, step).is_none())
+    }
+
+    /// Returns true if every round has finished after all permitted disk losses, which shows that they were explored.
+    fn is_finished(&self, state: &State) -> bool {
+        self.list_honest().all(|index| state.replicas[index].round == self.round_count && !state.is_faulty(index))
+            && self.list_honest().filter(|index| state.incarnations[*index] > 1).count() == self.disk_loss_count
+    }
+}
+
+const NO_FORK: &str = "no fork";
+const NOT_BLOCKED: &str = "not blocked";
+const FINISHES: &str = "all rounds can finish";
+
+impl Model for RoundModel {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_protocol_steps(state, &ALL_PRIMARIES, steps);
+        self.list_other_steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        self.apply_step(state, step)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_FORK, |_, state: &State| !state.is_forked),
+            Property::always(NOT_BLOCKED, |model: &Self, state| !model.is_blocked(state)),
+            Property::sometimes(FINISHES, Self::is_finished),
+        ]
+    }
+}
