@@ -24,6 +24,15 @@ pub fn rank_primaries(
     indexes.map(|index| primaries.0[index])
 }
 
+/// Returns true if primary `first_index` prevails over `second_index` when both insist on a proposal in `round`.
+///
+/// Any six consecutive rounds use all six orders, so each honest primary gets one in which a cheat comes last and it
+/// comes first.
+pub(crate) fn has_precedence(round: u64, first_index: usize, second_index: usize) -> bool {
+    let get_rank = |index: usize| (round % 3 + index as u64) % 3;
+    (get_rank(first_index) < get_rank(second_index)) == round.is_multiple_of(2)
+}
+
 /// Returns the shard, of `shard_count`, that owns `bucket`.
 pub fn get_shard_index(bucket: &BucketId, shard_count: usize) -> usize {
     (read_u64(&bucket.0, 8) % shard_count as u64) as usize

@@ -41,8 +41,8 @@ impl EntryQueue {
         self.byte_count
     }
 
-    pub fn get_oldest(&self) -> Option<(&Digest, &QueuedEntry)> {
-        self.entries.first()
+    pub fn get_oldest(&self) -> Option<&QueuedEntry> {
+        self.entries.values().next()
     }
 
     pub fn get(&self, id: &Digest) -> Option<&QueuedEntry> {

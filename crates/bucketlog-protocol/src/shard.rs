@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::vec::Drain;
 
-use bucketlog_proof::{BatchPosition, BucketId, BucketRecord, CachingVerifier, SignedDigest, Statement, StatementSignature};
+use bucketlog_proof::{
+    BatchPosition, BucketId, BucketRecord, CachingVerifier, SignedDigest, Statement, StatementSignature,
+};
 
 use crate::api::Refusal;
 use crate::bucket::Bucket;

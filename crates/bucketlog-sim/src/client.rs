@@ -28,12 +28,16 @@ pub enum Operation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    Saved { sequence: u64 },
+    Saved {
+        sequence: u64,
+    },
     /// The client stopped retrying when it got a receipt.
     Acknowledged,
     /// Two primaries refused the writer's key.
     Unauthorized,
-    Read { size: u64 },
+    Read {
+        size: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default)]

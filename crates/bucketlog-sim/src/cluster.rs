@@ -149,7 +149,9 @@ impl Cluster {
         match event {
             Event::Deliver(envelope) => self.deliver_envelope(*envelope),
             Event::Provider(index, event) => self.handle_provider_event(index, event),
-            Event::Retry { request_index, attempt } => self.clients.handle_timeout(request_index, attempt, &mut self.env),
+            Event::Retry { request_index, attempt } => {
+                self.clients.handle_timeout(request_index, attempt, &mut self.env)
+            }
             Event::LedgerTick => self.ledger.handle_tick(&mut self.env),
             Event::Attack { is_periodic } => {
                 if let Some(adversary) = &self.adversary {
@@ -163,7 +165,9 @@ impl Cluster {
         match envelope.recipient {
             Node::Provider(index) => {
                 let adversary = self.adversary.as_ref().filter(|adversary| adversary.index == index);
-                if adversary.is_none_or(|adversary| adversary.accept_envelope(&envelope, &mut self.ledger, &mut self.env)) {
+                if adversary
+                    .is_none_or(|adversary| adversary.accept_envelope(&envelope, &mut self.ledger, &mut self.env))
+                {
                     self.providers[index].handle_envelope(envelope, &mut self.env);
                 }
             }

@@ -40,7 +40,10 @@ pub enum JournalRecord {
     Incarnation(u32),
     FeedCursor(u64),
     /// The record at `index` of the ledger's history.
-    Provider { record: ProviderRecord, index: u64 },
+    Provider {
+        record: ProviderRecord,
+        index: u64,
+    },
     Staged(Rc<[SignedEntry]>),
     Update(Rc<Update>),
 }
@@ -72,9 +75,9 @@ impl Image {
             JournalRecord::Incarnation(incarnation) => self.incarnation = *incarnation,
             JournalRecord::FeedCursor(cursor) => self.feed_cursor = *cursor,
             JournalRecord::Provider { record, index } => {
-self.providers.insert(record.provider, record.clone());
-self.feed_cursor = index + 1;
-}
+                self.providers.insert(record.provider, record.clone());
+                self.feed_cursor = index + 1;
+            }
             JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
             JournalRecord::Update(update) => self.apply_update(update),
         }

@@ -21,10 +21,15 @@ pub(crate) enum Event {
     Deliver(Box<Envelope>),
     Provider(usize, ProviderEvent),
     /// The timeout of one attempt of a client's request.
-    Retry { request_index: usize, attempt: u64 },
+    Retry {
+        request_index: usize,
+        attempt: u64,
+    },
     LedgerTick,
     /// A periodic attack schedules the next one.
-    Attack { is_periodic: bool },
+    Attack {
+        is_periodic: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +38,10 @@ pub(crate) enum ProviderEvent {
     /// The periodic poll of links, fetch timeouts and background syncs.
     Tick,
     Feed,
-    SyncCompleted { boot_id: u32, sequence: u64 },
+    SyncCompleted {
+        boot_id: u32,
+        sequence: u64,
+    },
 }
 
 pub struct Environment {

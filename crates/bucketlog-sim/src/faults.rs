@@ -100,7 +100,9 @@ impl FaultInjector {
                 };
             }
             // Clocks stay wrong when the other faults end.
-            Fault::SkewClock => return provider.conditions.clock_offset_ms = random.draw_value(&[-HOUR_MS, -300, 300, HOUR_MS]),
+            Fault::SkewClock => {
+                return provider.conditions.clock_offset_ms = random.draw_value(&[-HOUR_MS, -300, 300, HOUR_MS]);
+            }
             Fault::SlowDisk => provider.conditions.max_sync_delay_us = random.draw_value(&[30_000, 1_000_000]),
             Fault::FillDisk => provider.disk.0.borrow_mut().is_full = true,
             Fault::LedgerOutage => cluster.ledger.is_available = false,
@@ -123,7 +125,11 @@ impl FaultInjector {
             Fault::PowerOff => cluster.power_on(index),
             Fault::Pause => provider.is_paused = false,
             Fault::CutLink | Fault::Isolate => {
-                cluster.env.network.blocked_links.retain(|(sender, recipient)| ![*sender, *recipient].contains(&own_node));
+                cluster
+                    .env
+                    .network
+                    .blocked_links
+                    .retain(|(sender, recipient)| ![*sender, *recipient].contains(&own_node));
             }
             Fault::DegradeNetwork => cluster.env.network.conditions = NetworkConditions::default(),
             Fault::SlowDisk => provider.conditions.max_sync_delay_us = MachineConditions::default().max_sync_delay_us,
@@ -177,8 +183,9 @@ impl FaultInjector {
         let (topology, disk) = (&cluster.env.topology, cluster.providers[loss.provider].disk.0.borrow());
         let image = &disk.durable;
         let get_buckets = || topology.list_buckets(loss.provider).map(|layout| layout.id);
-        let is_voting =
-            |bucket| image.buckets.get(&bucket).is_some_and(|stored| stored.state.info.incarnation == image.incarnation);
+        let is_voting = |bucket| {
+            image.buckets.get(&bucket).is_some_and(|stored| stored.state.info.incarnation == image.incarnation)
+        };
         if image.incarnation <= loss.incarnation || !get_buckets().all(is_voting) {
             return Some(loss.provider);
         }

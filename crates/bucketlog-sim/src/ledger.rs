@@ -1,7 +1,7 @@
 //! The real ledger state machine as one node that is either available or not. Raft is not simulated.
 
 use bucketlog_ledger::state::{
-    Command, FeedPage, Ledger, MemoryStore, TICK_INTERVAL_MS, VerifiedBucketRequest, VerifiedRegistration,
+    Command, FeedBatch, Ledger, MemoryStore, TICK_INTERVAL_MS, VerifiedBucketRequest, VerifiedRegistration,
 };
 use bucketlog_proof::{
     AnchorRecord, BatchPosition, BucketId, Digest, Operation, ProviderId, Record, RoundValue, Submission, Transaction,
@@ -36,7 +36,7 @@ impl LedgerNode {
         self.state.view().summary.frontier.size()
     }
 
-    pub(crate) fn read_feed(&self, provider: &ProviderId, from_index: u64) -> FeedPage {
+    pub(crate) fn read_feed(&self, provider: &ProviderId, from_index: u64) -> FeedBatch {
         self.state.view().read_feed(provider, from_index, 1024).expect(STORE_ERROR)
     }
 

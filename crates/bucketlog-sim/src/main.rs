@@ -34,9 +34,8 @@ enum Command {
     Trace { seed: u64 },
     /// Explores every state of the model of the voting rules.
     Model {
-        /// Runs only the small models of the test suite.
-        #[arg(long)]
-        quick: bool,
+        #[command(flatten)]
+        model: RoundModel,
         /// The default is the number of cores.
         #[arg(long)]
         threads: Option<NonZeroUsize>,
@@ -52,10 +51,7 @@ fn main() -> ExitCode {
             println!("{:?}", run_seed(seed, true));
             true
         }
-        Command::Model { quick, threads } => {
-            let models = if quick { &RoundModel::QUICK[..] } else { &RoundModel::FULL[..] };
-            models.iter().all(|model| check_model(*model, get_thread_count(threads)))
-        }
+        Command::Model { model, threads } => check_model(model, get_thread_count(threads)),
     };
     if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -5,8 +5,8 @@ use std::fmt;
 use bucketlog_proof::{
     BucketId, Checkpoint, RoundValue, SignedCheckpoint, SignedEntry, Statement, StatementSignature, Submission, Support,
 };
-use bucketlog_protocol::message::{Commit, Message, Report};
 use bucketlog_protocol::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
+use bucketlog_protocol::message::{Commit, Message, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Node {
@@ -18,18 +18,44 @@ pub enum Node {
 #[derive(Clone, Debug)]
 pub enum Packet {
     Peer(Message),
-    Fetch { request_id: u64, request: FetchRequest },
-    FetchReply { request_id: u64, response: Box<FetchResponse> },
-    Append { request_id: u64, entry: SignedEntry, is_takeover: bool },
-    AppendReply { request_id: u64, reply: AppendReply },
+    Fetch {
+        request_id: u64,
+        request: FetchRequest,
+    },
+    FetchReply {
+        request_id: u64,
+        response: Box<FetchResponse>,
+    },
+    Append {
+        request_id: u64,
+        entry: SignedEntry,
+        is_takeover: bool,
+    },
+    AppendReply {
+        request_id: u64,
+        reply: AppendReply,
+    },
     /// A fresh read of a bucket's latest checkpoint.
-    Read { request_id: u64, bucket: BucketId, min_round: u64 },
-    ReadReply { request_id: u64, result: Result<Option<SignedCheckpoint>, Refusal> },
+    Read {
+        request_id: u64,
+        bucket: BucketId,
+        min_round: u64,
+    },
+    ReadReply {
+        request_id: u64,
+        result: Result<Option<SignedCheckpoint>, Refusal>,
+    },
     Submit(Box<Submission>),
     SubmitReply(RoundValue),
     /// Asks the ledger for a bucket's latest decided round.
-    GetRound { request_id: u64, bucket: BucketId },
-    GetRoundReply { request_id: u64, round: u64 },
+    GetRound {
+        request_id: u64,
+        bucket: BucketId,
+    },
+    GetRoundReply {
+        request_id: u64,
+        round: u64,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -61,7 +87,7 @@ impl Packet {
             Self::Peer(Message::Propose(offer)) => {
                 let value = offer.proposal.to_value();
                 let third_vote = offer.third_vote.iter().map(|vote| (Statement::Vote(value), vote));
-[expand(value, &offer.support)].into_iter().chain(third_vote).collect()
+                [expand(value, &offer.support)].into_iter().chain(third_vote).collect()
             }
             Self::Peer(Message::Support { value, support }) => vec![expand(*value, support)],
             Self::Peer(Message::Commit(Commit { value, checkpoint, cosignature, vote, .. })) => {

@@ -100,7 +100,11 @@ impl Process {
             self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
         }
         let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
-        self.inputs.extend(expired.map(|(_, Fetch { peer, bucket, .. })| Input::Fetched { peer, bucket, response: None }));
+        self.inputs.extend(expired.map(|(_, Fetch { peer, bucket, .. })| Input::Fetched {
+            peer,
+            bucket,
+            response: None,
+        }));
     }
 
     /// Passes on the feed's records that are at least `lag_ms` old.
@@ -167,7 +171,10 @@ impl Process {
         }
         self.update_journal(conditions, env);
         let sender = Node::Provider(self.index);
-        packets.into_iter().map(|(recipient, packet, hold_us)| (Envelope { sender, recipient, packet }, hold_us)).collect()
+        packets
+            .into_iter()
+            .map(|(recipient, packet, hold_us)| (Envelope { sender, recipient, packet }, hold_us))
+            .collect()
     }
 
     /// Records the feed cursor, and starts a requested sync.

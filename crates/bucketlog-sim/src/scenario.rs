@@ -141,7 +141,9 @@ fn start_request(cluster: &mut Cluster) {
         // A second device retries a write, which may be saved or in flight.
         9..11 => {
             let index = random.draw_index(cluster.clients.requests.len());
-            let Some(entry) = cluster.clients.requests.get(index).and_then(|request| request.get_entry()) else { return };
+            let Some(entry) = cluster.clients.requests.get(index).and_then(|request| request.get_entry()) else {
+                return;
+            };
             cluster.start_write(entry.clone(), WriteOptions { first_provider: None, ..options });
             return;
         }

@@ -2,11 +2,18 @@
 
 use bucketlog_sim::model::RoundModel;
 
-#[test]
-fn no_state_is_forked_or_blocked() {
-    for model in RoundModel::QUICK {
-        if let Err(violation) = model.check_states(2) {
-            panic!("{model:?} {violation}");
-        }
+fn check_model(model: RoundModel) {
+    if let Err(violation) = model.check_states(2) {
+        panic!("{model:?} {violation}");
     }
+}
+
+#[test]
+fn byzantine_primary_neither_forks_nor_blocks_a_round() {
+    check_model(RoundModel { round_count: 1, has_byzantine_primary: true, disk_loss_count: 0, max_value_count: 6 });
+}
+
+#[test]
+fn disk_loss_neither_forks_nor_blocks_a_round() {
+    check_model(RoundModel { round_count: 1, has_byzantine_primary: false, disk_loss_count: 1, max_value_count: 6 });
 }

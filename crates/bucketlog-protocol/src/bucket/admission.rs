@@ -9,6 +9,8 @@ use crate::{RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
 const MAX_TOKENS_PER_ENTRY: usize = 4;
+/// A primary that is at most this many rounds behind still queues entries. A cheat can keep it slightly behind.
+const MAX_ADMITTED_LAG: u64 = 8;
 
 enum Admission {
     Queued,
@@ -97,15 +99,19 @@ impl Bucket {
 
     /// Runs the cheap checks first, so that refusing a write under overload costs no signature check.
     fn check_admission(&self, context: &Context<impl Storage>, entry: &SignedEntry) -> Result<(), Refusal> {
-        if self.is_lagging(context) {
+        if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
             return Err(Refusal::CatchingUp);
         }
         if !self.is_authorized(&entry.entry.header) {
-            // The unfinished round may be the one that authorizes the writer.
+            // The unfinished round or a missed one may be the one that authorizes the writer.
             let candidates = self.round.iter().flat_map(|round| &round.candidates);
             let is_policy_pending =
                 candidates.into_iter().any(|candidate| super::commit::find_policy(&candidate.list).is_some());
-            return Err(if is_policy_pending { Refusal::CatchingUp } else { Refusal::Unauthorized });
+            return Err(if is_policy_pending || self.is_lagging(context) {
+                Refusal::CatchingUp
+            } else {
+                Refusal::Unauthorized
+            });
         }
         if !self.has_quorum(context) {
             return Err(Refusal::NoQuorum);

@@ -1,7 +1,7 @@
 //! Moves queued entries into rounds: proposes them, or forwards them to the leader.
 
 use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRIES, RECEIPT_DEADLINE_MS};
-use bucketlog_proof::{Canonical, Digest, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
+use bucketlog_proof::{Canonical, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
 use crate::api::Refusal;
@@ -26,6 +26,8 @@ pub(super) struct Leadership {
     last_round: Option<(usize, u64)>,
     /// The winner of the latest contested round, and the time of its checkpoint.
     last_contest: Option<(usize, u64)>,
+    /// The earliest time to forward an overdue entry again.
+    next_spread_us: u64,
     /// When the queue was last examined.
     last_visit_us: u64,
 }
@@ -52,10 +54,9 @@ impl Bucket {
             return Ok(());
         }
         let leader_index = self.select_leader(context);
-        let is_overdue = self.find_overdue_entry(context).is_some();
+        let is_overdue = self.has_overdue_entry(context);
         if is_overdue {
-            // Both peers then refuse proposals that omit the entry, so a cheating leader cannot censor it.
-            self.list_peer_indexes().into_iter().for_each(|index| self.forward_entries(context, index));
+            self.spread_overdue_entries(context);
         }
         let should_propose =
             leader_index == self.own_index || is_overdue || self.should_take_over(context, leader_index);
@@ -76,11 +77,11 @@ impl Bucket {
         Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
     }
 
-    /// Returns the oldest queued entry if rounds keep omitting it.
-    pub(super) fn find_overdue_entry(&self, context: &Context<impl Storage>) -> Option<&Digest> {
-        let (id, oldest) = self.queue.get_oldest()?;
+    /// Returns true if rounds keep omitting the oldest queued entry.
+    pub(super) fn has_overdue_entry(&self, context: &Context<impl Storage>) -> bool {
+        let Some(oldest) = self.queue.get_oldest() else { return false };
         let overdue_us = oldest.arrival_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us();
-        (context.now_us() >= overdue_us && self.checkpoint.round >= oldest.arrival_round + 2).then_some(id)
+        context.now_us() >= overdue_us && self.checkpoint.round >= oldest.arrival_round + 2
     }
 
     pub(super) fn can_propose(&self, context: &Context<impl Storage>) -> bool {
@@ -150,7 +151,18 @@ impl Bucket {
     /// Returns the time since which an entry has been queued and no round has finished.
     fn get_waiting_start_us(&self) -> Option<u64> {
         let last_round_us = self.leadership.last_round.map_or(0, |(_, time_us)| time_us);
-        Some(self.queue.get_oldest()?.1.arrival_us.max(last_round_us))
+        Some(self.queue.get_oldest()?.arrival_us.max(last_round_us))
+    }
+
+    /// Forwards the queue to both peers. An honest one then stops following a leader that censors the entries.
+    fn spread_overdue_entries(&mut self, context: &mut Context<impl Storage>) {
+        // The message may have been lost or refused. Repeating the oldest entry is enough.
+        if context.now_us() >= self.leadership.next_spread_us {
+            self.leadership.next_spread_us =
+                context.now_us() + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us();
+            self.queue.values_mut().take(1).for_each(|oldest| oldest.is_forwarded = [false; 3]);
+        }
+        self.list_peer_indexes().into_iter().for_each(|index| self.forward_entries(context, index));
     }
 
     /// Sends primary `index` the queued entries that it has not been sent. They stay queued here.
@@ -172,7 +184,7 @@ impl Bucket {
 
     fn expire_entries(&mut self, context: &mut Context<impl Storage>) {
         let is_expired = |arrival_us: u64, now_us: u64| now_us >= arrival_us + QUEUE_EXPIRY_US;
-        if self.queue.get_oldest().is_some_and(|(_, oldest)| is_expired(oldest.arrival_us, context.now_us())) {
+        if self.queue.get_oldest().is_some_and(|oldest| is_expired(oldest.arrival_us, context.now_us())) {
             self.queue.retain(|_, queued| {
                 let is_kept = queued.is_promised || !is_expired(queued.arrival_us, context.now_us());
                 if !is_kept {

@@ -9,6 +9,7 @@ use crate::api::AppendReply;
 use crate::ballot::{Ballot, get_third_index};
 use crate::candidate::{Candidate, EntryList, Supports};
 use crate::context::{Context, HandlerError};
+use crate::leader::has_precedence;
 use crate::message::{Commit, Offer};
 use crate::round::Round;
 use crate::{Message, Storage, StorageError};
@@ -17,6 +18,8 @@ use crate::{Message, Storage, StorageError};
 const MAX_CANDIDATES_PER_SENDER: usize = 4;
 /// A shard holds this many times its own queue limit in candidates from peers.
 const CANDIDATE_BYTES_FACTOR: usize = 3;
+/// A primary insists on its own proposal for this many retries, which outlasts a peer's fetch from a silent cheat.
+const PRECEDENCE_RETRY_COUNT: u32 = 4;
 
 impl Bucket {
     pub(super) fn handle_offer(
@@ -52,9 +55,9 @@ impl Bucket {
             return Ok(());
         }
 
-        let list = EntryList::new(offer.entries);
+        let has_both_votes = supports.votes[sender_index].is_some() && supports.votes[third_index].is_some();
         let is_decided = self.decision == Some(value);
-        if !is_decided && (self.decision.is_some() || !self.should_consider(context, sender_index, &list)?) {
+        if !is_decided && (self.decision.is_some() || !self.should_consider(context, sender_index, has_both_votes)?) {
             return Ok(());
         }
         let proposer_index = self.info.record.primaries.get_index(&offer.proposal.proposer)?;
@@ -69,6 +72,7 @@ impl Bucket {
             return Ok(());
         }
 
+        let list = EntryList::new(offer.entries);
         self.verify_proposal(context, &offer.proposal, &list)?;
         let round = self.round.get_or_insert_with(|| Round::new(context.now_us()));
         let index = round.find_candidate(&value).unwrap_or(round.candidates.len());
@@ -100,14 +104,18 @@ impl Bucket {
         &mut self,
         context: &mut Context<impl Storage>,
         sender_index: usize,
-        list: &EntryList,
+        has_both_votes: bool,
     ) -> Result<bool, HandlerError> {
-        if self.find_overdue_entry(context).is_some_and(|id| !list.ids.contains(id)) {
+        if self.has_overdue_entry(context) {
             if self.can_propose(context) {
                 self.propose_entries(context)?;
             }
-            // The refusal is temporary, because two honest primaries may each have an overdue entry.
-            if self.round.as_ref().is_some_and(|round| round.retry_count == 0 && round.get_own_proposal().is_some()) {
+            // Two honest primaries may each have an overdue entry. Only one of them insists on its own proposal.
+            let is_insisting = self
+                .round
+                .as_ref()
+                .is_some_and(|round| round.get_own_proposal().is_some() && round.retry_count < PRECEDENCE_RETRY_COUNT);
+            if is_insisting && !has_both_votes && has_precedence(self.get_next_round(), self.own_index, sender_index) {
                 return Ok(false);
             }
         }
@@ -149,10 +157,14 @@ impl Bucket {
         context.peers.get_mut(self.get_primary(sender_index)).is_slow = false;
         let Some(round) = &mut self.round else { return Ok(()) };
         round.needs_ledger |= support.kind == SupportKind::Yield;
+        let is_contested = support.kind == SupportKind::Yield || round.candidates.len() > 1;
         round.candidates[index].supports.insert(sender_index, support);
         if round.first_vote.is_none() && round.get_own_proposal().is_some() {
             round.first_vote = Some((sender_index, context.now_us()));
-            context.record_vote_latency(context.now_us() - round.attempt_us);
+            // The time to resolve a contest says nothing about load.
+            if !is_contested {
+                context.record_vote_latency(context.now_us() - round.attempt_us);
+            }
         }
         Ok(())
     }
@@ -258,7 +270,7 @@ impl Bucket {
     fn cosign_candidate(&mut self, context: &mut Context<impl Storage>, index: usize) {
         let Some(round) = &mut self.round else { return };
         round.decided_index = Some(index);
-        round.attempt_us = context.now_us();
+        (round.attempt_us, round.retry_count) = (context.now_us(), 0);
         let statement = Statement::Checkpoint(round.candidates[index].checkpoint);
         self.sign_when_durable(context, statement);
     }

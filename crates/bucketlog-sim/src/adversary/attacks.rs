@@ -1,8 +1,6 @@
 //! The actions that the Byzantine provider takes on its own initiative.
 
-use bucketlog_proof::{
-    Digest, EntryKind, Policy, SignedCheckpoint, SignedEntry, Statement, SupportKind, encode,
-};
+use bucketlog_proof::{Digest, EntryKind, Policy, SignedCheckpoint, SignedEntry, Statement, SupportKind, encode};
 use bucketlog_protocol::Message;
 use bucketlog_protocol::message::Report;
 
@@ -109,7 +107,8 @@ impl Forger<'_> {
                 self.send_message(peers[0], message);
             }
             Attack::Forward => {
-                let entry = if self.env.random.draw_bool(0.5) { self.choose_entry() } else { self.create_invalid_entry() };
+                let entry =
+                    if self.env.random.draw_bool(0.5) { self.choose_entry() } else { self.create_invalid_entry() };
                 self.send_message(peers[0], Message::Forward { bucket: self.bucket, entries: vec![entry] });
             }
             Attack::FakeRecovery => {
@@ -211,7 +210,10 @@ impl Forger<'_> {
                 let proposal = &mut candidate.proposal;
                 match self.env.random.draw_index(6) {
                     0 => proposal.parent = Digest([0; 32]),
-                    1 => proposal.round = self.env.random.draw_value(&[0, proposal.round - 1, proposal.round + 1, u64::MAX]),
+                    1 => {
+                        proposal.round =
+                            self.env.random.draw_value(&[0, proposal.round - 1, proposal.round + 1, u64::MAX])
+                    }
                     2 => proposal.epoch += 1,
                     3 => proposal.entry_count += 1,
                     4 => proposal.proposer = self.env.topology.get_provider_id(self.list_peers()[0]),

@@ -90,7 +90,10 @@ impl<'a> Forger<'a> {
         let vote = self.find_third_vote(recipient, value).unwrap_or_else(|| {
             let own_vote = self.sign_statement(Statement::Vote(value));
             let is_relabeled = checkpoint.root.0[0].is_multiple_of(2);
-            StatementSignature { signer: if is_relabeled { self.get_third_id(recipient) } else { own_vote.signer }, ..own_vote }
+            StatementSignature {
+                signer: if is_relabeled { self.get_third_id(recipient) } else { own_vote.signer },
+                ..own_vote
+            }
         });
         self.send_message(recipient, Message::Commit(Commit { value, checkpoint, cosignature, vote, is_urgent: true }));
     }

@@ -32,7 +32,12 @@ impl History {
     /// Checks that `log` and the history agree wherever both have an entry.
     pub(super) fn check_prefix<'a>(&self, log: impl Iterator<Item = &'a Entry>) {
         for (sequence, (expected, actual)) in self.entries.iter().zip(log).enumerate() {
-            assert!(expected == actual, "fork: sequence {sequence} holds {:?} and {:?}", expected.header, actual.header);
+            assert!(
+                expected == actual,
+                "fork: sequence {sequence} holds {:?} and {:?}",
+                expected.header,
+                actual.header
+            );
         }
     }
 

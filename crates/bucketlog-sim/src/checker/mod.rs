@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, SignedCheckpoint, Statement, StatementSignature,
+    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, SignedCheckpoint, Statement,
+    StatementSignature,
 };
 use bucketlog_protocol::Message;
 use foldhash::{HashMap, HashSet};
 
-pub use self::history::{History, compute_log_root};
 use self::history::compute_entries_root;
+pub use self::history::{History, compute_log_root};
 use crate::disk::{Disk, Image};
 use crate::packet::Packet;
 use crate::topology::Topology;

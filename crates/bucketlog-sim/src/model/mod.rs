@@ -9,33 +9,29 @@ mod steps;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::state::{MAX_ROUND_COUNT, State};
+use self::state::{MAX_ROUND_COUNT, State, VALUE_COUNT};
 use self::steps::Step;
 
 const BYZANTINE_INDEX: usize = 0;
 const ALL_PRIMARIES: [usize; 3] = [0, 1, 2];
 
 /// The bounds of one check.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RoundModel {
-    /// At most 3.
+    #[arg(long = "rounds", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=MAX_ROUND_COUNT as i64))]
     pub round_count: u8,
+    /// Makes one primary Byzantine.
+    #[arg(long = "byzantine")]
     pub has_byzantine_primary: bool,
     /// The number of honest primaries that may lose their disks, once each and at any time.
+    #[arg(long = "disk-losses", default_value_t = 0)]
     pub disk_loss_count: usize,
+    /// The most proposals that compete in one round.
+    #[arg(long = "values", default_value_t = VALUE_COUNT)]
+    pub max_value_count: usize,
 }
 
 impl RoundModel {
-    /// The checks that the tests run.
-    pub const QUICK: [Self; 3] = [Self::new(2, true, 0), Self::new(1, true, 1), Self::new(1, false, 1)];
-    pub const FULL: [Self; 4] =
-        [Self::new(3, true, 0), Self::new(2, true, 1), Self::new(2, false, 1), Self::new(1, false, 2)];
-
-    pub const fn new(round_count: u8, has_byzantine_primary: bool, disk_loss_count: usize) -> Self {
-        assert!(round_count as usize <= MAX_ROUND_COUNT, "round_count exceeds MAX_ROUND_COUNT");
-        Self { round_count, has_byzantine_primary, disk_loss_count }
-    }
-
     /// Explores every state. Returns their number, or a violated property with the steps that lead to it.
     pub fn check_states(self, thread_count: usize) -> Result<usize, String> {
         let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
@@ -111,6 +107,10 @@ impl Model for RoundModel {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         self.apply_step(state, step)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        state.rounds.iter().all(|record| record.count_values() <= self.max_value_count)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

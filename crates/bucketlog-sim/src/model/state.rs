@@ -73,6 +73,17 @@ impl Default for State {
     }
 }
 
+impl RoundRecord {
+    /// Returns true if an honest primary has voted for or yielded to `value`.
+    pub fn is_supported(&self, value: Value) -> bool {
+        self.votes[usize::from(value)] != [0; 3] || self.yields[usize::from(value)] != [0; 3]
+    }
+
+    pub fn count_values(&self) -> usize {
+        (0..VALUE_COUNT as Value).filter(|value| self.is_supported(*value)).count()
+    }
+}
+
 impl State {
     /// Returns true if primary `index` has voted for or yielded to `value` in its current incarnation.
     pub fn has_supported(&self, index: usize, round: u8, value: Value) -> bool {
@@ -92,6 +103,14 @@ impl State {
     pub fn is_faulty(&self, index: usize) -> bool {
         let replica = &self.replicas[index];
         replica.recovery.is_some() || replica.ballot.is_uncertain() || replica.round < replica.first_open_round
+    }
+
+    /// Drops the yields that the ledger can no longer accept. They can only cause more such yields.
+    pub fn drop_late_yields(&mut self) {
+        for record in &mut self.rounds[..usize::from(self.ledger_round)] {
+            let losers = record.yields.iter_mut().zip(0..).filter(|(_, value)| record.outcome != Some(*value));
+            losers.for_each(|(yields, _)| *yields = [0; 3]);
+        }
     }
 
     pub fn record_outcome(&mut self, round: u8, value: Value) {

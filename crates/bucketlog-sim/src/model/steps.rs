@@ -14,20 +14,40 @@ const MAX_INCARNATION: u8 = 2;
 pub enum Step {
     Propose(usize),
     /// Handles an offer that comes with the peers' `votes` and `yields`.
-    Support { index: usize, value: Value, votes: [u8; 3], yields: [u8; 3] },
+    Support {
+        index: usize,
+        value: Value,
+        votes: [u8; 3],
+        yields: [u8; 3],
+    },
     CosignDirectly(usize, Value),
     CosignDecision(usize),
     /// Stores the checkpoint of the current round.
     Advance(usize),
-    Submit { round: u8, value: Value },
+    Submit {
+        round: u8,
+        value: Value,
+    },
     /// Reads the record of `peer`'s latest incarnation from the feed.
-    LearnIncarnation { index: usize, peer: usize },
-    ReceiveReport { index: usize, peer: usize },
+    LearnIncarnation {
+        index: usize,
+        peer: usize,
+    },
+    ReceiveReport {
+        index: usize,
+        peer: usize,
+    },
     /// `false_vote` is the Byzantine primary's report.
-    FinishRecovery { index: usize, false_vote: Option<Value> },
+    FinishRecovery {
+        index: usize,
+        false_vote: Option<Value>,
+    },
     Restart(usize),
     /// Restarts with a disk that is at `round`, and registers the next incarnation.
-    LoseDisk { index: usize, round: u8 },
+    LoseDisk {
+        index: usize,
+        round: u8,
+    },
     /// The Byzantine primary registers its next incarnation.
     Reincarnate,
 }
@@ -66,7 +86,8 @@ impl RoundModel {
         }
         for round in state.ledger_round..self.round_count {
             for value in self.list_values() {
-                let is_supporter = |index: &&usize| !self.is_honest(**index) || state.has_supported(**index, round, value);
+                let is_supporter =
+                    |index: &&usize| !self.is_honest(**index) || state.has_supported(**index, round, value);
                 if group.iter().filter(is_supporter).count() >= 2 {
                     steps.push(Step::Submit { round, value });
                 }
@@ -111,7 +132,11 @@ impl RoundModel {
                 let is_open = replica.ballot == Ballot::Open;
                 let kind = replica.ballot.support(&create_tally(replica, index, value, votes, yields))?;
                 if is_open && kind == SupportKind::Vote {
-                    replica.relayed_votes = votes;
+                    // An offer carries the third primary's vote, and the Byzantine primary needs no offer.
+                    let is_relayed = |voter| self.is_honest(get_third_index(index, voter));
+                    for voter in list_other_indexes(index).into_iter().filter(|voter| is_relayed(*voter)) {
+                        replica.relayed_votes[voter] = votes[voter];
+                    }
                 }
                 record_support(&mut state, index, value, kind);
             }
@@ -125,7 +150,9 @@ impl RoundModel {
                 state.rounds[usize::from(round)].is_ledger_decided = true;
                 state.record_outcome(round, value);
             }
-            Step::LearnIncarnation { index, peer } => state.replicas[index].incarnations[peer] = state.incarnations[peer],
+            Step::LearnIncarnation { index, peer } => {
+                state.replicas[index].incarnations[peer] = state.incarnations[peer]
+            }
             Step::ReceiveReport { index, peer } => {
                 let Replica { round, ballot, incarnations, recovery, .. } = &previous.replicas[peer];
                 (incarnations[index] == state.incarnations[index]).then_some(())?;
@@ -133,7 +160,9 @@ impl RoundModel {
                 let report = Report { round: *round, vote: ballot.get_first_vote(), is_recovering };
                 state.replicas[index].recovery.as_mut()?[peer] = Some(report);
             }
-            Step::FinishRecovery { index, false_vote } => self.finish_recovery(&mut state.replicas[index], false_vote)?,
+            Step::FinishRecovery { index, false_vote } => {
+                self.finish_recovery(&mut state.replicas[index], false_vote)?
+            }
             Step::Restart(index) => {
                 let replica = &mut state.replicas[index];
                 replica.ballot = decode(&encode(&replica.ballot)).expect("a ballot decodes");
@@ -152,6 +181,7 @@ impl RoundModel {
             }
             Step::Reincarnate => state.incarnations[BYZANTINE_INDEX] += 1,
         }
+        state.drop_late_yields();
         (state != *previous).then_some(state)
     }
 
@@ -194,6 +224,10 @@ impl RoundModel {
 
     fn list_arbitrary_offers(&self, state: &State, index: usize, value: Value, steps: &mut Vec<Step>) {
         let record = &state.rounds[usize::from(state.replicas[index].round)];
+        // The Byzantine primary's two values are interchangeable, so it starts with the first.
+        if self.has_byzantine_primary && value == 1 && !record.is_supported(0) && !record.is_supported(1) {
+            return;
+        }
         let list_statements = |peer: usize| {
             let (vote, yielded) = (record.votes[usize::from(value)][peer], record.yields[usize::from(value)][peer]);
             let mut pairs = match self.is_honest(peer) {
