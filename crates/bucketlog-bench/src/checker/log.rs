@@ -1,0 +1,118 @@
+//! Checks of the logs that a bucket's primaries return after the run.
+
+use std::collections::HashMap;
+
+use sha2::{Digest, Sha256};
+
+use super::operations::get_observed_size;
+use super::statements::{SignedStatement, StatementKind};
+use super::{ViolationKind, Violations};
+use crate::history::{Hash, Operation, Outcome};
+
+/// A blob entry as it was read back. `blob_length` and `blob_hash` are computed from the returned bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    pub write_id: [u8; 16],
+    pub writer: [u8; 32],
+    pub blob_length: u32,
+    pub blob_hash: Hash,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaLog {
+    pub provider_index: usize,
+    /// All entries, or the reason why the provider did not return them.
+    pub entries: Result<Vec<LogEntry>, String>,
+}
+
+/// Checks that every replica holds every saved write, and that every root that a client verified or an honest
+/// provider signed is a prefix root of the longest replica.
+pub fn check_replicas(
+    bucket: &Hash,
+    replicas: &[ReplicaLog],
+    operations: &[Operation],
+    statements: &[SignedStatement],
+    violations: &mut Violations,
+) {
+    let logs = replicas.iter().filter_map(|replica| replica.entries.as_deref().ok());
+    let log = logs.max_by_key(|entries| entries.len()).unwrap_or_default();
+    let observed_size = get_observed_size(operations);
+    for ReplicaLog { provider_index, entries } in replicas {
+        match entries {
+            Err(reason) => {
+                violations.add(ViolationKind::LostWrite, format!("provider-{provider_index} returns no log: {reason}"));
+            }
+            Ok(entries) if (entries.len() as u64) < observed_size => {
+                let description = format!("provider-{provider_index} has {} of {observed_size} entries", entries.len());
+                violations.add(ViolationKind::LostWrite, description);
+            }
+            Ok(entries) if !log.starts_with(entries) => {
+                violations.add(ViolationKind::Fork, format!("provider-{provider_index} has a different log"));
+            }
+            Ok(_) => {}
+        }
+    }
+    check_entries(log, operations, violations);
+
+    let roots = list_prefix_roots(bucket, log);
+    let is_conflicting = |size: u64, root: &[u8]| roots.get(size as usize).is_some_and(|own| !own.starts_with(root));
+    for Operation { size, root, .. } in operations.iter().filter(|operation| operation.has_checkpoint()) {
+        if is_conflicting(*size, root) {
+            violations.add(ViolationKind::Fork, format!("a verified root of size {size} is not in the final log"));
+        }
+    }
+    for statement in statements.iter().filter(|statement| statement.kind == StatementKind::Checkpoint) {
+        let SignedStatement { provider_index, size, digest, .. } = statement;
+        if is_conflicting(*size, digest) {
+            let description = format!("provider-{provider_index} signed a root of size {size} not in the final log");
+            violations.add(ViolationKind::Equivocation, description);
+        }
+    }
+}
+
+fn check_entries(log: &[LogEntry], operations: &[Operation], violations: &mut Violations) {
+    // Short blobs can be equal, so a hash may occur once for each write that sent it.
+    let mut remaining_counts: HashMap<&Hash, u64> = HashMap::new();
+    for operation in operations {
+        if operation.is_append() && operation.outcome != Outcome::Dropped {
+            *remaining_counts.entry(&operation.blob_hash).or_default() += 1;
+        }
+        let Operation { kind, sequence, blob_hash, outcome, .. } = operation;
+        if *outcome == Outcome::Ok && log.get(*sequence as usize).is_some_and(|entry| entry.blob_hash != *blob_hash) {
+            let violation = if operation.is_append() { ViolationKind::LostWrite } else { ViolationKind::WrongAnswer };
+            violations.add(violation, format!("the blob of {kind:?} at sequence {sequence} is not in the final log"));
+        }
+    }
+    for (sequence, entry) in log.iter().enumerate() {
+        match remaining_counts.get_mut(&entry.blob_hash) {
+            None => violations.add(ViolationKind::WrongAnswer, format!("no client wrote entry {sequence}")),
+            Some(0) => violations.add(ViolationKind::Duplicate, format!("entry {sequence} repeats an earlier write")),
+            Some(count) => *count -= 1,
+        }
+    }
+}
+
+/// Returns the RFC 6962 root of each prefix of `log`, indexed by size.
+pub(super) fn list_prefix_roots(bucket: &Hash, log: &[LogEntry]) -> Vec<Hash> {
+    let mut roots = vec![hash_parts(&[])];
+    let mut subtrees: Vec<Hash> = Vec::new();
+    let mut byte_offset = 0u64;
+    for (sequence, entry) in (0u64..).zip(log) {
+        let LogEntry { write_id, writer, blob_length, blob_hash } = entry;
+        let length = blob_length.to_le_bytes();
+        let entry_id = hash_parts(&[b"bucketlog/entry/1\0", bucket, &[0], write_id, writer, &length, blob_hash]);
+        let mut node = hash_parts(&[&[0, 1], bucket, &sequence.to_le_bytes(), &byte_offset.to_le_bytes(), &entry_id]);
+        byte_offset += u64::from(*blob_length);
+        let merge = |right: Hash, left: &Hash| hash_parts(&[&[1], left, &right]);
+        node = subtrees
+            .drain(subtrees.len() - sequence.trailing_ones() as usize..)
+            .rfold(node, |right, left| merge(right, &left));
+        roots.push(subtrees.iter().rfold(node, merge));
+        subtrees.push(node);
+    }
+    roots
+}
+
+fn hash_parts(parts: &[&[u8]]) -> Hash {
+    parts.iter().fold(Sha256::new(), |hasher, part| hasher.chain_update(part)).finalize().into()
+}

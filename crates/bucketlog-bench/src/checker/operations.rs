@@ -1,0 +1,123 @@
+//! Checks that need only the operations of one bucket.
+
+use std::collections::BTreeMap;
+
+use super::{ViolationKind, Violations};
+use crate::history::{Operation, OperationKind, Outcome};
+
+const RECEIPT_DEADLINE_US: u64 = 30_000_000;
+
+/// Checks the operations of one bucket that was empty before them.
+pub fn check_operations(operations: &[Operation], violations: &mut Violations) {
+    check_sequences(operations, violations);
+    check_roots(operations, violations);
+    check_read_order(operations, violations);
+}
+
+fn check_sequences(operations: &[Operation], violations: &mut Violations) {
+    let mut saved_hashes = BTreeMap::new();
+    for operation in operations.iter().filter(|operation| operation.is_saved()) {
+        if saved_hashes.insert(operation.sequence, &operation.blob_hash).is_some() {
+            violations.add(ViolationKind::Duplicate, format!("two writes were saved at {}", operation.sequence));
+        }
+    }
+    for operation in operations {
+        let Operation { kind, sequence, size, start_us, .. } = operation;
+        let is_correct = match operation.outcome {
+            Outcome::Ok => {
+                sequence < size
+                    && saved_hashes.get(sequence).is_none_or(|hash| **hash == operation.blob_hash)
+                    && (matches!(kind, OperationKind::Append | OperationKind::ReadRandom) || sequence + 1 == *size)
+            }
+            Outcome::Empty => *size == 0,
+            Outcome::Failed => false,
+            Outcome::Unavailable | Outcome::Dropped => true,
+        };
+        if !is_correct {
+            let outcome = operation.outcome;
+            let description = format!("{kind:?} at {start_us} us: {outcome:?}, sequence {sequence}, size {size}");
+            violations.add(ViolationKind::WrongAnswer, description);
+        }
+    }
+    // Each sequence number belongs to a saved write, or to a write whose outcome is unknown.
+    let is_unknown = |operation: &&Operation| matches!(operation.outcome, Outcome::Unavailable | Outcome::Failed);
+    let unknown_count = operations.iter().filter(|operation| operation.is_append()).filter(is_unknown).count();
+    let size = get_observed_size(operations);
+    if size > (saved_hashes.len() + unknown_count) as u64 {
+        let saved_count = saved_hashes.len();
+        let description = format!("size is {size} after {saved_count} saved and {unknown_count} unsaved writes");
+        violations.add(ViolationKind::Gap, description);
+    }
+}
+
+/// Returns the largest size of any checkpoint that a client verified.
+pub(super) fn get_observed_size(operations: &[Operation]) -> u64 {
+    operations.iter().filter(|operation| operation.has_checkpoint()).map(|operation| operation.size).max().unwrap_or(0)
+}
+
+fn check_roots(operations: &[Operation], violations: &mut Violations) {
+    let mut roots = BTreeMap::new();
+    for operation in operations.iter().filter(|operation| operation.has_checkpoint()) {
+        if *roots.entry(operation.size).or_insert(&operation.root) != &operation.root {
+            violations.add(ViolationKind::Fork, format!("clients verified two roots of size {}", operation.size));
+        }
+    }
+}
+
+/// Checks each operation against those that ended before it started.
+fn check_read_order(operations: &[Operation], violations: &mut Violations) {
+    let mut by_start: Vec<&Operation> = operations.iter().filter(|operation| operation.has_checkpoint()).collect();
+    let mut by_end = by_start.clone();
+    by_start.sort_by_key(|operation| operation.start_us);
+    by_end.sort_by_key(|operation| operation.end_us);
+    let mut ended = by_end.into_iter().peekable();
+    let mut bucket_size = 0;
+    let mut device_sizes = BTreeMap::new();
+    for operation in by_start {
+        while let Some(earlier) = ended.next_if(|earlier| earlier.end_us < operation.start_us) {
+            bucket_size = earlier.size.max(bucket_size);
+            let device_size = device_sizes.entry(earlier.device).or_insert(0);
+            *device_size = earlier.size.max(*device_size);
+        }
+        let Operation { kind, sequence, size, start_us, device, .. } = *operation;
+        let (violation, actual, minimum) = match kind {
+            OperationKind::Append => (ViolationKind::Fork, sequence, bucket_size),
+            OperationKind::ReadFresh => (ViolationKind::StaleRead, size, bucket_size),
+            OperationKind::ReadLatest | OperationKind::ReadRandom => {
+                (ViolationKind::StaleRead, size, *device_sizes.get(&device).unwrap_or(&0))
+            }
+        };
+        if actual < minimum {
+            let description = format!(
+                "{kind:?} by device {device} at {start_us} us returned sequence {sequence} and size {size}, \
+                 but size {minimum} was verified before"
+            );
+            violations.add(violation, description);
+        }
+    }
+}
+
+/// Returns the number of receipts whose write was not saved within 30 s. Such a receipt is a violation if
+/// `has_quorum(start_us, end_us)` says that the bucket could decide rounds throughout that time.
+pub fn check_receipts(
+    operations: &[Operation],
+    has_quorum: impl Fn(u64, u64) -> bool,
+    violations: &mut Violations,
+) -> u64 {
+    let mut lapsed_count = 0;
+    for operation in operations {
+        let Some(latency_us) = operation.receipt_latency_us else { continue };
+        let receipt_us = operation.start_us + u64::from(latency_us);
+        let deadline_us = receipt_us + RECEIPT_DEADLINE_US;
+        if operation.is_saved() && operation.end_us <= deadline_us {
+            continue;
+        }
+        lapsed_count += 1;
+        if has_quorum(receipt_us, deadline_us) {
+            let Operation { outcome, end_us, .. } = operation;
+            let description = format!("the write with a receipt at {receipt_us} us ended at {end_us} us: {outcome:?}");
+            violations.add(ViolationKind::LapsedReceipt, description);
+        }
+    }
+    lapsed_count
+}

@@ -1,0 +1,234 @@
+//! Each test corrupts a correct history in one way and expects the matching violation.
+
+use super::ViolationKind::*;
+use super::log::list_prefix_roots;
+use super::statements::{SignedStatement, StatementKind, check_statements};
+use super::*;
+use crate::history::{Hash, Operation, OperationKind, Outcome};
+
+const BUCKET: Hash = [7; 32];
+const READ_FRESH: usize = 3;
+const READ_RANDOM: usize = 4;
+
+struct History {
+    operations: Vec<Operation>,
+    replicas: Vec<ReplicaLog>,
+    statements: Vec<SignedStatement>,
+    has_quorum: bool,
+}
+
+fn build_log(entry_count: u8) -> Vec<LogEntry> {
+    let build_entry =
+        |index| LogEntry { write_id: [index; 16], writer: [9; 32], blob_length: 10, blob_hash: [index; 32] };
+    (0..entry_count).map(build_entry).collect()
+}
+
+impl History {
+    /// Three consecutive appends by device 0, a fresh read by device 1, and a read of entry 1 by device 0.
+    fn new() -> Self {
+        let log = build_log(3);
+        let roots = list_prefix_roots(&BUCKET, &log);
+        let build_operation = |kind, device, start_us: u64, sequence: usize, size: usize| Operation {
+            outcome: Outcome::Ok,
+            end_us: start_us + 5,
+            receipt_latency_us: (kind == OperationKind::Append).then_some(1),
+            blob_hash: log[sequence].blob_hash,
+            sequence: sequence as u64,
+            size: size as u64,
+            root: roots[size],
+            ..Operation::new(kind, 0, device, start_us)
+        };
+        let mut operations: Vec<_> = (0..3)
+            .map(|index| build_operation(OperationKind::Append, 0, 10 * index as u64, index, index + 1))
+            .collect();
+        operations.push(build_operation(OperationKind::ReadFresh, 1, 30, 2, 3));
+        operations.push(build_operation(OperationKind::ReadRandom, 0, 40, 1, 3));
+        let build_statement = |kind, provider_index| SignedStatement {
+            bucket: [7; 8],
+            kind,
+            epoch: 0,
+            round: 1,
+            provider_index,
+            incarnation: 1,
+            size: 1,
+            digest: *roots[1].first_chunk().unwrap(),
+        };
+        Self {
+            operations,
+            statements: vec![build_statement(StatementKind::Vote, 0), build_statement(StatementKind::Checkpoint, 1)],
+            replicas: (0..3).map(|provider_index| ReplicaLog { provider_index, entries: Ok(log.clone()) }).collect(),
+            has_quorum: true,
+        }
+    }
+
+    fn get_log(&mut self, index: usize) -> &mut Vec<LogEntry> {
+        self.replicas[index].entries.as_mut().unwrap()
+    }
+
+    fn set_checkpoint(&mut self, operation_index: usize, sequence: u8, size: usize) {
+        let operation = &mut self.operations[operation_index];
+        (operation.sequence, operation.blob_hash) = (sequence.into(), [sequence; 32]);
+        (operation.size, operation.root) = (size as u64, list_prefix_roots(&BUCKET, &build_log(9))[size]);
+    }
+}
+
+fn list_violations(corrupt: impl FnOnce(&mut History)) -> Vec<ViolationKind> {
+    let mut history = History::new();
+    corrupt(&mut history);
+    let mut violations = Violations::default();
+    check_operations(&history.operations, &mut violations);
+    check_receipts(&history.operations, |_, _| history.has_quorum, &mut violations);
+    check_statements(&history.statements, &mut violations);
+    if !history.replicas.is_empty() {
+        check_replicas(&BUCKET, &history.replicas, &history.operations, &history.statements, &mut violations);
+    }
+    violations.counts.into_keys().collect()
+}
+
+#[test]
+fn correct_history_passes() {
+    assert_eq!(list_violations(|_| ()), []);
+}
+
+#[test]
+fn prefix_roots_equal_those_of_the_product() {
+    use bucketlog_proof::{BucketId, Digest, EntryHeader, EntryKind, LogPosition, PublicKey, WriteId};
+    let log = build_log(70);
+    let mut position = LogPosition::default();
+    let mut expected = vec![position.frontier.root().0];
+    for entry in &log {
+        let header = EntryHeader {
+            bucket: BucketId(BUCKET),
+            kind: EntryKind::Blob,
+            write_id: WriteId(entry.write_id),
+            writer: PublicKey(entry.writer),
+            blob_length: entry.blob_length,
+            blob_hash: Digest(entry.blob_hash),
+        };
+        position.append_entry(header.bucket, header.id(), header.blob_length, |_, _| ());
+        expected.push(position.frontier.root().0);
+    }
+    assert_eq!(list_prefix_roots(&BUCKET, &log), expected);
+}
+
+#[test]
+fn skipped_sequence_number_is_a_gap() {
+    let skip_sequence = |history: &mut History| {
+        history.replicas.clear();
+        history.operations.truncate(3);
+        history.set_checkpoint(2, 3, 4);
+    };
+    assert_eq!(list_violations(skip_sequence), [Gap]);
+    let add_unknown_write = |history: &mut History| {
+        skip_sequence(history);
+        let operation = Operation::new(OperationKind::Append, 0, 0, 0);
+        history.operations.push(Operation { outcome: Outcome::Unavailable, ..operation });
+    };
+    assert_eq!(list_violations(add_unknown_write), []);
+}
+
+#[test]
+fn two_writes_at_one_sequence_number_are_duplicates() {
+    assert_eq!(list_violations(|history| history.operations.push(history.operations[2])), [Duplicate]);
+}
+
+#[test]
+fn write_that_is_in_the_log_twice_is_a_duplicate() {
+    assert_eq!(list_violations(|history| history.get_log(0).push(build_log(1)[0])), [Duplicate]);
+}
+
+#[test]
+fn entry_that_nobody_wrote_is_a_wrong_answer() {
+    assert_eq!(list_violations(|history| *history.get_log(0) = build_log(4)), [WrongAnswer]);
+}
+
+#[test]
+fn one_short_or_silent_replica_is_a_lost_write() {
+    assert_eq!(list_violations(|history| history.get_log(1).truncate(2)), [LostWrite]);
+    assert_eq!(list_violations(|history| history.replicas[2].entries = Err("timeout".into())), [LostWrite]);
+}
+
+#[test]
+fn replaced_entry_is_a_lost_write() {
+    let violations = list_violations(|history| (0..3).for_each(|index| history.get_log(index).swap(0, 1)));
+    assert!(violations.contains(&LostWrite), "{violations:?}");
+}
+
+#[test]
+fn differing_replicas_are_a_fork() {
+    assert_eq!(list_violations(|history| history.get_log(0)[1].write_id = [0xff; 16]), [Fork]);
+}
+
+#[test]
+fn two_roots_of_one_size_are_a_fork() {
+    let corrupt = |history: &mut History| {
+        history.replicas.clear();
+        history.operations[READ_FRESH].root[0] ^= 1;
+    };
+    assert_eq!(list_violations(corrupt), [Fork]);
+}
+
+#[test]
+fn root_outside_the_final_log_is_a_fork() {
+    assert_eq!(list_violations(|history| history.operations[1].root[31] ^= 1), [Fork]);
+}
+
+#[test]
+fn append_below_an_earlier_checkpoint_is_a_fork() {
+    let corrupt = |history: &mut History| (history.operations[0].start_us, history.operations[0].end_us) = (50, 55);
+    assert_eq!(list_violations(corrupt), [Fork]);
+}
+
+#[test]
+fn fresh_read_must_reflect_other_devices() {
+    assert_eq!(list_violations(|history| history.set_checkpoint(READ_FRESH, 1, 2)), [StaleRead]);
+}
+
+#[test]
+fn read_must_reflect_only_its_own_device() {
+    assert_eq!(list_violations(|history| history.set_checkpoint(READ_RANDOM, 1, 2)), [StaleRead]);
+    let read_on_new_device = |history: &mut History| {
+        history.set_checkpoint(READ_RANDOM, 1, 2);
+        history.operations[READ_RANDOM].device = 2;
+    };
+    assert_eq!(list_violations(read_on_new_device), []);
+}
+
+#[test]
+fn wrong_blob_or_failed_verification_is_a_wrong_answer() {
+    assert_eq!(list_violations(|history| history.operations[READ_RANDOM].blob_hash[0] ^= 1), [WrongAnswer]);
+    assert_eq!(list_violations(|history| history.operations[READ_RANDOM].outcome = Outcome::Failed), [WrongAnswer]);
+}
+
+#[test]
+fn late_or_unsaved_write_lapses_its_receipt_only_with_a_quorum() {
+    assert_eq!(list_violations(|history| history.operations[2].end_us = 31_000_000), [LapsedReceipt]);
+    assert_eq!(list_violations(|history| history.operations[2].outcome = Outcome::Unavailable), [LapsedReceipt]);
+    let lose_quorum = |history: &mut History| (history.operations[2].end_us, history.has_quorum) = (31_000_000, false);
+    assert_eq!(list_violations(lose_quorum), []);
+}
+
+#[test]
+fn second_first_vote_is_equivocation_only_within_one_incarnation() {
+    let vote_again = |incarnation| {
+        list_violations(|history| {
+            history.statements.push(SignedStatement { digest: [1; 8], incarnation, ..history.statements[0] });
+        })
+    };
+    assert_eq!(vote_again(1), [Equivocation]);
+    assert_eq!(vote_again(2), []);
+}
+
+#[test]
+fn conflicting_cosignature_is_equivocation_in_any_incarnation() {
+    let sign_again = |round, size, has_replicas: bool| {
+        list_violations(|history| {
+            let statement = SignedStatement { round, size, digest: [1; 8], incarnation: 2, ..history.statements[1] };
+            history.statements.push(statement);
+            history.replicas.retain(|_| has_replicas);
+        })
+    };
+    assert_eq!(sign_again(1, 2, false), [Equivocation]);
+    assert_eq!(sign_again(2, 1, false), [Equivocation]);
+    assert_eq!(sign_again(2, 2, true), [Equivocation]);
+}

@@ -1,0 +1,113 @@
+//! A temporary cluster whose nodes are processes of this executable.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bucketlog::cluster::{Cluster, ClusterOptions, Launch, Launcher, Node, Role};
+use bucketlog_proof::WindowConfig;
+use tempfile::TempDir;
+
+use crate::faults::schedule::{Action, Fault, NodeName};
+use crate::node::state::{FaultDirectory, FaultSetup};
+use crate::options::CommonOptions;
+use crate::progress::report_progress;
+
+pub struct TestCluster {
+    pub cluster: Cluster,
+    /// In the order of `cluster.nodes()`.
+    pub node_names: Vec<NodeName>,
+    directory: TempDir,
+}
+
+pub fn list_node_names(provider_count: usize, options: &CommonOptions) -> Vec<NodeName> {
+    let ledger_nodes = (0..options.ledger_nodes.into()).map(NodeName::Ledger);
+    ledger_nodes.chain((0..provider_count).map(NodeName::Provider)).collect()
+}
+
+pub fn get_fault_directory(node: &Node) -> FaultDirectory {
+    FaultDirectory(node.directory.join("faults"))
+}
+
+impl TestCluster {
+    /// Creates the cluster's files and starts no process. `default_cpus` applies without `--server-cpus`.
+    pub fn create(
+        provider_count: usize,
+        window: WindowConfig,
+        faults: &[Fault],
+        options: &CommonOptions,
+        default_cpus: &[usize],
+    ) -> Result<Self> {
+        // /tmp is often in memory, where a sync costs nothing.
+        let parent = options.dir.clone().or(std::env::var_os("TMPDIR").map(PathBuf::from)).unwrap_or("/var/tmp".into());
+        let create_directory = || {
+            std::fs::create_dir_all(&parent)?;
+            tempfile::Builder::new().prefix("bucketlog-bench-").disable_cleanup(options.keep).tempdir_in(&parent)
+        };
+        let directory = create_directory().with_context(|| format!("cannot create a directory in {parent:?}"))?;
+        if options.keep {
+            report_progress!("keeping the cluster in {:?}", directory.path());
+        }
+
+        let cpus = options.server_cpus.as_ref().map_or(default_cpus, |list| &list.0).to_vec();
+        let unavailable = cpus.iter().find(|cpu| !default_cpus.contains(cpu));
+        ensure!(unavailable.is_none(), "--server-cpus names CPUs outside the available {default_cpus:?}");
+        let share = (cpus.len() / provider_count).max(1);
+        let mut provider_settings = toml::Table::from_iter([("threads".into(), (share as i64).into())]);
+        provider_settings.extend(options.provider_setting.iter().flat_map(Clone::clone));
+        let cluster_options = ClusterOptions {
+            provider_count,
+            ledger_node_count: options.ledger_nodes.into(),
+            window,
+            provider_settings,
+            ledger_settings: options.ledger_setting.iter().flat_map(Clone::clone).collect(),
+        };
+        let mut cluster = Cluster::open_or_create(directory.path(), &cluster_options)?;
+        let node_names = list_node_names(provider_count, options);
+        let has_faults = !faults.is_empty();
+        if has_faults {
+            for (node, name) in cluster.nodes().iter().zip(&node_names) {
+                get_fault_directory(node).create(&get_fault_setup(node, *name, faults))?;
+            }
+        }
+
+        let providers = cluster.get_nodes(Role::Provider).filter(|_| options.pin_providers);
+        let pinned_ids: Vec<_> = providers.map(|node| node.id).collect();
+        let customize = move |node: &Node, launch: &mut Launch| {
+            launch.cpus = match pinned_ids.iter().position(|id| *id == node.id) {
+                Some(index) => cpus.iter().cycle().skip(index * share).take(share).copied().collect(),
+                None => cpus.clone(),
+            };
+            if has_faults {
+                launch.command.arg("--fault-directory").arg(get_fault_directory(node).0);
+            }
+        };
+        cluster.set_launcher(Launcher {
+            executable: None,
+            dies_with_parent: true,
+            customize: Some(Arc::new(customize)),
+        });
+        Ok(Self { cluster, node_names, directory })
+    }
+
+    /// Kills every node, and removes the directory unless `--keep` is set.
+    pub async fn destroy(self) -> Result<()> {
+        self.cluster.kill_all().await?;
+        drop(self.directory);
+        Ok(())
+    }
+}
+
+fn get_fault_setup(node: &Node, name: NodeName, faults: &[Fault]) -> FaultSetup {
+    let has_action =
+        |is_match: fn(Action) -> bool| faults.iter().any(|fault| fault.may_affect(name) && is_match(fault.action));
+    let is_tracked =
+        has_action(|action| matches!(action, Action::PowerLoss { .. } | Action::FillDisk | Action::FailSync));
+    let is_relayed = has_action(|action| matches!(action, Action::Isolate(_) | Action::Delay { .. }));
+    FaultSetup {
+        tracked_directory: is_tracked.then(|| node.data_directory()),
+        relayed_port: is_relayed.then(|| node.address.port()),
+        is_target: has_action(|_| true),
+        provider_index: if let NodeName::Provider(index) = name { Some(index as u16) } else { None },
+    }
+}

@@ -1,0 +1,7 @@
+//! Fault schedules, and their injection into a cluster of real processes.
+
+pub mod disk;
+pub mod injector;
+pub mod outages;
+pub mod random;
+pub mod schedule;

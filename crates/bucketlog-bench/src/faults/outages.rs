@@ -1,0 +1,77 @@
+//! When each node was faulty, which decides what the checker may demand of a bucket.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::schedule::NodeName;
+
+/// Times are microseconds since the start of the load.
+#[derive(Clone, Debug, Default)]
+pub struct Outages {
+    pub ledger_node_count: usize,
+    /// Intervals in which a node was down, cut off, cheating or unable to write. An open one ends at `u64::MAX`.
+    intervals: BTreeMap<NodeName, Vec<Range<u64>>>,
+    /// The time of the first fault of any kind, by provider index.
+    first_fault_times: BTreeMap<usize, u64>,
+}
+
+impl Outages {
+    pub fn new(ledger_node_count: usize) -> Self {
+        Self { ledger_node_count, ..Self::default() }
+    }
+
+    /// Records the state of `node` after a fault action at `time_us`.
+    pub fn record_state(&mut self, node: NodeName, time_us: u64, is_faulty: bool) {
+        if let NodeName::Provider(index) = node {
+            self.first_fault_times.entry(index).or_insert(time_us);
+        }
+        let intervals = self.intervals.entry(node).or_default();
+        match intervals.last_mut().filter(|interval| interval.end == u64::MAX) {
+            Some(interval) if !is_faulty => interval.end = time_us,
+            None if is_faulty => intervals.push(time_us..u64::MAX),
+            _ => {}
+        }
+    }
+
+    /// Returns true if one of `primaries` had been the target of a fault by `time_us`.
+    pub fn is_affected(&self, primaries: [usize; 3], time_us: u64) -> bool {
+        primaries.iter().any(|index| self.first_fault_times.get(index).is_some_and(|first_us| *first_us <= time_us))
+    }
+
+    /// Returns true if, at every time in `period`, three `primaries` or two and the ledger's majority were correct.
+    pub fn has_quorum(&self, primaries: [usize; 3], period: Range<u64>) -> bool {
+        let start_times = self.intervals.values().flatten().map(|interval| interval.start);
+        start_times.filter(|time_us| period.contains(time_us)).chain([period.start]).all(|time_us| {
+            let is_faulty = |node: &NodeName| {
+                self.intervals.get(node).into_iter().flatten().any(|interval| interval.contains(&time_us))
+            };
+            let ledger_count = (0..self.ledger_node_count).map(NodeName::Ledger).filter(is_faulty).count();
+            match primaries.map(NodeName::Provider).into_iter().filter(is_faulty).count() {
+                0 => true,
+                1 => 2 * ledger_count < self.ledger_node_count,
+                _ => false,
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quorum_needs_three_primaries_or_two_and_the_ledger() {
+        let mut outages = Outages::new(3);
+        outages.record_state(NodeName::Provider(0), 10, true);
+        outages.record_state(NodeName::Ledger(0), 10, true);
+        outages.record_state(NodeName::Provider(1), 20, true);
+        outages.record_state(NodeName::Provider(1), 30, false);
+        outages.record_state(NodeName::Ledger(1), 40, true);
+        assert!(outages.has_quorum([0, 1, 2], 0..20));
+        assert!(!outages.has_quorum([0, 1, 2], 0..35));
+        assert!(outages.has_quorum([0, 1, 2], 30..40));
+        assert!(!outages.has_quorum([0, 1, 2], 45..50));
+        assert!(outages.has_quorum([1, 2, 3], 0..40) && outages.has_quorum([1, 2, 3], 30..99));
+        assert!(outages.is_affected([1, 2, 3], 20) && !outages.is_affected([1, 2, 3], 19));
+    }
+}

@@ -1,0 +1,142 @@
+//! What clients sent and received. Statistics and checks are both computed from this record.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+
+pub type Hash = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationKind {
+    Append,
+    /// A read of the last entry, which reflects at least what its device has seen.
+    ReadLatest,
+    /// The same for a random entry.
+    ReadRandom,
+    /// A read of the last entry, which reflects every write that any device has seen saved.
+    ReadFresh,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The append is saved, or the read is verified.
+    Ok,
+    /// The read found a bucket with no entries.
+    Empty,
+    /// The client gave up. An append may still be in the log.
+    Unavailable,
+    /// The generator was at its limit of operations in flight and sent nothing.
+    Dropped,
+    /// The client reported an error that no retry resolves, such as a failed verification.
+    Failed,
+}
+
+/// One operation. Times are microseconds since the start of the load.
+#[derive(Clone, Copy, Debug)]
+pub struct Operation {
+    pub kind: OperationKind,
+    pub outcome: Outcome,
+    pub bucket_index: u32,
+    pub device: u32,
+    /// The scheduled time, from which latency counts. The client was called no earlier.
+    pub start_us: u64,
+    pub end_us: u64,
+    /// The time from `start_us` to the first verified receipt.
+    pub receipt_latency_us: Option<u32>,
+    pub blob_length: u32,
+    pub blob_hash: Hash,
+    /// Valid if `outcome` is `Ok`.
+    pub sequence: u64,
+    /// `epoch`, `size` and `root` are those of the verified checkpoint, and valid if `has_checkpoint()`.
+    pub epoch: u32,
+    pub size: u64,
+    pub root: Hash,
+}
+
+impl Operation {
+    pub fn new(kind: OperationKind, bucket_index: u32, device: u32, start_us: u64) -> Self {
+        Self {
+            kind,
+            outcome: Outcome::Dropped,
+            bucket_index,
+            device,
+            start_us,
+            end_us: start_us,
+            receipt_latency_us: None,
+            blob_length: 0,
+            blob_hash: [0; 32],
+            sequence: 0,
+            epoch: 0,
+            size: 0,
+            root: [0; 32],
+        }
+    }
+
+    pub fn is_append(&self) -> bool {
+        self.kind == OperationKind::Append
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.is_append() && self.outcome == Outcome::Ok
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        matches!(self.outcome, Outcome::Ok | Outcome::Empty)
+    }
+
+    pub fn has_same_bucket(&self, other: &Self) -> bool {
+        self.bucket_index == other.bucket_index
+    }
+
+    pub fn get_latency_us(&self) -> u64 {
+        self.end_us - self.start_us
+    }
+}
+
+#[derive(Serialize)]
+struct HistoryLine {
+    op: OperationKind,
+    bucket: u64,
+    device: u32,
+    start_us: u64,
+    end_us: u64,
+    receipt_us: Option<u64>,
+    result: Outcome,
+    sequence: Option<u64>,
+    blob_hash: Option<String>,
+    epoch: Option<u32>,
+    size: Option<u64>,
+    root: Option<String>,
+}
+
+/// Writes `operations` as JSON Lines, in order of start time.
+pub fn write_history(file: File, operations: &[Operation], bucket_numbers: &[u64]) -> Result<()> {
+    let mut ordered: Vec<&Operation> = operations.iter().collect();
+    ordered.sort_by_key(|operation| operation.start_us);
+    let mut writer = BufWriter::new(file);
+    for operation in ordered {
+        let is_ok = operation.outcome == Outcome::Ok;
+        let has_blob = is_ok || (operation.is_append() && operation.outcome != Outcome::Dropped);
+        let line = HistoryLine {
+            op: operation.kind,
+            bucket: bucket_numbers[operation.bucket_index as usize],
+            device: operation.device,
+            start_us: operation.start_us,
+            end_us: operation.end_us,
+            receipt_us: operation.receipt_latency_us.map(|latency_us| operation.start_us + u64::from(latency_us)),
+            result: operation.outcome,
+            sequence: is_ok.then_some(operation.sequence),
+            blob_hash: has_blob.then(|| hex::encode(operation.blob_hash)),
+            epoch: operation.has_checkpoint().then_some(operation.epoch),
+            size: operation.has_checkpoint().then_some(operation.size),
+            root: operation.has_checkpoint().then(|| hex::encode(operation.root)),
+        };
+        serde_json::to_writer(&mut writer, &line)?;
+        writer.write_all(b"\n")?;
+    }
+    Ok(writer.flush()?)
+}

@@ -1,0 +1,128 @@
+//! The simulated users' buckets. Each has its own new key, so runs and generators never share a bucket.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bucketlog_client::{Bucket, Client};
+use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Primaries, ProviderRecord, SigningKey};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::trace::Placement;
+use crate::progress::create_progress_bar;
+use crate::retry::retry_for;
+
+const CREATION_BATCH_SIZE: usize = 2048;
+const MAX_CONCURRENT_BATCHES: usize = 32;
+const FEED_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub struct BucketTable {
+    client: Client,
+    providers: Vec<ProviderRecord>,
+    /// Cached, because deriving a key costs as much as signing with it.
+    keys: Vec<SigningKey>,
+    placements: Vec<[u16; 3]>,
+}
+
+impl BucketTable {
+    /// Creates a bucket for each of `numbers`, and returns when every provider has learned of its buckets.
+    pub async fn create(
+        client: Client,
+        providers: Vec<ProviderRecord>,
+        numbers: &[u64],
+        placement: &Placement,
+        seed: u64,
+    ) -> Result<Arc<Self>> {
+        let operators: std::collections::BTreeSet<_> = providers.iter().map(|record| record.operator).collect();
+        ensure!(operators.len() >= 3, "the network has {} active operators, expected at least 3", operators.len());
+        if let Some(index) = placement.values().flatten().find(|index| usize::from(**index) >= providers.len()) {
+            anyhow::bail!("the placement names provider {index}, but the network has {} active ones", providers.len());
+        }
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut placements = Vec::with_capacity(numbers.len() + providers.len());
+        for number in numbers {
+            let first = random.random_range(0..providers.len());
+            placements.push(*placement.get(number).unwrap_or(&choose_primaries(&providers, first, &mut random)));
+        }
+        // Feeds are ordered, so a provider that knows a bucket created last knows all earlier ones.
+        placements.extend((0..providers.len()).map(|first| choose_primaries(&providers, first, &mut random)));
+        let marker_indexes = numbers.len()..placements.len();
+        let mut table = Self { client, providers, keys: Vec::with_capacity(placements.len()), placements };
+        table.create_range(0..numbers.len()).await?;
+        table.create_range(marker_indexes.clone()).await?;
+        try_join_all(marker_indexes.map(|index| table.wait_for_first_primary(index as u32))).await?;
+        Ok(Arc::new(table))
+    }
+
+    /// Returns a new client handle, which has seen `known`.
+    pub fn attach_bucket(&self, index: u32, known: Option<Checkpoint>) -> Bucket {
+        let key = self.keys[index as usize].clone();
+        let owner = key.public_key();
+        let primaries = self.get_primaries(index as usize);
+        let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };
+        self.client.attach_bucket(record, key, known)
+    }
+
+    pub fn get_provider_indexes(&self, index: u32) -> [usize; 3] {
+        self.placements[index as usize].map(usize::from)
+    }
+
+    fn get_primaries(&self, index: usize) -> Primaries {
+        Primaries(self.placements[index].map(|provider_index| self.providers[usize::from(provider_index)].provider))
+    }
+
+    async fn create_range(&mut self, range: Range<usize>) -> Result<()> {
+        let progress = create_progress_bar("creating buckets", range.len());
+        let payer = SigningKey::generate();
+        let create_batch = |start: usize| {
+            let primaries = (start..range.end.min(start + CREATION_BATCH_SIZE)).map(|index| self.get_primaries(index));
+            tokio::spawn(create_batch(self.client.clone(), payer.clone(), primaries.collect()))
+        };
+        let starts = range.clone().step_by(CREATION_BATCH_SIZE);
+        let mut batches = stream::iter(starts).map(create_batch).buffered(MAX_CONCURRENT_BATCHES);
+        let mut keys = Vec::with_capacity(range.len());
+        while let Some(batch) = batches.next().await {
+            keys.extend(batch?.context("cannot create buckets")?);
+            progress.set_position(keys.len() as u64);
+        }
+        drop(batches);
+        self.keys.append(&mut keys);
+        Ok(())
+    }
+
+    async fn wait_for_first_primary(&self, index: u32) -> Result<()> {
+        let provider = self.get_primaries(index as usize).0[0];
+        let bucket = self.attach_bucket(index, None).pin_provider(provider)?;
+        let result = retry_for(FEED_TIMEOUT, || bucket.read_latest()).await;
+        result.map(drop).with_context(|| format!("provider {provider} does not serve a new bucket"))
+    }
+}
+
+/// Adds two random providers of other operators to `first`.
+fn choose_primaries(providers: &[ProviderRecord], first: usize, random: &mut SmallRng) -> [u16; 3] {
+    loop {
+        let indexes = [first, random.random_range(0..providers.len()), random.random_range(0..providers.len())];
+        let [first, second, third] = indexes.map(|index| &providers[index].operator);
+        if first != second && first != third && second != third {
+            return indexes.map(|index| index as u16);
+        }
+    }
+}
+
+async fn create_batch(client: Client, payer: SigningKey, placements: Vec<Primaries>) -> Result<Vec<SigningKey>> {
+    let network = *client.network_id();
+    let sign_request = move |primaries| {
+        let key = SigningKey::generate();
+        (BucketRequest::sign(&key, &network, 0, primaries), key)
+    };
+    let (requests, keys) =
+        tokio::task::spawn_blocking(move || placements.into_iter().map(sign_request).unzip()).await?;
+    for result in client.create_buckets(&payer, requests).await? {
+        result?;
+    }
+    Ok(keys)
+}

@@ -1,0 +1,161 @@
+//! Drives a workload through the public SDK.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bucketlog_client::{Bucket, Error, LogEntry};
+use bucketlog_proof::{Checkpoint, WriteId};
+use futures::future::try_join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::buckets::BucketTable;
+use super::recorder::{PendingOperation, Recorder};
+use super::workload::{Arrival, OperationMix, Workload};
+use crate::history::{Operation, OperationKind, Outcome};
+use crate::options::MAX_IN_FLIGHT_COUNT;
+
+/// An open loop wakes at multiples of this interval, which bounds its wake-ups. The wait counts as latency.
+const TICK_US: u64 = 500;
+const MAX_SLEEP: Duration = Duration::from_millis(100);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub struct Generator {
+    pub recorder: Arc<Recorder>,
+    buckets: Arc<BucketTable>,
+    workload: Workload,
+    /// No operation starts after this time.
+    end_us: AtomicU64,
+}
+
+impl Generator {
+    /// `start` is time 0 of the workload, and may be in the future.
+    pub fn new(buckets: Arc<BucketTable>, workload: Workload, start: Instant) -> Arc<Self> {
+        let recorder = Arc::new(Recorder::new(start, workload.has_reads()));
+        Arc::new(Self { recorder, buckets, end_us: AtomicU64::new(workload.get_duration_us()), workload })
+    }
+
+    pub fn get_end_us(&self) -> u64 {
+        self.end_us.load(Ordering::Relaxed)
+    }
+
+    /// Ends the load early, at `end_us`. Operations in flight continue.
+    pub fn stop_arrivals(&self, end_us: u64) {
+        self.end_us.fetch_min(end_us, Ordering::Relaxed);
+    }
+
+    /// Starts every operation, on `thread_count` threads in an open loop, and returns when all have ended.
+    pub async fn run_workload(self: &Arc<Self>, thread_count: usize) -> Result<()> {
+        let tasks: Vec<JoinHandle<()>> = match &self.workload {
+            Workload::ClosedLoop { concurrency, mix, .. } => (0..*concurrency as usize)
+                .map(|index| tokio::spawn(self.clone().run_closed_loop(mix.clone(), index)))
+                .collect(),
+            Workload::OpenLoop { rate, mix, .. } => {
+                let spawn_stream = |index| {
+                    let (generator, rate, mix) = (self.clone(), *rate, mix.clone());
+                    spawn_blocking(move || generator.run_open_loop(mix.generate_arrivals(rate, index, thread_count)))
+                };
+                (0..thread_count).map(spawn_stream).collect()
+            }
+            Workload::Trace(arrivals) => {
+                // One thread replays all of a bucket's rows, so they are submitted in order.
+                let spawn_stream = |index| {
+                    let (generator, arrivals) = (self.clone(), arrivals.clone());
+                    let is_own = move |arrival: &Arrival| arrival.bucket_index as usize % thread_count == index;
+                    spawn_blocking(move || generator.run_open_loop(arrivals.iter().copied().filter(is_own)))
+                };
+                (0..thread_count).map(spawn_stream).collect()
+            }
+        };
+        try_join_all(tasks).await?;
+        while self.recorder.counters.in_flight_count.load(Ordering::Acquire) > 0 {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn run_open_loop(&self, arrivals: impl Iterator<Item = Arrival>) {
+        let mut random = SmallRng::from_rng(&mut rand::rng());
+        for arrival in arrivals {
+            let due_time = self.recorder.start + Duration::from_micros(arrival.time_us.next_multiple_of(TICK_US));
+            loop {
+                if arrival.time_us > self.get_end_us() {
+                    return;
+                }
+                let Some(remaining) = due_time.checked_duration_since(Instant::now()) else { break };
+                std::thread::sleep(remaining.min(MAX_SLEEP));
+            }
+            self.start_operation(arrival, &mut random, None);
+        }
+    }
+
+    async fn run_closed_loop(self: Arc<Self>, mix: OperationMix, stream_index: usize) {
+        let mut mix_random = mix.create_random(stream_index);
+        let mut random = SmallRng::from_rng(&mut rand::rng());
+        tokio::time::sleep_until(self.recorder.start.into()).await;
+        while let Some(time_us) = Some(self.recorder.get_elapsed_us()).filter(|time_us| *time_us < self.get_end_us()) {
+            let (completion, completed) = oneshot::channel();
+            if !self.start_operation(mix.sample_arrival(&mut mix_random, time_us), &mut random, Some(completion)) {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            }
+            completed.await.ok();
+        }
+    }
+
+    /// Returns false if the operation was dropped.
+    fn start_operation(
+        &self,
+        arrival: Arrival,
+        random: &mut SmallRng,
+        completion: Option<oneshot::Sender<()>>,
+    ) -> bool {
+        let Arrival { time_us, kind, bucket_index, device, blob_length } = arrival;
+        let mut pending =
+            self.recorder.begin_operation(Operation::new(kind, bucket_index, device, time_us), completion);
+        if self.recorder.counters.in_flight_count.load(Ordering::Relaxed) > MAX_IN_FLIGHT_COUNT.into() {
+            return false;
+        }
+        let bucket = self.buckets.attach_bucket(bucket_index, self.recorder.get_known_checkpoint(bucket_index, device));
+        if kind != OperationKind::Append {
+            tokio::spawn(run_read(bucket, pending, random.random()));
+            return true;
+        }
+        let mut blob = vec![0; blob_length as usize];
+        random.fill_bytes(&mut blob);
+        let entry = bucket.sign_blob(WriteId(random.random()), blob.into()).expect("the plan validates blob lengths");
+        (pending.operation.blob_length, pending.operation.blob_hash) = (blob_length, entry.entry.header.blob_hash.0);
+        bucket.try_submit(entry, pending).is_ok()
+    }
+}
+
+async fn run_read(bucket: Bucket, mut pending: PendingOperation, random_value: u64) {
+    match read_entry(&bucket, pending.operation.kind, random_value).await {
+        Ok(Some(entry)) => {
+            let operation = &mut pending.operation;
+            (operation.sequence, operation.blob_length) = (entry.sequence, entry.blob.len() as u32);
+            operation.blob_hash = blake3::hash(&entry.blob).into();
+            pending.set_success(Outcome::Ok, entry.checkpoint);
+        }
+        Ok(None) => pending.set_success(Outcome::Empty, Checkpoint::initial(bucket.id())),
+        Err(error) => pending.set_error(&error),
+    }
+}
+
+async fn read_entry(bucket: &Bucket, kind: OperationKind, random_value: u64) -> Result<Option<LogEntry>, Error> {
+    if kind == OperationKind::ReadFresh {
+        let checkpoint = bucket.head().await?.checkpoint;
+        let Some(sequence) = checkpoint.size.checked_sub(1) else { return Ok(None) };
+        return Ok(Some(LogEntry { checkpoint, ..bucket.read(sequence).await? }));
+    }
+    if kind == OperationKind::ReadLatest || bucket.get_known_checkpoint().size == 0 {
+        let latest = bucket.read_latest().await?;
+        if kind == OperationKind::ReadLatest || latest.is_none() {
+            return Ok(latest);
+        }
+    }
+    bucket.read(random_value % bucket.get_known_checkpoint().size.max(1)).await.map(Some)
+}

@@ -1,0 +1,7 @@
+//! The load generator.
+
+pub mod buckets;
+pub mod generator;
+mod recorder;
+pub mod trace;
+pub mod workload;

@@ -1,0 +1,149 @@
+//! Collects finished operations from many threads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use bucketlog_client::{AppendObserver, Error, ErrorKind, Saved};
+use bucketlog_proof::{Checkpoint, Receipt};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::history::{Operation, Outcome};
+use crate::progress::report_progress;
+
+const SHARD_COUNT: usize = 256;
+/// Operations are kept in chunks, because reallocating one large vector would stall the generator.
+const CHUNK_LENGTH: usize = 1024;
+const MAX_REPORTED_ERRORS: u64 = 10;
+
+pub struct Recorder {
+    pub start: Instant,
+    pub counters: Counters,
+    /// Only reads depend on what a device has seen, so a load without them keeps no device state.
+    has_reads: bool,
+    shards: Vec<Mutex<Shard>>,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub in_flight_count: AtomicU64,
+    pub saved_count: AtomicU64,
+    /// Operations that were dropped, timed out or failed.
+    pub incomplete_count: AtomicU64,
+    error_count: AtomicU64,
+}
+
+#[derive(Default)]
+struct Shard {
+    chunks: Vec<Vec<Operation>>,
+    /// The highest checkpoint that each (bucket index, device) has seen.
+    known_checkpoints: HashMap<(u32, u32), Checkpoint>,
+}
+
+/// An operation that has started. Dropping it records it.
+pub struct PendingOperation {
+    pub operation: Operation,
+    checkpoint: Option<Checkpoint>,
+    recorder: Arc<Recorder>,
+    /// Closes when the operation has been recorded.
+    _completion: Option<oneshot::Sender<()>>,
+}
+
+impl Recorder {
+    pub fn new(start: Instant, has_reads: bool) -> Self {
+        let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
+        Self { start, counters: Counters::default(), has_reads, shards }
+    }
+
+    pub fn get_elapsed_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    pub fn get_known_checkpoint(&self, bucket_index: u32, device: u32) -> Option<Checkpoint> {
+        let shard = self.has_reads.then(|| self.shards[bucket_index as usize % SHARD_COUNT].lock())?;
+        shard.known_checkpoints.get(&(bucket_index, device)).copied()
+    }
+
+    pub fn begin_operation(
+        self: &Arc<Self>,
+        operation: Operation,
+        completion: Option<oneshot::Sender<()>>,
+    ) -> PendingOperation {
+        self.counters.in_flight_count.fetch_add(1, Ordering::Relaxed);
+        PendingOperation { operation, checkpoint: None, recorder: self.clone(), _completion: completion }
+    }
+
+    /// Removes and returns the recorded operations. Those of one bucket are adjacent.
+    pub fn take_operations(&self) -> Vec<Operation> {
+        let count_operations = |shard: &Mutex<Shard>| shard.lock().chunks.iter().map(Vec::len).sum::<usize>();
+        let mut operations = Vec::with_capacity(self.shards.iter().map(count_operations).sum());
+        for shard in &self.shards {
+            let start = operations.len();
+            operations.extend(std::mem::take(&mut *shard.lock()).chunks.into_iter().flatten());
+            operations[start..].sort_unstable_by_key(|operation| (operation.bucket_index, operation.start_us));
+        }
+        operations
+    }
+}
+
+impl PendingOperation {
+    pub fn set_success(&mut self, outcome: Outcome, checkpoint: Checkpoint) {
+        let operation = &mut self.operation;
+        (operation.outcome, operation.epoch) = (outcome, checkpoint.epoch);
+        (operation.size, operation.root) = (checkpoint.size, checkpoint.root.0);
+        self.checkpoint = Some(checkpoint);
+    }
+
+    pub fn set_error(&mut self, error: &Error) {
+        let is_unavailable = error.kind() == ErrorKind::Unavailable;
+        self.operation.outcome = if is_unavailable { Outcome::Unavailable } else { Outcome::Failed };
+        if self.recorder.counters.error_count.fetch_add(1, Ordering::Relaxed) < MAX_REPORTED_ERRORS {
+            report_progress!("{:?} at {} us failed: {error}", self.operation.kind, self.operation.start_us);
+        }
+    }
+}
+
+impl AppendObserver for PendingOperation {
+    fn handle_receipt(&mut self, _receipt: &Receipt) {
+        let latency_us = self.recorder.get_elapsed_us().saturating_sub(self.operation.start_us);
+        self.operation.receipt_latency_us.get_or_insert(latency_us.try_into().unwrap_or(u32::MAX));
+    }
+
+    fn handle_result(&mut self, result: Result<Saved, Error>) {
+        match result {
+            Ok(saved) => {
+                self.operation.sequence = saved.sequence;
+                self.set_success(Outcome::Ok, *saved.checkpoint.checkpoint());
+            }
+            Err(error) => self.set_error(&error),
+        }
+    }
+}
+
+impl Drop for PendingOperation {
+    fn drop(&mut self) {
+        let Self { operation, recorder, .. } = self;
+        let mut shard = recorder.shards[operation.bucket_index as usize % SHARD_COUNT].lock();
+        if let Some(checkpoint) = self.checkpoint.filter(|checkpoint| recorder.has_reads && checkpoint.size > 0) {
+            let known = shard.known_checkpoints.entry((operation.bucket_index, operation.device)).or_insert(checkpoint);
+            if checkpoint.round > known.round {
+                *known = checkpoint;
+            }
+        }
+        // The end time follows the update, so an operation that starts later sees this checkpoint.
+        operation.end_us = recorder.get_elapsed_us().max(operation.start_us);
+        if shard.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
+            shard.chunks.push(Vec::with_capacity(CHUNK_LENGTH));
+        }
+        shard.chunks.last_mut().expect("a chunk was added").push(*operation);
+        drop(shard);
+        if operation.is_saved() {
+            recorder.counters.saved_count.fetch_add(1, Ordering::Relaxed);
+        } else if !operation.has_checkpoint() {
+            recorder.counters.incomplete_count.fetch_add(1, Ordering::Relaxed);
+        }
+        recorder.counters.in_flight_count.fetch_sub(1, Ordering::Release);
+    }
+}

@@ -1,0 +1,128 @@
+//! Load generator, fault injector and history checker for Bucketlog. It runs on Linux.
+
+mod checker;
+mod cluster;
+mod faults;
+mod history;
+mod load;
+mod monitor;
+mod node;
+mod options;
+mod plan;
+mod progress;
+mod report;
+mod resources;
+mod retry;
+mod run;
+mod scenario;
+mod table;
+mod verification;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+use crate::node::NodeCommand;
+use crate::options::RunOptions;
+use crate::plan::Plan;
+use crate::progress::report_progress;
+use crate::run::{RunOutput, execute_plan};
+use crate::scenario::ScenarioOptions;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXIT_USAGE: u8 = 2;
+const EXIT_VIOLATION: u8 = 3;
+const EXIT_UNAVAILABLE: u8 = 4;
+
+/// Measures a cluster of real processes under load and faults, and checks every answer.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Print the report as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run generated load or a trace, with optional faults
+    Run(Box<RunOptions>),
+    /// Run a predefined failure at full size
+    Scenario(Box<ScenarioOptions>),
+    #[command(subcommand, hide = true)]
+    Provider(NodeCommand),
+    #[command(subcommand, hide = true)]
+    Ledger(NodeCommand),
+}
+
+fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let (plan, scenario) = match command {
+        Command::Provider(command) => return get_exit_code(node::run_provider(command).map(|()| 0)),
+        Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
+        Command::Run(options) => (Plan::from_options(*options), None),
+        Command::Scenario(options) => (options.build_plan(), Some(*options)),
+    };
+    match plan {
+        Ok(plan) => get_exit_code(run_plan(plan).and_then(|output| print_report(output, scenario, json))),
+        Err(error) => {
+            report_progress!("error: {error:#}");
+            EXIT_USAGE.into()
+        }
+    }
+}
+
+fn run_plan(plan: Plan) -> Result<RunOutput> {
+    bucketlog::node::raise_open_file_limit().context("cannot raise the open-file limit")?;
+    let this_thread = Pid::from_raw(0);
+    let available = sched_getaffinity(this_thread)?;
+    let available_cpus: Vec<usize> = (0..CpuSet::count()).filter(|cpu| available.is_set(*cpu) == Ok(true)).collect();
+    if let Some(cpus) = &plan.common.generator_cpus {
+        let mut cpu_set = CpuSet::new();
+        cpus.0.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
+        sched_setaffinity(this_thread, &cpu_set).context("cannot apply --generator-cpus")?;
+    }
+    let thread_count = plan.common.get_thread_count();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let result = runtime.block_on(execute_plan(plan, &available_cpus));
+    // After an error or a signal, the generator's threads may still be running.
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns the exit code.
+fn print_report(mut output: RunOutput, scenario: Option<ScenarioOptions>, is_json: bool) -> Result<u8> {
+    if let Some(scenario) = scenario {
+        scenario.complete_report(&mut output);
+    }
+    let report = output.report;
+    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
+    if report.violation_count > 0 {
+        report_progress!(
+            "error: {} violations, such as {:#?}",
+            report.violation_count,
+            report.checks.violations.examples
+        );
+        return Ok(EXIT_VIOLATION);
+    }
+    Ok(0)
+}
+
+fn get_exit_code(result: Result<u8>) -> ExitCode {
+    ExitCode::from(result.unwrap_or_else(|error| {
+        report_progress!("error: {error:#}");
+        if matches!(error.downcast_ref(), Some(bucketlog_rpc::LedgerError::Unavailable(_))) {
+            return EXIT_UNAVAILABLE;
+        }
+        error.downcast_ref().map_or(1, bucketlog_client::Error::exit_code)
+    }))
+}

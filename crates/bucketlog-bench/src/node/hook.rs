@@ -1,0 +1,68 @@
+//! Wraps one shard of the real provider.
+
+use std::io;
+use std::path::Path;
+
+use bucketlog_proof::SignedEntry;
+use bucketlog_protocol::api::AppendReply;
+use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
+use bucketlog_provider::ShardHook;
+
+use super::equivocation::Equivocator;
+use super::exit_on_error;
+use super::state::{Behavior, get_active_state};
+use super::tap::StatementTap;
+
+pub struct FaultHook {
+    equivocator: Equivocator,
+    tap: StatementTap,
+}
+
+impl FaultHook {
+    pub fn new(identity: &Identity, provider_index: u16, statement_directory: &Path) -> io::Result<Self> {
+        let tap = StatementTap::create(statement_directory, identity.key.public_key(), provider_index)?;
+        Ok(Self { equivocator: Equivocator::new(identity.clone()), tap })
+    }
+}
+
+impl ShardHook for FaultHook {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _reader: &dyn LogReader) {
+        if get_active_state().behavior == Behavior::Equivocate {
+            inputs.retain(|input| self.equivocator.handle_input(input));
+        }
+    }
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, reader: &dyn LogReader) {
+        match get_active_state().behavior {
+            Behavior::Honest => {}
+            Behavior::Withhold => outputs.retain(|output| !is_withheld(output)),
+            Behavior::Corrupt => outputs.iter_mut().for_each(corrupt_blobs),
+            Behavior::Equivocate => self.equivocator.rewrite_outputs(outputs, reader),
+        }
+        exit_on_error(self.tap.record_outputs(outputs));
+    }
+}
+
+/// A withholding provider stays connected, posts anchors and issues receipts, but passes on no entry, vote,
+/// co-signature or proof.
+fn is_withheld(output: &Output) -> bool {
+    matches!(output, Output::Send { .. } | Output::Submit(_) | Output::Reply { reply: AppendReply::Saved { .. }, .. })
+}
+
+fn corrupt_blobs(output: &mut Output) {
+    let flip_bit = |signed: &SignedEntry| {
+        let mut corrupted = signed.clone();
+        corrupted.entry.blob =
+            signed.entry.blob.iter().enumerate().map(|(index, byte)| byte ^ u8::from(index == 0)).collect();
+        corrupted
+    };
+    match output {
+        Output::Send { message: Message::Propose(offer), .. } => {
+            offer.entries = offer.entries.iter().map(flip_bit).collect()
+        }
+        Output::Send { message: Message::Forward { entries, .. }, .. } => {
+            *entries = entries.iter().map(flip_bit).collect()
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,128 @@
+//! A validated description of one run. Every input file is read before any process starts.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bucketlog::files::load_genesis;
+use bucketlog_proof::{Genesis, WindowConfig};
+use rand_distr::Zipf;
+
+use crate::cluster::list_node_names;
+use crate::faults::random::generate_schedule;
+use crate::faults::schedule::{Fault, read_schedule, sort_schedule};
+use crate::load::trace::{Placement, read_placement, read_trace};
+use crate::load::workload::{Arrival, OperationMix, Workload};
+use crate::options::{CommonOptions, MAX_BUCKET_COUNT, RunOptions};
+
+const DEFAULT_BUCKET_COUNT: u32 = 1000;
+const DEFAULT_RATE: u32 = 1000;
+const DEFAULT_DURATION: Duration = Duration::from_secs(10);
+
+pub enum Network {
+    Existing(Genesis),
+    New { provider_count: usize, window: WindowConfig },
+}
+
+pub struct Plan {
+    pub network: Network,
+    /// The number by which files and the history name each bucket, in ascending order.
+    pub bucket_numbers: Vec<u64>,
+    pub placement: Placement,
+    pub workload: Workload,
+    /// In order of time.
+    pub faults: Vec<Fault>,
+    pub warm_up_us: u64,
+    pub start_unix_ms: Option<u64>,
+    pub common: CommonOptions,
+}
+
+pub fn create_window(length: Duration, is_aligned: bool) -> WindowConfig {
+    WindowConfig { length_ms: NonZeroU64::new(length.as_millis() as u64).unwrap_or(NonZeroU64::MIN), is_aligned }
+}
+
+impl Plan {
+    pub fn from_options(options: RunOptions) -> Result<Self> {
+        let provider_count = usize::from(options.providers);
+        let network = match &options.network {
+            Some(path) => Network::Existing(load_genesis(path)?),
+            None => Network::New { provider_count, window: create_window(options.window, options.aligned_windows) },
+        };
+        // The providers of an existing network are counted once its ledger has listed them.
+        let provider_limit = if options.network.is_some() { usize::MAX } else { provider_count };
+        let placement = options
+            .placement
+            .as_ref()
+            .map(|path| read_placement(path, provider_limit))
+            .transpose()?
+            .unwrap_or_default();
+        let (bucket_numbers, workload) = build_workload(&options, &placement)?;
+        let warm_up_us = options.warm_up.as_micros() as u64;
+        ensure!(warm_up_us <= workload.get_duration_us(), "--warm-up is longer than the trace");
+
+        let nodes = list_node_names(provider_count, &options.common);
+        let mut faults = match &options.faults {
+            Some(path) => read_schedule(path, &nodes)?,
+            None if options.random_faults => {
+                generate_schedule(options.common.seed, workload.get_duration_us() / 1000, &nodes)
+            }
+            None => Vec::new(),
+        };
+        sort_schedule(&mut faults)?;
+        let start_unix_ms = options.start_at.map(|seconds| u64::from(seconds) * 1000);
+        Ok(Self {
+            network,
+            bucket_numbers,
+            placement,
+            workload,
+            faults,
+            warm_up_us,
+            start_unix_ms,
+            common: options.common,
+        })
+    }
+}
+
+fn build_workload(options: &RunOptions, placement: &Placement) -> Result<(Vec<u64>, Workload)> {
+    let first_bucket = u64::from(options.first_bucket.unwrap_or(0));
+    let default_count = if options.trace.is_some() || !placement.is_empty() { 0 } else { DEFAULT_BUCKET_COUNT };
+    let own_range = first_bucket..first_bucket + u64::from(options.buckets.unwrap_or(default_count));
+    let is_own = |number: &u64| options.first_bucket.is_none() || own_range.contains(number);
+    let duration_us = options.duration.map(|duration| (options.warm_up + duration).as_micros() as u64);
+    let mut rows = options.trace.as_deref().map(read_trace).transpose()?.unwrap_or_default();
+    rows.retain(|(number, arrival)| is_own(number) && duration_us.is_none_or(|end_us| arrival.time_us < end_us));
+
+    let named_numbers = rows.iter().map(|(number, _)| number).chain(placement.keys()).copied().filter(is_own);
+    let mut numbers: Vec<u64> = own_range.clone().chain(named_numbers).collect();
+    numbers.sort_unstable();
+    numbers.dedup();
+    ensure!(
+        numbers.len() <= MAX_BUCKET_COUNT as usize,
+        "{} buckets exceed the limit of {MAX_BUCKET_COUNT}",
+        numbers.len()
+    );
+    if options.trace.is_some() {
+        ensure!(!rows.is_empty(), "the trace has no operation to replay");
+        let assign_index = |(number, arrival): (u64, Arrival)| Arrival {
+            bucket_index: numbers.partition_point(|other| *other < number) as u32,
+            ..arrival
+        };
+        let workload = Workload::Trace(rows.into_iter().map(assign_index).collect());
+        return Ok((numbers, workload));
+    }
+
+    let mix = OperationMix {
+        seed: options.common.seed ^ (first_bucket << 8),
+        bucket_count: numbers.len() as u32,
+        device_count: options.devices,
+        popularity: (options.zipf > 0.0).then(|| Zipf::new(numbers.len() as f64, options.zipf)).transpose()?,
+        read_fraction: options.read_fraction,
+        blob_size: options.blob_size.clone(),
+    };
+    let duration_us = duration_us.unwrap_or((options.warm_up + DEFAULT_DURATION).as_micros() as u64);
+    let workload = match options.concurrency {
+        Some(concurrency) => Workload::ClosedLoop { concurrency, mix, duration_us },
+        None => Workload::OpenLoop { rate: options.rate.unwrap_or(DEFAULT_RATE), mix, duration_us },
+    };
+    Ok((numbers, workload))
+}

@@ -1,0 +1,21 @@
+//! Polling with a timeout.
+
+use std::time::{Duration, Instant};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Repeats `attempt` until it succeeds, and returns its last error once `timeout` has passed.
+pub async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
+    timeout: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, E> {
+    let start = Instant::now();
+    loop {
+        let result = attempt().await;
+        if result.is_ok() || start.elapsed() >= timeout {
+            return result;
+        }
+        drop(result);
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}

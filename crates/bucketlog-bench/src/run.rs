@@ -1,0 +1,230 @@
+//! Executes a plan: cluster, buckets, load and faults, checks, report.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use bucketlog::cluster::Role;
+use bucketlog_client::{Client, ClientConfig, MemoryStore};
+use bucketlog_proof::{Genesis, ProviderRecord, ProviderStatus, WindowConfig};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+
+use crate::checker::statements::SignedStatement;
+use crate::cluster::{TestCluster, get_fault_directory};
+use crate::faults::injector::{InjectionResult, Injector};
+use crate::history::{Operation, write_history};
+use crate::load::buckets::BucketTable;
+use crate::load::generator::Generator;
+use crate::load::workload::Workload;
+use crate::monitor::{Measurement, Monitor};
+use crate::node::tap::read_statements;
+use crate::options::{CommonOptions, MAX_IN_FLIGHT_COUNT};
+use crate::plan::{Network, Plan};
+use crate::progress::report_progress;
+use crate::report::{Latencies, Rates, Report, RunDetails, build_timeline};
+use crate::resources::Sampler;
+use crate::retry::retry_for;
+use crate::verification::Verification;
+
+const DEFAULT_READ_BACK_LIMIT: usize = 20_000;
+const MAX_IN_FLIGHT_BYTES: usize = 2 << 30;
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time that the generator's threads have to start.
+const START_DELAY_MS: u64 = 100;
+
+pub struct RunOutput {
+    pub report: Report,
+    pub operations: Arc<Vec<Operation>>,
+}
+
+/// Runs `plan`, and stops and removes its cluster however the run ends. The nodes may use `available_cpus`.
+pub async fn execute_plan(plan: Plan, available_cpus: &[usize]) -> Result<RunOutput> {
+    let [mut interrupt, mut terminate, mut hangup] =
+        [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
+    let create_history = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
+    let history_file = plan.common.history.as_ref().map(create_history).transpose()?;
+    let (cluster, genesis) = match &plan.network {
+        Network::Existing(genesis) => (None, genesis.clone()),
+        Network::New { provider_count, window } => {
+            let cluster = TestCluster::create(*provider_count, *window, &plan.faults, &plan.common, available_cpus)?;
+            let genesis = cluster.cluster.genesis().clone();
+            (Some(cluster), genesis)
+        }
+    };
+    let wait_for_signal = async {
+        tokio::select! { _ = interrupt.recv() => "SIGINT", _ = terminate.recv() => "SIGTERM", _ = hangup.recv() => "SIGHUP" }
+    };
+    let result = tokio::select! {
+        result = run_phases(plan, cluster.as_ref(), genesis, history_file) => result,
+        name = wait_for_signal => Err(anyhow::anyhow!("interrupted by {name}")),
+    };
+    if let Some(cluster) = cluster {
+        cluster.destroy().await?;
+    }
+    result
+}
+
+async fn run_phases(
+    plan: Plan,
+    cluster: Option<&TestCluster>,
+    genesis: Genesis,
+    history_file: Option<File>,
+) -> Result<RunOutput> {
+    if let Some(TestCluster { cluster, .. }) = cluster {
+        report_progress!("starting {} nodes", cluster.nodes().len());
+        cluster.start_all().await?;
+    }
+    let client = create_client(genesis, &plan.common)?;
+    let providers = retry_for(REGISTRATION_TIMEOUT, || list_providers(&client, cluster)).await?;
+    report_progress!("creating {} buckets on {} providers", plan.bucket_numbers.len(), providers.len());
+    let creation_start = Instant::now();
+    let buckets =
+        BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
+    let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
+
+    let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
+    let generator = Generator::new(buckets.clone(), plan.workload.clone(), start);
+    let (measurement, injection) = run_load(&plan, cluster, &client, &generator).await?;
+    let statistics = client.get_statistics();
+    let operations = Arc::new(generator.recorder.take_operations());
+    if let Some(file) = history_file {
+        write_history(file, &operations, &plan.bucket_numbers).context("cannot write the history")?;
+    }
+
+    report_progress!("checking {} operations", operations.len());
+    let default_limit = if plan.faults.is_empty() { DEFAULT_READ_BACK_LIMIT } else { usize::MAX };
+    let verification = Verification {
+        buckets: buckets.clone(),
+        bucket_numbers: plan.bucket_numbers.as_slice().into(),
+        operations: operations.clone(),
+        statements: load_statements(cluster)?,
+        equivocators: injection.equivocators,
+        outages: injection.outages.clone(),
+        read_back_limit: plan.common.read_back_limit.unwrap_or(default_limit),
+        catch_up_timeout: 2 * plan.common.timeout,
+    };
+    let mut checks = verification.check_buckets().await?;
+    checks.violations.merge(injection.violations, "");
+
+    let measured = || operations.iter().filter(|operation| operation.start_us >= plan.warm_up_us);
+    let is_affected = |operation: &&Operation| {
+        injection.outages.is_affected(buckets.get_provider_indexes(operation.bucket_index), operation.end_us)
+    };
+    // A trace may end with a burst, so its rates include the completion of its last operations.
+    let end_us = match plan.workload {
+        Workload::Trace(_) => operations.iter().map(|operation| operation.end_us).max().unwrap_or(0),
+        _ => generator.get_end_us(),
+    };
+    let (first, last) = (measurement.find_sample(plan.warm_up_us.min(end_us)), measurement.find_sample(end_us));
+    let report = Report {
+        latencies: Latencies::from_operations(measured()),
+        affected: Latencies::from_operations(measured().filter(is_affected)),
+        rates: Rates::from_samples(&operations, first, last, cluster.is_some()),
+        violation_count: checks.violations.get_total_count(),
+        evidence_count: 0,
+        false_evidence_count: 0,
+        checks,
+        details: RunDetails {
+            bucket_count: plan.bucket_numbers.len(),
+            bucket_creation_seconds,
+            retry_count: statistics.retry_count,
+            invalid_reply_count: statistics.invalid_reply_count,
+            uncached_verification_count: statistics.uncached_verification_count,
+            discarded_bytes: injection.discarded_bytes,
+            is_disk_limit_reached: measurement.is_disk_limit_reached,
+        },
+        handoff: None,
+        timeline: build_timeline(&operations, &measurement.samples),
+    };
+    Ok(RunOutput { report, operations })
+}
+
+/// Runs the workload and the fault schedule. Faults that the schedule leaves active end after the last operation.
+async fn run_load(
+    plan: &Plan,
+    cluster: Option<&TestCluster>,
+    client: &Client,
+    generator: &Arc<Generator>,
+) -> Result<(Measurement, InjectionResult)> {
+    let monitor = Monitor {
+        sampler: Sampler::new(cluster.map(|cluster| cluster.cluster.clone()), client.clone()),
+        generator: generator.clone(),
+        warm_up_us: plan.warm_up_us,
+        max_disk_bytes: get_disk_limit(cluster, &plan.common)?,
+    };
+    let (finish, finished) = oneshot::channel();
+    let measurement = tokio::spawn(monitor.collect_samples(finished));
+    let (thread_count, own_generator) = (plan.common.get_thread_count(), generator.clone());
+    let load = tokio::spawn(async move {
+        let result = own_generator.run_workload(thread_count).await;
+        finish.send(()).ok();
+        result
+    });
+    let mut injector =
+        cluster.map(|cluster| Injector::new(cluster, client.clone(), generator.recorder.start, plan.common.seed));
+    if let Some(injector) = &mut injector {
+        injector.run_schedule(&plan.faults).await?;
+    }
+    load.await??;
+    let measurement = measurement.await?;
+    if let Some(injector) = &mut injector {
+        injector.end_faults().await.context("a node does not recover after all faults have ended")?;
+    }
+    Ok((measurement, injector.map(|injector| injector.result).unwrap_or_default()))
+}
+
+fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
+    let config = ClientConfig {
+        append_timeout: options.timeout,
+        read_timeout: options.timeout,
+        max_pending_appends: MAX_IN_FLIGHT_COUNT as usize,
+        max_pending_bytes: MAX_IN_FLIGHT_BYTES,
+        uncached_verification_fraction: options.uncached_fraction,
+        ..ClientConfig::default()
+    };
+    Ok(Client::new(genesis, config, Arc::new(MemoryStore::default()))?)
+}
+
+/// Returns the providers in the order of their indexes: that of the node names, or else that of the ledger's list.
+async fn list_providers(client: &Client, cluster: Option<&TestCluster>) -> Result<Vec<ProviderRecord>> {
+    let mut records = client.ledger().list_providers().await?;
+    let Some(TestCluster { cluster, .. }) = cluster else {
+        records.retain(|record| record.status == ProviderStatus::Active);
+        return Ok(records);
+    };
+    let find_record = |node: &bucketlog::cluster::Node| match records.iter().find(|record| record.provider == node.id) {
+        Some(record) => Ok(record.clone()),
+        None => bail!("{} has not registered on the ledger", node.name),
+    };
+    cluster.get_nodes(Role::Provider).map(find_record).collect()
+}
+
+/// Returns time 0 of the load, which is a window boundary if windows are aligned.
+fn choose_start(requested_unix_ms: Option<u64>, window: &WindowConfig) -> Result<Instant> {
+    let (now, unix_time) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
+    let earliest_ms = unix_time.as_millis() as u64 + START_DELAY_MS;
+    let alignment_ms = if window.is_aligned { window.length_ms.get() } else { 1 };
+    let start_ms = requested_unix_ms.unwrap_or(earliest_ms.next_multiple_of(alignment_ms));
+    ensure!(start_ms >= earliest_ms, "--start-at passed {} ms before the buckets were ready", earliest_ms - start_ms);
+    let delay = Duration::from_millis(start_ms) - unix_time;
+    report_progress!("starting the load in {:.1} s", delay.as_secs_f64());
+    Ok(now + delay)
+}
+
+fn get_disk_limit(cluster: Option<&TestCluster>, options: &CommonOptions) -> Result<u64> {
+    let Some(TestCluster { cluster, .. }) = cluster else { return Ok(u64::MAX) };
+    let statistics = nix::sys::statvfs::statvfs(cluster.directory())?;
+    Ok(options.max_disk.map_or(statistics.blocks_available() * statistics.fragment_size() / 10 * 7, |size| size.0))
+}
+
+fn load_statements(cluster: Option<&TestCluster>) -> Result<Vec<SignedStatement>> {
+    let mut statements = Vec::new();
+    for node in cluster.iter().flat_map(|cluster| cluster.cluster.get_nodes(Role::Provider)) {
+        read_statements(&get_fault_directory(node).get_statement_directory(), &mut statements)?;
+    }
+    statements.sort_unstable();
+    statements.dedup();
+    Ok(statements)
+}

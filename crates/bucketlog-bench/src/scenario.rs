@@ -1,0 +1,247 @@
+//! The failures that appear only at scale, as fixed plans.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::{Args, ValueEnum};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+
+use crate::checker::ViolationKind;
+use crate::faults::schedule::{Action, Fault, Isolation, NodeName, sort_schedule};
+use crate::history::{Operation, OperationKind};
+use crate::load::trace::Placement;
+use crate::load::workload::{Arrival, Workload, sample_blob_length};
+use crate::options::{CommonOptions, parse_bounded};
+use crate::plan::{Network, Plan, create_window};
+use crate::report::Latencies;
+use crate::run::RunOutput;
+
+const BLOB_SIZE: std::ops::RangeInclusive<u32> = 64..=4096;
+
+const WINDOW_MS: u64 = 2_000;
+/// A burst starts this long before its boundary, so that its writes are in flight during the hand-off.
+const BURST_LEAD_MS: u64 = 5;
+/// A fifth more than 5,000, because the first writes of a burst may be saved before the boundary.
+const BURST_WRITE_COUNT: f64 = 6_000.0;
+const HANDOFF_BUCKET_COUNT: f64 = 3_000.0;
+/// Boundaries without faults. Each has a control burst in the middle of the preceding window.
+const HEALTHY_BOUNDARY_COUNT: f64 = 10.0;
+const FAULTY_BOUNDARY_COUNT: f64 = 20.0;
+const FAULT_KIND_COUNT: u64 = 5;
+
+const FAULTY_PRIMARY_BUCKET_COUNT: f64 = 50_000.0;
+const FAULTY_PRIMARY_PASS_MS: f64 = 20_000.0;
+const SLOW_PRIMARY_DELAY_MS: u64 = 2_000;
+
+#[derive(Args, Debug)]
+pub struct ScenarioOptions {
+    name: ScenarioName,
+    /// Multiplies the numbers of writes, buckets and boundaries
+    #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| parse_bounded(text, 10.0))]
+    scale: f64,
+    /// What the faulty primary does
+    #[arg(long, value_enum, default_value_t = Misbehavior::Equivocate)]
+    behavior: Misbehavior,
+    /// Number of providers
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..=60))]
+    providers: u16,
+    #[command(flatten)]
+    common: CommonOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum ScenarioName {
+    /// 5,000 writes in flight at each of 20 aligned window boundaries, under faults
+    Handoff,
+    /// Not available in this version
+    Migration,
+    /// One misbehaving primary across 50,000 buckets
+    FaultyPrimary,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Misbehavior {
+    Equivocate,
+    Slow,
+    Withhold,
+}
+
+#[derive(Debug, Serialize)]
+pub struct HandoffReport {
+    pub faulty_boundary_count: u64,
+    /// The fewest writes that were scheduled and not yet saved at any boundary.
+    pub min_in_flight_count: usize,
+    /// The slowest write of the bursts at boundaries without faults.
+    pub boundary_max_ms: f64,
+    /// The slowest write of equal bursts in the middle of a window.
+    pub control_max_ms: f64,
+    pub extra_max_ms: f64,
+    /// The median, over those pairs of bursts, of the difference between their slowest writes.
+    pub median_extra_max_ms: f64,
+}
+
+impl ScenarioOptions {
+    pub fn build_plan(&self) -> Result<Plan> {
+        ensure!(self.scale > 0.0, "--scale must be above 0");
+        let mut plan = match self.name {
+            ScenarioName::Handoff => self.build_handoff_plan(),
+            ScenarioName::FaultyPrimary => self.build_faulty_primary_plan(),
+            ScenarioName::Migration => {
+                bail!("scenario migration needs bucket migration, which this version does not have")
+            }
+        };
+        sort_schedule(&mut plan.faults)?;
+        Ok(plan)
+    }
+
+    /// Adds the scenario's own figures and requirement: every bucket has a quorum, so every operation completes.
+    pub fn complete_report(&self, output: &mut RunOutput) {
+        let report = &mut output.report;
+        for operation in output.operations.iter().filter(|operation| !operation.has_checkpoint()) {
+            let Operation { bucket_index, kind, start_us, outcome, .. } = operation;
+            let description = format!("{kind:?} on bucket {bucket_index} at {start_us} us ended as {outcome:?}");
+            report.checks.violations.add(ViolationKind::StalledBucket, description);
+        }
+        report.violation_count = report.checks.violations.get_total_count();
+        report.handoff = (self.name == ScenarioName::Handoff).then(|| self.measure_handoff(&output.operations));
+    }
+
+    fn scale_count(&self, count: f64, min: u64) -> u64 {
+        ((count * self.scale).ceil() as u64).max(min)
+    }
+
+    /// Returns the numbers of boundaries without and with faults.
+    fn get_boundary_counts(&self) -> (u64, u64) {
+        (self.scale_count(HEALTHY_BOUNDARY_COUNT, 2), self.scale_count(FAULTY_BOUNDARY_COUNT, FAULT_KIND_COUNT))
+    }
+
+    /// Boundary `index`, counted from 1, is at `index * WINDOW_MS`.
+    fn build_handoff_plan(&self) -> Plan {
+        let (healthy_count, faulty_count) = self.get_boundary_counts();
+        let bucket_count = self.scale_count(HANDOFF_BUCKET_COUNT, 1);
+        let mut random = SmallRng::seed_from_u64(self.common.seed);
+        let mut arrivals = Vec::new();
+        let mut add_burst = |time_ms: u64| {
+            for _ in 0..self.scale_count(BURST_WRITE_COUNT, 1) {
+                let bucket_index = random.random_range(0..bucket_count);
+                arrivals.push(build_append(&mut random, time_ms * 1000, bucket_index));
+            }
+        };
+        // This burst opens the connections, and belongs to no comparison.
+        add_burst(0);
+        let mut faults = Vec::new();
+        for index in 1..=healthy_count + faulty_count {
+            let boundary_ms = index * WINDOW_MS;
+            match index.checked_sub(healthy_count + 1) {
+                None => add_burst(boundary_ms - WINDOW_MS / 2 - BURST_LEAD_MS),
+                Some(fault_index) => faults.extend(self.list_boundary_faults(fault_index, boundary_ms)),
+            }
+            add_burst(boundary_ms - BURST_LEAD_MS);
+        }
+        self.assemble_plan(create_window(Duration::from_millis(WINDOW_MS), true), bucket_count, arrivals, faults)
+    }
+
+    /// At every boundary, a third of the clocks are fast and a third are slow, so two primaries often both lead.
+    /// One provider, a different one each time, has one more fault.
+    fn list_boundary_faults(&self, fault_index: u64, boundary_ms: u64) -> Vec<Fault> {
+        let provider_count = u64::from(self.providers);
+        let skew_clock = |index: u64| {
+            let offset_ms = ((index + fault_index) % 3) as i64 * 300 - 300;
+            Fault::new(boundary_ms - 500, Action::ClockOffset { offset_ms }, NodeName::Provider(index as usize))
+        };
+        let steps = match fault_index % FAULT_KIND_COUNT {
+            // The leader is paused with rounds open, and by its clock the old window still runs when it resumes.
+            0 => vec![(-400, Action::ClockOffset { offset_ms: -1_500 }), (10, Action::Pause), (900, Action::Resume)],
+            1 => vec![(-30, Action::Isolate(Isolation::Inbound)), (900, Action::Heal)],
+            2 => vec![(-30, Action::Isolate(Isolation::Outbound)), (900, Action::Heal)],
+            3 => vec![(10, Action::Kill), (700, Action::Start)],
+            _ => vec![(-400, Action::Kill), (700, Action::Start)],
+        };
+        let target = NodeName::Provider((fault_index % provider_count) as usize);
+        let to_fault = |(offset_ms, action)| Fault::new(boundary_ms.saturating_add_signed(offset_ms), action, target);
+        (0..provider_count).map(skew_clock).chain(steps.into_iter().map(to_fault)).collect()
+    }
+
+    fn measure_handoff(&self, operations: &[Operation]) -> HandoffReport {
+        let (healthy_count, faulty_boundary_count) = self.get_boundary_counts();
+        let get_max_ms = |time_ms: u64| {
+            let burst = operations.iter().filter(|operation| operation.start_us == (time_ms - BURST_LEAD_MS) * 1000);
+            Latencies::from_operations(burst).saved_max_ms
+        };
+        let get_pair = |index| (get_max_ms(index * WINDOW_MS), get_max_ms(index * WINDOW_MS - WINDOW_MS / 2));
+        let pairs: Vec<(f64, f64)> = (1..=healthy_count).map(get_pair).collect();
+        let (boundary_max_ms, control_max_ms) =
+            pairs.iter().fold((0.0, 0.0), |max, pair| (pair.0.max(max.0), pair.1.max(max.1)));
+        let mut differences: Vec<f64> =
+            pairs.iter().map(|(boundary_ms, control_ms)| boundary_ms - control_ms).collect();
+        differences.sort_by(f64::total_cmp);
+        let count_in_flight = |index: u64| {
+            let time_us = index * WINDOW_MS * 1000;
+            operations.iter().filter(|operation| (operation.start_us..operation.end_us).contains(&time_us)).count()
+        };
+        HandoffReport {
+            faulty_boundary_count,
+            min_in_flight_count: (1..=healthy_count + faulty_boundary_count).map(count_in_flight).min().unwrap_or(0),
+            boundary_max_ms,
+            control_max_ms,
+            extra_max_ms: boundary_max_ms - control_max_ms,
+            median_extra_max_ms: differences[differences.len() / 2],
+        }
+    }
+
+    /// Provider 0 is a primary of every bucket, and misbehaves throughout. Three passes over the buckets each send
+    /// two simultaneous writes, which an equivocating leader can order in two ways. The last pass also reads.
+    fn build_faulty_primary_plan(&self) -> Plan {
+        let bucket_count = self.scale_count(FAULTY_PRIMARY_BUCKET_COUNT, 1);
+        let pass_ms = self.scale_count(FAULTY_PRIMARY_PASS_MS, 2_000);
+        let mut random = SmallRng::seed_from_u64(self.common.seed);
+        let mut arrivals = Vec::new();
+        for index in 0..3 * bucket_count {
+            let time_us = 100_000 + index * pass_ms * 1000 / bucket_count;
+            arrivals.extend([(); 2].map(|()| build_append(&mut random, time_us, index % bucket_count)));
+            if index >= 2 * bucket_count && index % 10 == 0 {
+                let kind = if index % 20 == 0 { OperationKind::ReadFresh } else { OperationKind::ReadLatest };
+                arrivals.push(Arrival { kind, ..build_append(&mut random, time_us, index % bucket_count) });
+            }
+        }
+        let action = match self.behavior {
+            Misbehavior::Equivocate => Action::Equivocate,
+            Misbehavior::Slow => Action::Delay { delay_ms: SLOW_PRIMARY_DELAY_MS },
+            Misbehavior::Withhold => Action::Withhold,
+        };
+        let faults = vec![Fault::new(0, action, NodeName::Provider(0))];
+        let place_bucket = |number| {
+            let others = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 2);
+            (number, [0, others.index(0) as u16 + 1, others.index(1) as u16 + 1])
+        };
+        let placement: Placement = (0..bucket_count).map(place_bucket).collect();
+        let window = create_window(Duration::from_millis(pass_ms), false);
+        Plan { placement, ..self.assemble_plan(window, bucket_count, arrivals, faults) }
+    }
+
+    fn assemble_plan(
+        &self,
+        window: bucketlog_proof::WindowConfig,
+        bucket_count: u64,
+        arrivals: Vec<Arrival>,
+        faults: Vec<Fault>,
+    ) -> Plan {
+        Plan {
+            network: Network::New { provider_count: self.providers.into(), window },
+            bucket_numbers: (0..bucket_count).collect(),
+            placement: Placement::new(),
+            workload: Workload::Trace(arrivals.into()),
+            faults,
+            warm_up_us: 0,
+            start_unix_ms: None,
+            common: self.common.clone(),
+        }
+    }
+}
+
+fn build_append(random: &mut SmallRng, time_us: u64, bucket_index: u64) -> Arrival {
+    let (device, blob_length) = (random.random_range(0..2), sample_blob_length(random, &BLOB_SIZE));
+    Arrival { time_us, kind: OperationKind::Append, bucket_index: bucket_index as u32, device, blob_length }
+}

@@ -1,0 +1,96 @@
+//! The remaining fault actions and the scenarios.
+
+use crate::support::{Fixture, get_count, list_role_rows, run_load_with_faults, run_with_faults};
+
+#[test]
+fn writes_are_saved_with_a_primary_down_through_a_ledger_election() {
+    let report = run_with_faults("500,kill,provider-0 2000,kill,ledger-leader");
+    assert!(report["ledger_decided_fraction"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(get_count(&report["affected"], "saved_count") > 0, "{report}");
+}
+
+#[test]
+fn writes_are_saved_with_the_whole_ledger_down() {
+    run_load_with_faults("--rate 300", &list_role_rows(500, "kill", "ledger", ""));
+}
+
+#[test]
+fn writes_are_saved_through_two_way_and_one_way_partitions() {
+    run_with_faults(
+        "500,isolate,provider-0 1500,heal,provider-0 2000,isolate,provider-1,inbound 3000,heal,provider-1
+         3500,isolate,provider-2,outbound 3500,isolate,ledger-leader,outbound",
+    );
+}
+
+#[test]
+fn delay_on_every_primary_delays_writes() {
+    let report = run_with_faults(&list_role_rows(0, "delay", "provider", "50"));
+    assert!(report["saved_p50_ms"].as_f64().unwrap() >= 100.0, "{report}");
+}
+
+#[test]
+fn no_write_is_saved_while_two_primaries_are_isolated() {
+    let fixture = Fixture::new();
+    fixture.write_file("faults.csv", "0,isolate,provider-0\n0,isolate,provider-1\n");
+    fixture.write_file("trace.csv", "2000000,append,0,0,10\n");
+    let arguments = "run --providers 3 --ledger-nodes 1 --trace trace.csv --faults faults.csv --timeout 5s";
+    let output = fixture.build_command(arguments).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([get_count(&report, "saved_count"), get_count(&report, "unsaved_count")], [0, 1]);
+}
+
+/// The power loss discards whatever the providers wrote while their syncs failed.
+#[test]
+fn failed_sync_is_never_followed_by_an_acknowledgement() {
+    let steps = [(1500, "fail_sync"), (2500, "power_loss"), (2600, "heal"), (2700, "start")];
+    run_with_faults(&steps.map(|(time_ms, action)| list_role_rows(time_ms, action, "provider", "")).concat());
+}
+
+#[test]
+fn random_faults_cause_no_violation() {
+    let load = "--rate 200 --read-fraction 0.2 --buckets 100 --window 2s --duration 20s";
+    let report = Fixture::new().run_bench(&format!("run --providers 4 {load} --random-faults --seed 1"));
+    assert_eq!(report["unsaved_count"], 0);
+}
+
+#[test]
+fn scenario_handoff_passes() {
+    let report = Fixture::new().run_bench("scenario handoff --scale 0.05");
+    assert_eq!(report["saved_count"], 300 * 10);
+    assert_eq!(report["handoff"]["faulty_boundary_count"], 5);
+}
+
+fn run_faulty_primary(behavior: &str) -> u64 {
+    let report = Fixture::new().run_bench(&format!("scenario faulty-primary --scale 0.005 --behavior {behavior}"));
+    assert_eq!(report["affected"]["saved_count"], 250 * 6);
+    get_count(&report, "equivocated_bucket_count")
+}
+
+#[test]
+fn scenario_faulty_primary_passes_with_equivocation() {
+    assert!(run_faulty_primary("equivocate") > 0);
+}
+
+#[test]
+fn scenario_faulty_primary_passes_with_a_slow_provider() {
+    assert_eq!(run_faulty_primary("slow"), 0);
+}
+
+#[test]
+fn scenario_faulty_primary_passes_with_a_withholding_provider() {
+    assert_eq!(run_faulty_primary("withhold"), 0);
+}
+
+/// Three lost disks are beyond the fault model, so this shows that the harness detects real data loss.
+#[test]
+fn loss_of_all_three_disks_is_reported_as_a_violation() {
+    let fixture = Fixture::new();
+    fixture.write_file("faults.csv", &list_role_rows(3000, "wipe_disk", "provider", "").replace(' ', "\n"));
+    fixture.write_file("trace.csv", "0,append,0,0,10\n");
+    let arguments = "run --providers 3 --ledger-nodes 1 --trace trace.csv --faults faults.csv --timeout 5s";
+    let output = fixture.build_command(arguments).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["violations"]["counts"]["lost_write"], 3, "{report}");
+}

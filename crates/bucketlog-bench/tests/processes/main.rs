@@ -1,0 +1,6 @@
+//! Tests of the executable, each with its own cluster of real processes.
+
+mod faults;
+mod incidents;
+mod interface;
+mod support;
