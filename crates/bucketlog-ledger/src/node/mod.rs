@@ -77,7 +77,8 @@ enum Phase {
 }
 
 /// Runs a ledger node until the process receives SIGTERM or SIGINT. Requires a tokio runtime.
-pub async fn run_ledger(config: LedgerConfig, key: SigningKey, genesis: Genesis) -> Result<(), NodeError> {
+pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Genesis) -> Result<(), NodeError> {
+    config.data_directory = std::path::absolute(&config.data_directory)?;
     let identity = TlsIdentity::new(&key, genesis.network_id());
     let node = Arc::new(Node::new(config, key, genesis, &identity)?);
     let _lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
@@ -167,8 +168,7 @@ impl Node {
         let (directory, network, cache_bytes) =
             (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
         let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
-        let storage =
-            storage.map_err(|panic| StoreError::Corrupt(format!("opening the storage failed: {panic}")))??;
+        let storage = storage.map_err(io::Error::from)??;
         let report = recovery::describe_storage(&storage);
         *self.phase.write() = Phase::Starting(report);
         let floor = recovery::find_floor(self, report, storage.is_original).await;

@@ -130,8 +130,12 @@ impl Replica {
         let is_current_leader = || {
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();
-            metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
-                && metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < MAX_STALENESS)
+            // A single node is its own majority, and sends no heartbeats that would renew `last_quorum_acked`.
+            let has_majority = metrics.membership_config.voter_ids().count() == 1
+                || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < MAX_STALENESS);
+            has_majority
+                && metrics.state.is_leader()
+                && metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
         };
         let current_time = self.follower_progress.lock().current_time;
         self.is_voter() && (current_time.is_some_and(|time| time.elapsed() < MAX_STALENESS) || is_current_leader())

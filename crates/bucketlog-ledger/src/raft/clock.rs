@@ -32,3 +32,23 @@ impl ClusterClock {
 pub fn read_system_clock_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    #[test]
+    fn one_wrong_clock_does_not_move_the_median() {
+        let now_ms = read_system_clock_ms();
+        // In the last two cases the wrong clock is this node's.
+        let cases = [(now_ms, u64::MAX), (now_ms, 0), (now_ms + HOUR_MS, now_ms + HOUR_MS), (HOUR_MS, HOUR_MS)];
+        for (correct_ms, other_ms) in cases {
+            let clock = ClusterClock::new(5);
+            clock.record_reading(1, correct_ms);
+            clock.record_reading(2, other_ms);
+            assert!(clock.get_median_ms().abs_diff(correct_ms) < HOUR_MS / 2);
+        }
+    }
+}

@@ -12,7 +12,6 @@ use bucketlog_proof::{
     ProviderId, PublicKey, RoundValue, SignatureVerifier, SignedCheckpoint, SignedDigest, Statement, Submission,
     Transaction, VerifyError,
 };
-use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use super::Rejection;
 
@@ -66,7 +65,7 @@ pub struct VerifiedSubmission {
 }
 
 impl Command {
-    /// Checks every limit and signature of `transaction`.
+    /// Checks every limit and signature of `transaction`. No signature by a key of small order is valid.
     ///
     /// An invalid item of `CreateBuckets` or `SubmitRounds` does not affect the other items.
     pub fn verify(
@@ -101,8 +100,6 @@ fn verify_registration(
     network: &NetworkId,
 ) -> Result<Command, Rejection> {
     let Registration { operator, address, incarnation, previous_record_index } = registration;
-    check_key_order(&provider)?;
-    check_key_order(&operator.key)?;
     check_address(address)?;
     DirectVerifier.verify_signature(&operator.to_signed_digest(network, &provider))?;
     Ok(Command::RegisterProvider(VerifiedRegistration {
@@ -112,14 +109,6 @@ fn verify_registration(
         incarnation: *incarnation,
         previous_record_index: *previous_record_index,
     }))
-}
-
-/// Rejects a key of small order, for which anyone can produce a signature that ZIP-215 accepts.
-fn check_key_order(key: &PublicKey) -> Result<(), Rejection> {
-    match CompressedEdwardsY(key.0).decompress() {
-        Some(point) if !point.is_small_order() => Ok(()),
-        _ => Err(Rejection::WeakKey { key: *key }),
-    }
 }
 
 fn check_address(address: &str) -> Result<(), Rejection> {

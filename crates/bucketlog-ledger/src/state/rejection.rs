@@ -8,8 +8,6 @@ use bucketlog_rpc::LedgerError;
 pub enum Rejection {
     #[error(transparent)]
     Invalid(#[from] VerifyError),
-    #[error("key {key} is not a curve point of large order")]
-    WeakKey { key: PublicKey },
     #[error("address {address:?} is not of the form host:port")]
     InvalidAddress { address: String },
     #[error("provider {provider} is not registered")]

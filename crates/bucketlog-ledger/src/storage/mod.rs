@@ -10,7 +10,10 @@
 mod files;
 pub mod log;
 mod segments;
+#[cfg(test)]
+mod tests;
 pub mod tree;
+mod tree_verification;
 
 use std::fs::{self, File};
 use std::io::{self, Write};

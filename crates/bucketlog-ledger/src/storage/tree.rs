@@ -3,9 +3,9 @@
 //! Writes go to a memtable. Sealing it between two log entries and flushing it is a Raft snapshot. Each installed
 //! snapshot is a new tree in its own numbered directory, and the file `current` names the tree in use.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::io::{self, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,18 +14,16 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::Monitor;
 use super::files::{allow_missing, append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
+use super::tree_verification::verify_tree;
 use crate::raft::types::LogId;
 use crate::state::{RowVisitor, Store, StoreError};
 
 const CURRENT_NAME: &str = "current";
 /// The key of the last applied entry's ID. No table of the state machine has the prefix 0.
 const APPLIED_KEY: &[u8] = &[0];
-/// Startup verifies this much of the tree, so its duration is bounded. Each block is also verified when it is read.
-const MAX_STARTUP_VERIFICATION_BYTES: u64 = 2 << 30;
 
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
@@ -70,10 +68,8 @@ impl TreeDirectory {
                 let (number, _) = read_frame::<u64>(&bytes).ok_or_else(|| {
                     StoreError::Corrupt(format!("invalid file {CURRENT_NAME} in {}", self.path.display()))
                 })?;
-                verify_manifest(&self.path.join(number.to_string()))?;
-                let store = self.open_tree(number, true)?;
-                store.verify_tables()?;
-                store
+                verify_tree(&self.path.join(number.to_string()))?;
+                self.open_tree(number, true)?
             }
             None => {
                 let store = self.create_tree()?;
@@ -93,6 +89,10 @@ impl TreeDirectory {
     }
 
     fn open_tree(&self, number: u64, is_current: bool) -> Result<TreeStore, StoreError> {
+        // lsm-tree panics if the working directory has been deleted, even when its path is absolute.
+        if std::env::current_dir().is_err() {
+            std::env::set_current_dir("/")?;
+        }
         let files = TreeFiles { directory: self.clone(), number, is_current: is_current.into() };
         let sequence = SequenceNumberCounter::default();
         let tree = lsm_tree::Config::new(files.get_path(), sequence.clone(), SequenceNumberCounter::default())
@@ -168,17 +168,6 @@ impl TreeStore {
     pub fn retire(&self) {
         self.0.files.is_current.store(false, Ordering::Relaxed);
     }
-
-    fn verify_tables(&self) -> Result<(), StoreError> {
-        let mut verified_bytes = 0;
-        for table in self.0.tree.current_version().iter_tables() {
-            verified_bytes += verify_file(&table.path, table.checksum().into_u128())?;
-            if verified_bytes >= MAX_STARTUP_VERIFICATION_BYTES {
-                break;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Store for TreeStore {
@@ -233,33 +222,14 @@ impl Drop for TreeFiles {
 
 impl From<lsm_tree::Error> for StoreError {
     fn from(error: lsm_tree::Error) -> Self {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
         match error {
-            lsm_tree::Error::Io(error) if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {
+            lsm_tree::Error::Io(error)
+                if !matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
+            {
                 error.into()
             }
             error => Self::Corrupt(error.to_string()),
         }
     }
-}
-
-/// Verifies the list of a tree's tables. lsm-tree stores its checksum, but does not check it.
-fn verify_manifest(tree_path: &Path) -> Result<(), StoreError> {
-    let bytes = fs::read(tree_path.join("current")).map_err(lsm_tree::Error::Io)?;
-    let (version_id, checksum) = <(u64, u128) as borsh::BorshDeserialize>::deserialize(&mut bytes.as_slice())
-        .map_err(|_| StoreError::Corrupt(format!("truncated manifest pointer in {}", tree_path.display())))?;
-    verify_file(&tree_path.join(format!("v{version_id}")), checksum).map(drop)
-}
-
-/// Checks a file's XXH3 checksum and returns its length.
-fn verify_file(path: &Path, checksum: u128) -> Result<u64, StoreError> {
-    let mut file = File::open(path).map_err(lsm_tree::Error::Io)?;
-    let (mut hasher, mut buffer) = (Xxh3::new(), vec![0; 1 << 18]);
-    while let length @ 1.. = file.read(&mut buffer)? {
-        hasher.update(&buffer[..length]);
-    }
-    if hasher.digest128() != checksum {
-        return Err(StoreError::Corrupt(format!("checksum mismatch in {}", path.display())));
-    }
-    Ok(file.metadata()?.len())
 }

@@ -1,1 +1,162 @@
-//! Measurements.
+//! Measures 5 nodes with default settings at full size. Run it with
+//! `cargo test --release -p bucketlog-ledger --test node load:: -- --ignored --nocapture`.
+
+use std::collections::HashMap;
+use std::fs;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bucketlog_ledger::LedgerConfig;
+use bucketlog_ledger::state::Outcome;
+use bucketlog_proof::{BucketRequest, Digest, Operation, Record, SigningKey, Transaction};
+use bucketlog_rpc::{LedgerClient, TlsIdentity};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, sleep_until};
+
+use crate::cluster::Cluster;
+use crate::fixtures::Parties;
+use crate::workload::read_feed;
+
+const PROVIDER_COUNT: u32 = 60;
+const CREATION_BATCH: u32 = 4000;
+/// The buckets of the first transactions have one owner, so that decisions can name them.
+const KNOWN_BUCKET_COUNT: u32 = 600_000;
+const BUCKET_COUNT: u32 = 3_000_000;
+
+/// For each decision in flight: its scheduled time, and the number of feeds that have delivered it.
+type PendingDecisions = Arc<Mutex<HashMap<Digest, (Instant, u8)>>>;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "takes about two minutes and 10 GB of disk"]
+async fn measure_full_size() {
+    let mut cluster = Cluster::new(5, PROVIDER_COUNT as usize);
+    cluster.has_disk_faults = false;
+    for config in &mut cluster.configs {
+        *config = LedgerConfig::new(config.data_directory.clone(), config.listen_address, config.http_address);
+    }
+    cluster.start_network().await;
+    measure_phase(&cluster, "idle", sleep(Duration::from_secs(10))).await;
+    measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster)).await;
+    let size = cluster.client.get_status().await.unwrap().history_size;
+    let records = read_feed(&cluster.client, cluster.parties.get_provider(0).public_key(), size);
+    let records = measure_phase(&cluster, "one provider's whole feed", records).await;
+    assert!(records.len() >= (3 * BUCKET_COUNT / PROVIDER_COUNT) as usize);
+
+    for (round, rate, batch_size) in [(1, 200, 1), (2, 2000, 1), (3, 20_000, 10), (4, 50_000, 50)] {
+        let name = format!("{rate} decisions/s in batches of {batch_size}");
+        measure_phase(&cluster, &name, decide_rounds(&cluster, round, rate, batch_size)).await;
+    }
+    for bucket_index in BUCKET_COUNT..BUCKET_COUNT + 3 {
+        let leader = cluster.find_leader().await;
+        let start = Instant::now();
+        cluster.kill_nodes(&[leader]);
+        cluster.client.submit(&cluster.parties.sign_creation(bucket_index..bucket_index + 1)).await.unwrap();
+        let failover_time = start.elapsed();
+        cluster.start_stopped_nodes().await;
+        println!(
+            "leader killed: next commit after {failover_time:.0?}; restart {:.1?}",
+            start.elapsed() - failover_time
+        );
+    }
+    let follower = (cluster.find_leader().await + 1) % 5;
+    cluster.kill_nodes(&[follower]);
+    fs::remove_dir_all(&cluster.configs[follower].data_directory).unwrap();
+    cluster.start_nodes(&[follower]);
+    let rebuild = measure_phase(&cluster, "rebuild of an empty node", cluster.wait_until_ready(follower));
+    tokio::join!(rebuild, decide_rounds(&cluster, 5, 2000, 1));
+}
+
+/// Prints the duration of `phase`, and each node's CPU use, peak memory and term.
+async fn measure_phase<T>(cluster: &Cluster, name: &str, phase: impl Future<Output = T>) -> T {
+    let read_process_file =
+        |index, file| fs::read_to_string(format!("/proc/{}/{file}", cluster.get_process_id(index))).unwrap();
+    let read_cpu_ticks = |index| -> u64 {
+        read_process_file(index, "stat").split(' ').skip(13).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
+    };
+    let (start, start_ticks) = (Instant::now(), [0, 1, 2, 3, 4].map(read_cpu_ticks));
+    let output = phase.await;
+    let seconds = start.elapsed().as_secs_f64();
+    print!("{name}: {seconds:.1} s;");
+    for (index, start_ticks) in start_ticks.into_iter().enumerate() {
+        let status = read_process_file(index, "status");
+        let peak_kib: u64 =
+            status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse().unwrap();
+        print!(" {:.1}% CPU {} MiB,", (read_cpu_ticks(index) - start_ticks) as f64 / seconds, peak_kib >> 10);
+    }
+    println!(" term {:?}", cluster.read_metric(0, "term").await);
+    output
+}
+
+async fn create_buckets(cluster: &Cluster) {
+    let create_batch = async |first_index: u32| {
+        let parties = cluster.parties.clone();
+        let transaction = spawn_blocking(move || sign_creation(&parties, first_index)).await.unwrap();
+        let outcome = cluster.client.submit(&transaction).await.unwrap();
+        assert!(matches!(outcome, Outcome::Buckets(results) if results.iter().all(Result::is_ok)));
+    };
+    stream::iter((0..BUCKET_COUNT).step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
+}
+
+fn sign_creation(parties: &Parties, first_index: u32) -> Transaction {
+    let indexes = first_index..first_index + CREATION_BATCH;
+    if first_index < KNOWN_BUCKET_COUNT {
+        return parties.sign_creation(indexes);
+    }
+    let sign_request =
+        |index| BucketRequest::sign(&SigningKey::generate(), &parties.network, 0, parties.get_primaries(index));
+    parties.sign_operation(0, Operation::CreateBuckets(indexes.map(sign_request).collect()))
+}
+
+/// Submits decisions on a fixed schedule for 8 s, and prints the time until all three primaries' feeds deliver each.
+async fn decide_rounds(cluster: &Cluster, round: u64, rate: u32, batch_size: u32) {
+    let parties = cluster.parties.clone();
+    let sign_transaction = move |index: u32| {
+        let first_bucket = index / PROVIDER_COUNT * batch_size * PROVIDER_COUNT + index % PROVIDER_COUNT;
+        let build_value = |offset| parties.build_value(first_bucket + offset * PROVIDER_COUNT, round);
+        let values: Vec<_> = (0..batch_size).map(build_value).collect();
+        (parties.sign_submissions(index, &values), values)
+    };
+    let transactions: Vec<_> =
+        spawn_blocking(move || (0..8 * rate / batch_size).map(sign_transaction).collect()).await.unwrap();
+    let (pending, latencies) = (PendingDecisions::default(), Arc::<Mutex<Vec<Duration>>>::default());
+    let from_index = cluster.client.get_status().await.unwrap().history_size;
+    let (mut feeds, mut clients) = (JoinSet::new(), Vec::new());
+    for provider in &cluster.parties.providers {
+        let client = LedgerClient::new(&TlsIdentity::new(provider, cluster.parties.network), &cluster.genesis);
+        client.get_provider(provider.public_key()).await.unwrap();
+        let mut feed = client.follow(provider.public_key(), from_index);
+        feed.next().await;
+        let (pending, latencies) = (pending.clone(), latencies.clone());
+        feeds.spawn(feed.flat_map(|batch| stream::iter(batch.records)).for_each(move |item| {
+            latencies.lock().extend(count_delivery(&pending, &item.record));
+            async {}
+        }));
+        clients.push(client);
+    }
+    let (start, mut submissions) = (Instant::now(), JoinSet::new());
+    for (index, (transaction, values)) in transactions.into_iter().enumerate() {
+        let scheduled_time = start + Duration::from_secs(1) * batch_size * index as u32 / rate;
+        sleep_until(scheduled_time.into()).await;
+        pending.lock().extend(values.iter().map(|value| (value.proposal, (scheduled_time, 0))));
+        let client = clients[index % clients.len()].clone();
+        submissions.spawn(async move { client.submit(&transaction).await.unwrap() });
+    }
+    submissions.join_all().await;
+    crate::cluster::wait_until("the feeds deliver each decision", async || pending.lock().is_empty().then_some(()))
+        .await;
+    let mut latencies = latencies.lock();
+    latencies.sort_unstable();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    println!("  submission to three feeds: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+}
+
+/// Returns the decision's latency if this was its third delivery.
+fn count_delivery(pending: &PendingDecisions, record: &Record) -> Option<Duration> {
+    let Record::Decision(value) = record else { return None };
+    let mut pending = pending.lock();
+    let (_, delivery_count) = pending.get_mut(&value.proposal)?;
+    *delivery_count += 1;
+    if *delivery_count < 3 { None } else { pending.remove(&value.proposal).map(|(time, _)| time.elapsed()) }
+}

@@ -1,0 +1,139 @@
+//! Reopens a data directory after each kind of damage.
+
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+
+use super::*;
+use crate::raft::types::{Entry, StampedCommand, Vote};
+use crate::state::{Command, InvalidOwner};
+use bucketlog_proof::PublicKey;
+
+const VOTE: Vote = Vote { term: 3, candidate: 1, is_committed: true };
+
+fn build_id(index: u64) -> LogId {
+    LogId { term: 3, leader: 1, index }
+}
+
+/// Opens the storage, passes it to `use_storage`, and waits until it has closed.
+async fn open_storage<T>(directory: &Path, use_storage: impl AsyncFnOnce(Storage) -> T) -> Result<T, OpenError> {
+    let (monitor, mut failures) = Monitor::new();
+    let result = match Storage::open(directory, NetworkId([1; 32]), 1 << 20, monitor) {
+        Ok(storage) => Ok(use_storage(storage).await),
+        Err(error) => Err(error),
+    };
+    assert!(failures.recv().await.is_none());
+    result
+}
+
+/// Durably appends entries with `item_count` items of 33 bytes.
+async fn append_entries(log: &mut Log, indexes: std::ops::RangeInclusive<u64>, item_count: usize) {
+    let command = Arc::new(Command::CreateBuckets(vec![Err(InvalidOwner(PublicKey([7; 32]))); item_count]));
+    for index in indexes {
+        let entry =
+            Entry { id: build_id(index), command: Some(StampedCommand { timestamp_ms: 1, command: command.clone() }) };
+        log.append([entry.into()], IOFlushed::noop()).await.unwrap();
+        log.sync_records().await.unwrap();
+    }
+}
+
+fn flush_state(storage: &Storage, applied_index: u64) {
+    let store = storage.ledger.view().store;
+    store.put_applied_id(build_id(applied_index));
+    store.seal_memtable();
+    store.flush_memtables().unwrap();
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+fn is_corrupt<T>(result: &Result<T, OpenError>) -> bool {
+    matches!(result, Err(OpenError::Store(StoreError::Corrupt(_))))
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_detected_or_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let fill_storage = async |mut storage: Storage| {
+        storage.log.raise_vote(VOTE).await.unwrap();
+        append_entries(&mut storage.log, 1..=3, 1).await;
+        flush_state(&storage, 2);
+        storage.log.purge(build_id(1).into()).await.unwrap();
+        storage.log.sync_records().await.unwrap();
+    };
+    open_storage(directory.path(), fill_storage).await.unwrap();
+    let describe_storage = async |storage: Storage| (storage.log.get_bounds(), storage.applied_id);
+    let expected = open_storage(directory.path(), describe_storage).await.unwrap();
+    let files: Vec<_> = list_files(directory.path()).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+    let mut detected_count = 0;
+    for (bytes, path) in &files {
+        let is_padding = |offset: &usize| bytes[offset.saturating_sub(32)..=*offset].iter().all(|byte| *byte == 0);
+        for offset in (0..bytes.len()).filter(|offset| !is_padding(offset)) {
+            let mut flipped = bytes.clone();
+            flipped[offset] ^= 1 << (offset % 8);
+            fs::write(path, flipped).unwrap();
+            let result = open_storage(directory.path(), describe_storage).await;
+            detected_count += usize::from(is_corrupt(&result));
+            assert!(is_corrupt(&result) || result.as_ref().ok() == Some(&expected), "{path:?} at {offset}: {result:?}");
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    assert!(detected_count > 100);
+}
+
+#[tokio::test]
+async fn an_interrupted_write_is_dropped_and_the_files_stay_original() {
+    let directory = tempfile::tempdir().unwrap();
+    let segment_path = directory.path().join("raft/log/0");
+    let append_entry = async |index| {
+        let append = async |mut storage: Storage| {
+            storage.log.mark_original().await.unwrap();
+            append_entries(&mut storage.log, index..=index, 10).await;
+        };
+        open_storage(directory.path(), append).await.unwrap();
+        fs::read(&segment_path).unwrap()
+    };
+    append_entry(1).await;
+    let mut synced = Vec::new();
+    let append_second = async |mut storage: Storage| {
+        synced = fs::read(&segment_path).unwrap();
+        append_entries(&mut storage.log, 2..=2, 10).await;
+    };
+    open_storage(directory.path(), append_second).await.unwrap();
+    let complete = fs::read(&segment_path).unwrap();
+    let first_end = synced.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    let second_end = complete.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    for (length, expected_index) in [(first_end + 1, 1), (second_end - 1, 1), (second_end, 2)] {
+        fs::write(&segment_path, [&synced[..first_end], &complete[first_end..length]].concat()).unwrap();
+        let describe_log = async |storage: Storage| (storage.log.get_bounds().1.index, storage.is_original);
+        assert_eq!(open_storage(directory.path(), describe_log).await.unwrap(), (expected_index, true));
+    }
+}
+
+#[tokio::test]
+async fn segments_are_purged_and_a_missing_one_is_detected() {
+    let directory = tempfile::tempdir().unwrap();
+    let fill_storage = async |mut storage: Storage| {
+        storage.log.raise_vote(VOTE).await.unwrap();
+        storage.log.mark_original().await.unwrap();
+        // Three entries fill a segment.
+        append_entries(&mut storage.log, 1..=10, 400_000).await;
+        storage.log.truncate_after(Some(build_id(8).into())).await.unwrap();
+        flush_state(&storage, 4);
+        storage.log.purge(build_id(4).into()).await.unwrap();
+        append_entries(&mut storage.log, 9..=9, 1).await;
+    };
+    open_storage(directory.path(), fill_storage).await.unwrap();
+    let log_path = directory.path().join("raft/log");
+    assert_eq!(files::list_numbered_files(&log_path).unwrap(), [1, 2, 3]);
+    let describe_log = async |storage: Storage| (storage.log.get_bounds(), storage.is_original);
+    for name in ["1", "2", "3"] {
+        fs::rename(log_path.join(name), log_path.join("removed")).unwrap();
+        assert!(is_corrupt(&open_storage(directory.path(), describe_log).await), "segment {name}");
+        fs::rename(log_path.join("removed"), log_path.join(name)).unwrap();
+    }
+    let ((bounds, last_id), is_original) = open_storage(directory.path(), describe_log).await.unwrap();
+    assert_eq!((bounds.vote, bounds.purged, last_id, is_original), (VOTE, build_id(4), build_id(9), true));
+}
