@@ -12,6 +12,7 @@ mod replica;
 mod service;
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,7 +82,7 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
     config.data_directory = std::path::absolute(&config.data_directory)?;
     let identity = TlsIdentity::new(&key, genesis.network_id());
     let node = Arc::new(Node::new(config, key, genesis, &identity)?);
-    let _lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
+    let lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
     let listener = bind_listener(node.config.listen_address)?;
     let http_listener = bind_listener(node.config.http_address)?;
     let service = Arc::new(service::Service(node.clone()));
@@ -91,7 +92,7 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
         never = serve(&listener, &identity, routes) => match never {},
         result = serve_monitoring(http_listener, node.clone()) => result.map_err(NodeError::from),
         result = wait_for_termination() => result.map_err(NodeError::from),
-        Err(error) = node.supervise_replica() => Err(error),
+        Err(error) = node.supervise_replica(lock.into()) => Err(error),
     };
     node.stop_replica().await;
     result
@@ -135,9 +136,9 @@ impl Node {
     }
 
     /// Runs the replica, and reopens it after each failure. Corrupt files are replaced from the other nodes.
-    async fn supervise_replica(&self) -> Result<Infallible, NodeError> {
+    async fn supervise_replica(&self, lock: Arc<File>) -> Result<Infallible, NodeError> {
         loop {
-            let (monitor, mut failures) = Monitor::new();
+            let (monitor, mut failures) = Monitor::new(lock.clone());
             let mut failure = tokio::select! {
                 biased;
                 Some(error) = failures.recv() => error,

@@ -50,19 +50,23 @@ impl From<io::Error> for OpenError {
 
 /// Reports storage failures. Everything that can touch the files holds a clone, so the channel closes when they close.
 #[derive(Clone)]
-pub struct Monitor(mpsc::Sender<StoreError>);
+pub struct Monitor {
+    failures: mpsc::Sender<StoreError>,
+    /// Keeps other processes out until background work on the files has ended.
+    _lock: Arc<File>,
+}
 
 impl Monitor {
-    pub fn new() -> (Self, mpsc::Receiver<StoreError>) {
-        let (sender, receiver) = mpsc::channel(1);
-        (Self(sender), receiver)
+    pub fn new(lock: Arc<File>) -> (Self, mpsc::Receiver<StoreError>) {
+        let (failures, receiver) = mpsc::channel(1);
+        (Self { failures, _lock: lock }, receiver)
     }
 
     /// Makes the node stop and reopen its storage. Returns an error with the same message.
     pub fn report_failure(&self, error: StoreError) -> io::Error {
         let copy = io::Error::other(error.to_string());
         // A full channel already holds the first failure.
-        _ = self.0.try_send(error);
+        _ = self.failures.try_send(error);
         copy
     }
 
@@ -107,6 +111,7 @@ impl Storage {
                 format!("the state ends at {applied_id:?}, but the log spans {:?} to {last_id:?}", bounds.purged);
             return Err(StoreError::Corrupt(reason).into());
         }
+        store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
         Ok(Self { log, trees, ledger: Ledger::open(store)?, applied_id, is_original, is_replacing_corrupt_data })
     }

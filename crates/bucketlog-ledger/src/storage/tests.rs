@@ -17,7 +17,7 @@ fn build_id(index: u64) -> LogId {
 
 /// Opens the storage, passes it to `use_storage`, and waits until it has closed.
 async fn open_storage<T>(directory: &Path, use_storage: impl AsyncFnOnce(Storage) -> T) -> Result<T, OpenError> {
-    let (monitor, mut failures) = Monitor::new();
+    let (monitor, mut failures) = Monitor::new(lock_directory(directory).unwrap().into());
     let result = match Storage::open(directory, NetworkId([1; 32]), 1 << 20, monitor) {
         Ok(storage) => Ok(use_storage(storage).await),
         Err(error) => Err(error),

@@ -61,9 +61,9 @@ pub struct RowCursor {
 }
 
 impl TreeDirectory {
-    /// Opens and verifies the current tree, or creates an empty one, and deletes all others.
+    /// Opens and verifies the current tree, or creates an empty one.
     pub fn open_current_tree(&self) -> Result<TreeStore, StoreError> {
-        let store = match allow_missing(fs::read(self.path.join(CURRENT_NAME)))? {
+        Ok(match allow_missing(fs::read(self.path.join(CURRENT_NAME)))? {
             Some(bytes) => {
                 let (number, _) = read_frame::<u64>(&bytes).ok_or_else(|| {
                     StoreError::Corrupt(format!("invalid file {CURRENT_NAME} in {}", self.path.display()))
@@ -76,11 +76,7 @@ impl TreeDirectory {
                 store.make_current()?;
                 store
             }
-        };
-        for number in list_numbered_files(&self.path)?.into_iter().filter(|number| *number != store.0.files.number) {
-            fs::remove_dir_all(self.path.join(number.to_string()))?;
-        }
-        Ok(store)
+        })
     }
 
     /// Creates an empty tree, which is deleted on drop unless [`TreeStore::make_current`] is called.
@@ -162,6 +158,13 @@ impl TreeStore {
         let mut frame = Vec::new();
         append_frame(&mut frame, number);
         replace_file(&directory.path, CURRENT_NAME, |mut file| file.write_all(&frame)).map(drop)
+    }
+
+    /// Deletes the trees that an earlier process left beside this one.
+    pub fn delete_other_trees(&self) -> io::Result<()> {
+        let TreeFiles { directory, number, .. } = &self.0.files;
+        let mut others = list_numbered_files(&directory.path)?.into_iter().filter(|other| other != number);
+        others.try_for_each(|other| fs::remove_dir_all(directory.path.join(other.to_string())))
     }
 
     /// Deletes this tree once its last handle is dropped.
