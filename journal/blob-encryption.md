@@ -24,7 +24,7 @@ entry IDs. A user who retries after exit code 4 would get two copies whenever th
 Deriving the salt and write ID from the plaintext would fix that, but would show providers which blobs are equal and
 would collapse two deliberate appends of equal bytes into one. Instead the profile keeps an entry that timed out, and
 the next append of the same plaintext takes it. It is written only on failure, so a successful append pays no extra
-sync; the cost is that a killed `append` is not covered.
+sync; the cost is that SIGKILL and power loss are not covered.
 
 ## Wrong guess
 

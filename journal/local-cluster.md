@@ -27,3 +27,13 @@ a locked cursor file shared by the user's processes, and each is also tested wit
 of a large load generator in the middle of a run. Instead each node is spawned by a thread that first sets its own
 affinity and then waits for the child. The node sets the parent-death signal itself and then checks its parent's ID.
 That signal fires when the parent *thread* exits, so spawning from a runtime's pool thread would kill nodes at random.
+
+## Measurements
+
+`cluster up --providers 60` with the development profile, on a 32-vCPU VM with a load average of 60 to 90, three runs:
+
+| Operation | Seconds |
+|---|---|
+| Create and start | 3.8, 3.4, 4.9 |
+| `cluster down` | 0.27, 0.29, 0.39 |
+| Resume | 2.9, 4.1, 3.8 |

@@ -134,7 +134,7 @@ impl Profile {
         self.get_network_directory(network).join("unconfirmed")
     }
 
-    fn get_phrase_path(&self) -> PathBuf {
+    pub fn get_phrase_path(&self) -> PathBuf {
         self.directory.join("recovery-phrase")
     }
 

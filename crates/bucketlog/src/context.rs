@@ -83,10 +83,20 @@ impl Context {
             )
         })?;
         let keys = Keys::derive(&phrase);
-        let store = DiskStore::open(profile.create_state_directory(&network)?)?;
-        let client = self.create_client(genesis, Arc::new(store))?;
-        let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+        let bucket = self.open_bucket(genesis, &profile, &keys, &access).await?;
         Ok(Session { network, profile, keys, access, bucket })
+    }
+
+    /// Opens a bucket with the profile's state store, which from then on holds the bucket's ledger record.
+    pub async fn open_bucket(
+        &self,
+        genesis: Genesis,
+        profile: &Profile,
+        keys: &Keys,
+        access: &BucketAccess,
+    ) -> Result<Bucket> {
+        let store = DiskStore::open(profile.create_state_directory(&genesis.network_id())?)?;
+        Ok(self.create_client(genesis, Arc::new(store))?.open_bucket(access.bucket(), keys.signing_key()).await?)
     }
 
     fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {

@@ -49,7 +49,9 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
 /// Returns the next step after an SDK error, whose own message does not refer to the command line.
 fn get_hint(error: &ClientError) -> Option<&'static str> {
     match error {
-        ClientError::Unavailable { .. } => Some("retry, or raise --timeout; `bucketlog providers` shows who answers"),
+        ClientError::Unavailable { .. } => {
+            Some("retry, or raise --timeout; a local cluster is resumed by `bucketlog cluster up`")
+        }
         ClientError::Refused { refusal: Refusal::Unauthorized, .. } => {
             Some("ask the bucket's owner to run `bucketlog grant` with the output of `bucketlog key`")
         }

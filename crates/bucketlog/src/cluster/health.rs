@@ -15,8 +15,7 @@ const LOG_TAIL_BYTES: usize = 4096;
 const LOG_TAIL_LINES: usize = 5;
 
 /// A node's answer to `GET /health`, in order of progress.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Unreachable,
     NotReady,

@@ -52,11 +52,13 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
     if invitation == "-" {
         invitation = String::from_utf8_lossy(&read_input(Path::new("-"), MAX_INVITATION_BYTES)?).into_owned();
     }
-    let (network, profile) = (context.load_genesis()?.network_id(), context.get_profile()?);
-    let phrase = profile.load_phrase()?.context("this profile has no key; check --profile")?;
-    let access = invitation.parse::<Invitation>()?.accept(&Keys::derive(&phrase), &network)?;
+    let (genesis, profile) = (context.load_genesis()?, context.get_profile()?);
+    let network = genesis.network_id();
+    let keys = Keys::derive(&profile.load_phrase()?.context("this profile has no key; check --profile")?);
+    let access = invitation.parse::<Invitation>()?.accept(&keys, &network)?;
+    let bucket = context.open_bucket(genesis, &profile, &keys, &access).await?;
     profile.save_access(&network, &access)?;
-    let (json, text) = describe_bucket(&context.open_session().await?.bucket);
+    let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
 }
 

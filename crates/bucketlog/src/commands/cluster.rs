@@ -7,12 +7,14 @@ use bucketlog::cluster::{Cluster, ClusterOptions, Health, Node, Role};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use super::run_until_signal;
+use super::SignalGuard;
 use crate::arguments::{ClusterCommand, ClusterShape};
 use crate::context::{Context, get_default_cluster_directory};
 use crate::output::format_table;
 
 pub async fn run_cluster_command(context: &Context, directory: Option<PathBuf>, command: ClusterCommand) -> Result<()> {
+    // A signal must not separate the start of a process from the record of its ID.
+    let mut signals = SignalGuard::install()?;
     let is_default = directory.is_none();
     let directory = directory.map_or_else(get_default_cluster_directory, Ok)?;
     let cluster = match &command {
@@ -21,20 +23,20 @@ pub async fn run_cluster_command(context: &Context, directory: Option<PathBuf>, 
     };
     let summary = match command {
         ClusterCommand::Up(_) => {
-            start_cluster(&cluster).await?;
+            start_cluster(&cluster, &mut signals).await?;
             Some(describe_ready_cluster(&cluster, is_default))
         }
         ClusterCommand::Status => None,
         ClusterCommand::Start { name } => {
-            run_until_signal(cluster.start_node(&name)).await?;
+            signals.run_until_signal(cluster.start_node(&name)).await?;
             Some(format!("{name} is running."))
         }
         ClusterCommand::Stop { name } => {
-            cluster.stop_node(&name).await?;
+            signals.run_until_signal(cluster.stop_node(&name)).await?;
             Some(format!("{name} is stopped."))
         }
         ClusterCommand::Down => {
-            cluster.stop_all().await?;
+            signals.run_until_signal(cluster.stop_all()).await?;
             Some(format!("All nodes are stopped. Their data stays in {}.", cluster.directory().display()))
         }
     };
@@ -63,10 +65,10 @@ fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Clus
 }
 
 /// Starts all nodes. On failure, stops those that it started.
-async fn start_cluster(cluster: &Cluster) -> Result<()> {
+async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<()> {
     let is_stopped = |node: &&Node| matches!(cluster.get_pid(&node.name), Ok(None));
     let stopped_nodes: Vec<&Node> = cluster.nodes().iter().filter(is_stopped).collect();
-    let result = run_until_signal(cluster.start_all()).await;
+    let result = signals.run_until_signal(cluster.start_all()).await;
     if result.is_err() {
         join_all(stopped_nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
     }

@@ -13,7 +13,7 @@ use bucketlog_proof::file::{ProofFile, verify_file};
 use bucketlog_vault::{BlobCipher, Keys, RecoveryPhrase};
 use serde_json::json;
 
-use super::run_until_signal;
+use super::SignalGuard;
 use crate::context::Context;
 use crate::output::{print_diagnostic, print_line};
 
@@ -27,20 +27,15 @@ const ANCHOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Nodes are killed and their directory is deleted on success, on failure and on a signal.
 pub async fn run_demo(context: &Context) -> Result<()> {
+    let mut signals = SignalGuard::install()?;
     let directory = tempfile::Builder::new().prefix("bucketlog-demo-").tempdir()?;
-    let mut cluster = None;
-    let result = run_until_signal(async {
-        let cluster = cluster.insert(Cluster::open_or_create(directory.path(), &ClusterOptions::default())?);
-        cluster.set_launcher(Launcher { dies_with_parent: true, ..Launcher::default() });
-        let mut demo = Demo { is_json: context.json, cluster, step_count: 0, plaintexts: Vec::new() };
-        demo.run_steps().await.map(|proof| (proof, demo.plaintexts.len()))
-    })
-    .await;
-    if let Some(cluster) = cluster {
-        cluster.kill_all().await?;
-    }
+    let mut cluster = Cluster::open_or_create(directory.path(), &ClusterOptions::default())?;
+    cluster.set_launcher(Launcher { dies_with_parent: true, ..Launcher::default() });
+    let mut demo = Demo { is_json: context.json, cluster: &cluster, step_count: 0, plaintexts: Vec::new() };
+    let result = signals.run_until_signal(demo.run_steps()).await;
+    cluster.kill_all().await?;
     directory.close()?;
-    let (proof, saved_count) = result?;
+    let (proof, saved_count) = (result?, demo.plaintexts.len());
     let text = "\nNo process is left running, and the temporary directory is deleted.\n\
                 Keep a cluster with `bucketlog cluster up`, then run `bucketlog init` and `bucketlog append FILE`.";
     context.print_result(json!({ "saved_count": saved_count, "proof": proof }), text)
@@ -167,8 +162,8 @@ impl Demo<'_> {
         }
         let mut altered = proof.clone();
         altered.entry.blob_hash.0[0] ^= 1;
-        let error = verify_file(altered.to_json().as_bytes(), genesis).err().context("an altered proof verified")?;
-        self.print_detail(format!("With one bit changed, the proof is rejected ({error})."))
+        ensure!(verify_file(altered.to_json().as_bytes(), genesis).is_err(), "an altered proof verified");
+        self.print_detail("With one bit changed, the proof is rejected.".into())
     }
 
     fn get_name(&self, id: &ProviderId) -> String {

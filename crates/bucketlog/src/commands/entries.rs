@@ -3,18 +3,18 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{ErrorKind, KeptReceipt, generate_write_id};
+use bucketlog_client::{Error, KeptReceipt, generate_write_id};
 use bucketlog_proof::{EntryKind, ProviderId};
 use bucketlog_vault::{BlobCipher, CipherError, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use serde_json::json;
 
 use super::evidence::write_receipt_file;
 use super::init::describe_bucket;
-use super::read_input;
+use super::{SignalGuard, read_input};
 use crate::context::Context;
 use crate::output::{print_diagnostic, write_data};
 
-/// After a timeout the entry may still be saved. The profile keeps it, and the next append of the same plaintext
+/// After a timeout or a signal the entry may still be saved. The profile keeps it, and the next append of the same plaintext
 /// submits that entry again, so a retry after exit code 4 does not duplicate it.
 pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&Path>) -> Result<()> {
     let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
@@ -22,16 +22,23 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
     let session = context.open_session().await?;
     let cipher = BlobCipher::new(&session.access);
     let fingerprint = cipher.compute_fingerprint(&plaintext);
+    let mut signals = SignalGuard::install()?;
     let (write, is_retry) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
         Some(write) => (write, true),
         None => (UnconfirmedWrite { write_id: generate_write_id(), blob: cipher.encrypt_blob(&plaintext)? }, false),
     };
     let entry = session.bucket.sign_blob(write.write_id, write.blob.clone().into())?;
     let (header, known_size) = (entry.entry.header.clone(), session.bucket.get_known_checkpoint().size);
-    let mut pending = session.bucket.submit(entry).await?;
-    let receipt = pending.wait_for_receipt().await;
-    let result = pending.await;
-    if result.as_ref().is_err_and(|error| is_retry || error.kind() != ErrorKind::Other) {
+    let mut receipt = None;
+    let result = signals
+        .run_until_signal(async {
+            let mut pending = session.bucket.submit(entry).await?;
+            receipt = pending.wait_for_receipt().await;
+            Ok(pending.await?)
+        })
+        .await;
+    let is_refused = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused { .. }));
+    if result.as_ref().is_err_and(|error| is_retry || !is_refused(error)) {
         session.profile.keep_unconfirmed_write(&session.network, &fingerprint, &write)?;
     }
 
@@ -42,7 +49,7 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
             let receipt = receipt.context("no primary sent one")?;
             write_receipt_file(&session.bucket, &KeptReceipt { header, receipt, known_size }, path).await
         };
-        match export.await {
+        match signals.run_until_signal(export).await {
             Ok(()) => receipt_path = Some(path.display().to_string()),
             Err(error) => print_diagnostic(&format!("warning: no receipt was written: {error:#}")),
         }

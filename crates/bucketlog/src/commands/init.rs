@@ -20,9 +20,10 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> R
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     if let Some(access) = profile.load_access(client.network_id())? {
         bail!(
-            "profile {} already has bucket {}; use it, or pass another --profile directory for a new bucket",
+            "profile {} already has bucket {}, and its phrase is in {}; for a new bucket, pass another --profile",
             profile.directory().display(),
-            access.bucket()
+            access.bucket(),
+            profile.get_phrase_path().display()
         );
     }
     let primaries = match primaries {
@@ -34,9 +35,10 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> R
     let phrase = profile.load_or_create_phrase()?;
     let keys = Keys::derive(&phrase);
     let access = keys.derive_owner_access();
-    let bucket = client.create_bucket(keys.signing_key(), access.bucket_index, primaries).await?;
+    client.create_bucket(keys.signing_key(), access.bucket_index, primaries).await?;
+    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
+    // This is the last step that can fail, because after it a repeated `init` does not print the phrase.
     profile.save_access(client.network_id(), &access)?;
-    context.open_session().await?;
 
     let (mut json, text) = describe_bucket(&bucket);
     let words = phrase.expose_words();
@@ -58,8 +60,9 @@ pub async fn recover_bucket(context: &Context) -> Result<()> {
         result => result?,
     };
     profile.save_phrase(&phrase)?;
+    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     profile.save_access(client.network_id(), &access)?;
-    let (json, text) = describe_bucket(&context.open_session().await?.bucket);
+    let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
 }
 

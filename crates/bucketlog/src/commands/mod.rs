@@ -14,7 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::arguments::{Command, LedgerCommand, ProviderCommand};
 use crate::context::Context;
@@ -64,15 +64,23 @@ fn read_input(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
     bytes.with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Runs `operation`, and cancels it at an await point on SIGINT, SIGTERM or SIGHUP, so that the caller can clean up.
-async fn run_until_signal<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
-    tokio::select! {
-        result = operation => result,
-        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
-        _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+/// Catches SIGINT, SIGTERM and SIGHUP from its creation on, so that a command can clean up before it exits.
+struct SignalGuard([Signal; 3]);
+
+impl SignalGuard {
+    fn install() -> Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?]))
+    }
+
+    /// Runs `operation`, and cancels it at an await point if a signal has arrived.
+    async fn run_until_signal<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let [interrupt, terminate, hangup] = &mut self.0;
+        tokio::select! {
+            biased;
+            result = operation => result,
+            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+            _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+        }
     }
 }

@@ -4,9 +4,10 @@ use std::num::NonZeroU64;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bucketlog::cluster::{ClusterOptions, Role};
+use bucketlog::cluster::{ClusterOptions, Role, Signal};
+use rustix::process::{Pid, kill_process};
 
-use crate::harness::{Owner, TestCluster, assert_failure, generate_bytes, wait_until};
+use crate::harness::{Owner, TestCluster, User, assert_failure, generate_bytes, list_files, wait_until};
 
 #[test]
 fn writes_are_saved_with_any_one_primary_and_two_ledger_nodes_killed() {
@@ -40,7 +41,7 @@ fn writes_are_saved_with_any_one_primary_paused() {
         cluster.pause_node(primary);
         assert_eq!(user.append_blob(primary.as_bytes()), sequence);
         assert_eq!(user.read_blob(sequence), primary.as_bytes());
-        cluster.cluster.signal_node(primary, bucketlog::cluster::Signal::CONT).unwrap();
+        cluster.cluster.signal_node(primary, Signal::CONT).unwrap();
     }
     assert_eq!(user.get_json(&["head"])["size"], 3);
 }
@@ -72,6 +73,7 @@ fn append_exits_4_with_two_primaries_killed_and_its_retry_is_applied_once() {
     let mut with_default_timeout = user.build_command(&["--json", "append", "note"]);
     assert_failure(&with_default_timeout.env_remove("BUCKETLOG_TIMEOUT").output().unwrap(), 4, "not confirmed");
     user.assert_failure(&["append", "note", "--timeout", "1s"], b"", 4, "not confirmed");
+    interrupt_retry(&user);
     let receipts = user.get_json(&["receipts", "--export-dir", "receipts", "--timeout", "1s"]);
     for receipt in receipts["receipts"].as_array().unwrap() {
         assert_eq!(user.get_json(&["verify", receipt["file"].as_str().unwrap()])["provider"], primaries[2].as_str());
@@ -82,6 +84,17 @@ fn append_exits_4_with_two_primaries_killed_and_its_retry_is_applied_once() {
     assert_eq!(user.get_json(&["head"])["size"], 2);
     assert_eq!(user.get_json(&["receipts"])["receipts"], serde_json::json!([]));
     assert_eq!(user.get_json(&["append", "note"])["sequence"], 2, "a confirmed write is not reused");
+}
+
+/// Sends SIGINT to a retry that has taken the profile's unconfirmed write.
+fn interrupt_retry(user: &User) {
+    let is_unconfirmed = |path: &std::path::PathBuf| path.parent().unwrap().ends_with("unconfirmed");
+    let path = list_files(user.home.path()).into_iter().find(is_unconfirmed).unwrap();
+    let append = user.build_command(&["append", "note"]).spawn().unwrap();
+    wait_until("the retry has taken the write", || (!path.exists()).then_some(()));
+    kill_process(Pid::from_child(&append), Signal::INT).unwrap();
+    assert_failure(&append.wait_with_output().unwrap(), 1, "interrupted by SIGINT");
+    assert!(path.exists());
 }
 
 #[test]
