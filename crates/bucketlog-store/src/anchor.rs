@@ -64,6 +64,16 @@ impl Store {
 
     /// Proves that `checkpoint` is in an anchor. Returns `None` if that anchor is not sealed yet, or was lost.
     pub fn prove_anchor(&self, checkpoint: &StoredCheckpoint) -> Result<Option<AnchorProof>, StorageError> {
+        match self.build_anchor_proof(checkpoint) {
+            Err(StorageError::Damaged(reason)) if self.get_failure().is_none() => {
+                tracing::warn!(reason, "an anchor is lost");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    fn build_anchor_proof(&self, checkpoint: &StoredCheckpoint) -> Result<Option<AnchorProof>, StorageError> {
         let (journal, position) = (&self.shared.journal, checkpoint.position);
         let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
         let Some(location) = self.shared.find_first_row(later_anchors)? else { return Ok(None) };

@@ -9,6 +9,7 @@ mod index;
 mod journal;
 mod maintenance;
 mod progress;
+mod range_reader;
 mod reader;
 mod record;
 mod recovery;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
+use crate::StoreConfig;
 use crate::journal::frame::RecordKind;
 use crate::progress::is_disk_full;
 use crate::state::{SnapshotId, State};
@@ -48,21 +49,11 @@ impl Signal {
         !flags.is_stopped
     }
 
-    /// Runs `operation` until it ends with anything but a full disk, or until the thread must exit.
-    fn retry_while_full<T>(&self, operation: impl Fn() -> Result<T, StorageError>) -> Result<T, StorageError> {
-        loop {
-            match operation() {
-                Err(StorageError::Io(error)) if is_disk_full(&error) => {
-                    tracing::warn!(%error, "the index waits for free disk space");
-                    let mut flags = self.flags.lock();
-                    self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, DISK_FULL_RETRY_INTERVAL);
-                    if flags.is_stopped {
-                        return Err(error.into());
-                    }
-                }
-                result => return result,
-            }
-        }
+    /// Returns false if the thread must exit.
+    fn wait_before_retry(&self) -> bool {
+        let mut flags = self.flags.lock();
+        self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, DISK_FULL_RETRY_INTERVAL);
+        !flags.is_stopped
     }
 }
 
@@ -89,7 +80,7 @@ impl Shared {
 
     pub fn run_compactions(&self) {
         while self.compaction_signal.wait_for_work() {
-            match self.compaction_signal.retry_while_full(|| self.tree.compact_once()) {
+            match self.retry_while_full(&self.compaction_signal, || self.tree.compact_once()) {
                 Ok(true) => self.compaction_signal.request_work(),
                 Ok(false) => (),
                 Err(error) => return self.stop_after_index_error(error),
@@ -114,7 +105,7 @@ impl Shared {
         state.frozen_memtable = Some(Arc::clone(&memtable));
         self.is_flush_behind.store(false, Ordering::Relaxed);
         drop(state);
-        self.flush_signal.retry_while_full(|| {
+        self.retry_while_full(&self.flush_signal, || {
             // The index on disk must never refer to a record that a power loss can still remove.
             self.journal.block_until_durable(location.get_end())?;
             self.tree.ingest_rows(&memtable)
@@ -126,6 +117,31 @@ impl Shared {
         self.compaction_signal.request_work();
         self.flush_signal.request_work();
         Ok(())
+    }
+
+    /// Runs `operation` until it ends with anything but a full disk, or until `signal` stops the thread.
+    fn retry_while_full<T>(
+        &self,
+        signal: &Signal,
+        operation: impl Fn() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let StoreConfig { file_layer, directory, min_free_bytes, .. } = &self.config;
+        loop {
+            let error = match operation() {
+                Err(StorageError::Io(error)) if is_disk_full(&error) => error,
+                result => return result,
+            };
+            tracing::warn!(%error, "the index waits for free disk space");
+            // A failed attempt leaves a partial table until the next start, so it is repeated only with ample space.
+            loop {
+                if !signal.wait_before_retry() {
+                    return Err(error.into());
+                }
+                if file_layer.get_available_bytes(directory)? >= *min_free_bytes {
+                    break;
+                }
+            }
+        }
     }
 
     fn stop_after_index_error(&self, error: StorageError) {

@@ -2,7 +2,6 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, Digest, Leaf, NodeId, SignedCheckpoint, SignedEntry};
@@ -20,10 +19,6 @@ use crate::progress::build_input_error;
 use crate::record::{UpdateRecord, decode_entry};
 
 use crate::store::Shared;
-
-/// Two entries of a range are fetched by one read if at most this many other bytes lie between them.
-const MAX_READ_GAP_BYTES: u64 = 4096;
-const MAX_READ_BYTES: u64 = 4 << 20;
 
 /// A checkpoint whose anchor [`Store::prove_anchor`] can find.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,42 +64,14 @@ impl LogReader for Store {
         }
     }
 
-    /// Also stops early before a damaged entry, unless that entry is the first.
+    /// Also stops early after 65,536 entries, and before a damaged entry unless that entry is the first.
     fn read_entries(
         &self,
         bucket: &BucketId,
         sequences: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError> {
-        let (shared, journal) = (&*self.shared, &self.shared.journal);
-        let rows = shared.list_entry_rows(bucket, sequences.clone(), max_bytes)?;
-        let mut entries = Vec::with_capacity(rows.len());
-        while entries.len() < rows.len() {
-            let (span, span_rows) = shared.find_read_span(&rows[entries.len()..]);
-            let bytes = Bytes::from(journal.read_bytes(span)?.unwrap_or_default());
-            for row in span_rows {
-                let decode_row_entry = |buffer: &Bytes, start: u64| {
-                    let record = buffer.get((row.location.position - start) as usize..)?;
-                    let body = verify_record(record, journal.seed, row.location.position, RecordKind::Entry)?;
-                    decode_entry(buffer, body).map(|(entry, _)| entry).filter(|entry| entry.header.id() == row.id)
-                };
-                let mut entry = decode_row_entry(&bytes, span.position);
-                if bytes.is_empty() && span_rows.len() > 1 {
-                    // The unreadable block may belong to another record of the span.
-                    let bytes = Bytes::from(journal.read_bytes(row.location)?.unwrap_or_default());
-                    entry = decode_row_entry(&bytes, row.location.position);
-                }
-                match entry {
-                    Some(entry) => entries.push(StoredEntry { byte_offset: row.byte_offset, entry }),
-                    None if entries.is_empty() => {
-                        shared.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
-                        return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
-                    }
-                    None => return Ok(entries),
-                }
-            }
-        }
-        Ok(entries)
+        self.shared.read_entries(bucket, sequences, max_bytes)
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -173,7 +140,8 @@ impl Shared {
         let unflushed_row = state.list_memtables().filter_map(|memtable| memtable.find_first_row(&range)).min();
         let unflushed_row = unflushed_row.map(|(key, value)| (key.as_slice().into(), value.into()));
         drop(state);
-        let flushed_row = self.tree.find_first_row(&range).map_err(|error| self.handle_index_error(error))?;
+        let flushed_row =
+            self.tree.list_rows(&range).next().transpose().map_err(|error| self.handle_index_error(error))?;
         flushed_row.into_iter().chain(unflushed_row).min().map(|(_, value)| decode_row(&value)).transpose()
     }
 
@@ -219,43 +187,14 @@ impl Shared {
         row.map_err(|error| self.handle_index_error(error))
     }
 
-    fn get_entry_row(&self, bucket: &BucketId, bucket_key: BucketKey, sequence: u64) -> Result<EntryRow, StorageError> {
-        self.get_row(&Key::for_entry(bucket_key, sequence))?
-            .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
-    }
-
-    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`.
-    fn list_entry_rows(
+    pub fn get_entry_row(
         &self,
         bucket: &BucketId,
-        sequences: Range<u64>,
-        max_bytes: usize,
-    ) -> Result<Vec<EntryRow>, StorageError> {
-        let bucket_key = self.hasher.hash_bucket(bucket);
-        let mut rows: Vec<EntryRow> = Vec::new();
-        for sequence in sequences {
-            let row = self.get_entry_row(bucket, bucket_key, sequence)?;
-            if rows.first().is_some_and(|first_row| row.byte_offset - first_row.byte_offset >= max_bytes as u64) {
-                break;
-            }
-            rows.push(row);
-        }
-        Ok(rows)
-    }
-
-    /// Returns the longest prefix of `rows` that one read fetches, and that read's location.
-    fn find_read_span<'a>(&self, rows: &'a [EntryRow]) -> (Location, &'a [EntryRow]) {
-        let position = rows[0].location.position;
-        // Adjacent records are in one batch. Others may be read together only from one file.
-        let file_end = self.journal.get_file_end(position);
-        let is_near = |pair: &&[EntryRow]| {
-            let (previous, next) = (pair[0].location, pair[1].location);
-            let max_gap_bytes = if next.get_end() <= file_end { MAX_READ_GAP_BYTES } else { 0 };
-            next.position.checked_sub(previous.get_end()).is_some_and(|gap_bytes| gap_bytes <= max_gap_bytes)
-                && next.get_end() - position <= MAX_READ_BYTES
-        };
-        let last_index = rows.windows(2).take_while(is_near).count();
-        (Location { position, length: (rows[last_index].location.get_end() - position) as u32 }, &rows[..=last_index])
+        bucket_key: BucketKey,
+        sequence: u64,
+    ) -> Result<EntryRow, StorageError> {
+        self.get_row(&Key::for_entry(bucket_key, sequence))?
+            .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
     }
 
     fn read_checkpoint(&self, location: Location) -> Result<StoredCheckpoint, StorageError> {

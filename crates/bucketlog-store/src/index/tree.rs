@@ -47,9 +47,10 @@ impl Tree {
         self.tree.get(key.as_slice(), SeqNo::MAX).map_err(convert_error)
     }
 
-    pub fn find_first_row(&self, range: &RangeInclusive<Key>) -> Result<Option<(Slice, Slice)>, StorageError> {
-        let mut rows = self.tree.range(range.start().as_slice()..=range.end().as_slice(), SeqNo::MAX, None);
-        rows.next().map(Guard::into_inner).transpose().map_err(convert_error)
+    /// Lists the keys and values in `range`, in order.
+    pub fn list_rows(&self, range: &RangeInclusive<Key>) -> impl Iterator<Item = Result<(Slice, Slice), StorageError>> {
+        let rows = self.tree.range(range.start().as_slice()..=range.end().as_slice(), SeqNo::MAX, None);
+        rows.map(|row| row.into_inner().map_err(convert_error))
     }
 
     pub fn list_values(&self, table: Table) -> impl Iterator<Item = Result<Slice, StorageError>> {
@@ -76,7 +77,7 @@ impl Tree {
 
     /// Returns true if compaction is so far behind that reads have become slow.
     pub fn is_compaction_behind(&self) -> bool {
-        self.tree.l0_run_count() > 6 * usize::from(LEVEL_0_RUN_COUNT)
+        self.tree.l0_run_count() > 4 * usize::from(LEVEL_0_RUN_COUNT)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {

@@ -52,7 +52,7 @@ struct Queue {
     /// The batch that the sync thread is writing.
     closed_batch: Option<Arc<Batch>>,
     is_sync_requested: bool,
-    /// True while the sync thread waits without a timeout.
+    /// True while the sync thread has nothing to write, so that an append must start its timer.
     is_idle: bool,
     is_closing: bool,
 }
@@ -156,6 +156,14 @@ impl Journal {
         match self.segments.read_bytes(location) {
             Err(error) if is_data_unreadable(&error) => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    /// Starts reading `location`, so that several reads use the disk in parallel.
+    pub fn prefetch_bytes(&self, location: Location) {
+        if location.get_end() <= self.progress.get_durable_sequence() {
+            // The read that follows reports any error.
+            let _ = self.segments.prefetch_bytes(location);
         }
     }
 

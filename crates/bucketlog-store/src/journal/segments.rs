@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
-use super::file::disable_read_ahead;
+use super::file::{disable_read_ahead, prefetch_bytes};
 use super::frame::Location;
 use crate::directory::sync_directory;
 
@@ -72,17 +72,28 @@ impl Segments {
     }
 
     pub fn read_bytes(&self, location: Location) -> io::Result<Vec<u8>> {
+        let (file, offset) = self.open_file(location.position)?;
+        let mut bytes = vec![0; location.length as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    pub fn prefetch_bytes(&self, location: Location) -> io::Result<()> {
+        let (file, offset) = self.open_file(location.position)?;
+        prefetch_bytes(&file, offset, location.length)
+    }
+
+    /// Returns the file that holds `position`, and the offset in it.
+    fn open_file(&self, position: u64) -> io::Result<(Arc<File>, u64)> {
         let start = {
             let starts = self.starts.read();
-            let earlier_count = starts.partition_point(|&start| start <= location.position);
+            let earlier_count = starts.partition_point(|&start| start <= position);
             *starts[..earlier_count].last().ok_or(io::ErrorKind::NotFound)?
         };
         let file = self.open_files.get_or_insert_with(&start, || {
             let file = File::open(self.get_path(start))?;
             disable_read_ahead(&file).map(|()| Arc::new(file))
         })?;
-        let mut bytes = vec![0; location.length as usize];
-        file.read_exact_at(&mut bytes, location.position - start)?;
-        Ok(bytes)
+        Ok((file, position - start))
     }
 }

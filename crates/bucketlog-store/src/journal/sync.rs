@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use parking_lot::MutexGuard;
+
 use super::Journal;
 use super::batch::{AlignedBuffer, BLOCK_BYTES, Batch};
 use super::frame::RecordKind;
@@ -73,14 +75,16 @@ impl<'a> SyncWorker<'a> {
                 is_timer_expired = journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out();
             } else if queue.is_closing {
                 return None;
-            } else if journal.available_bytes.load(Ordering::Relaxed) < self.config.min_free_bytes {
-                journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
-                parking_lot::MutexGuard::unlocked(&mut queue, || self.check_space());
             } else {
                 queue.open_batch.buffer = AlignedBuffer::default();
                 (self.spare_buffer, self.zeros) = Default::default();
                 queue.is_idle = true;
-                journal.work_available.wait(&mut queue);
+                if journal.available_bytes.load(Ordering::Relaxed) < self.config.min_free_bytes {
+                    journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
+                    MutexGuard::unlocked(&mut queue, || self.check_space());
+                } else {
+                    journal.work_available.wait(&mut queue);
+                }
                 queue.is_idle = false;
             }
         };

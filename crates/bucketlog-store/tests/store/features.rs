@@ -44,6 +44,23 @@ fn reads_stop_at_max_bytes_and_refuse_positions_outside_the_log() {
 }
 
 #[test]
+fn long_range_reads_combine_flushed_and_unflushed_rows() {
+    let disk = TestDisk::new();
+    let mut store = disk.open_store();
+    let mut buckets = [0, 1].map(ModelBucket::new);
+    for round in 0..40 {
+        buckets[0].save(&mut store, &[3; 50]);
+        buckets[1].save(&mut store, &[round * 300]);
+    }
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    assert!(store.repair_entry(&buckets[0].id, 20, &buckets[0].entries[20]).unwrap());
+    buckets[0].save(&mut store, &[3]);
+    let entries = store.read_entries(&buckets[0].id, 7..2001, usize::MAX).unwrap();
+    assert!(entries.iter().map(|stored| &stored.entry).eq(&buckets[0].entries[7..]));
+    assert!(store.read_entries(&buckets[0].id, 1990..2010, usize::MAX).is_err());
+}
+
+#[test]
 fn anchors_equal_the_tree_over_their_checkpoints_across_restarts() {
     let disk = TestDisk::new();
     let mut store = disk.open_store();
