@@ -15,7 +15,7 @@ use crate::index::Key;
 use crate::journal::Appender;
 use crate::journal::frame::{Location, RecordKind};
 use crate::record::{AnchorChunk, AnchorRecord};
-use crate::state::State;
+use crate::state::GlobalState;
 use crate::{Store, StoredCheckpoint};
 
 const CHUNK_LEAF_COUNT: usize = 256;
@@ -45,18 +45,18 @@ impl Store {
     ///
     /// Each anchor stays in memory until it is confirmed, so do not call this while earlier ones cannot be posted.
     pub fn seal_anchor(&self) -> Result<Option<Anchor>, StorageError> {
-        let mut state = self.shared.state.write();
+        let mut state = self.shared.state.global.write();
         Ok(state.write_anchor(&mut self.shared.journal.start_append()?))
     }
 
     /// Lists the sealed anchors that have not been confirmed, the oldest first.
     pub fn list_unconfirmed_anchors(&self) -> Vec<Anchor> {
-        self.shared.state.read().summary.anchors.unconfirmed.clone()
+        self.shared.state.global.read().summary.anchors.unconfirmed.clone()
     }
 
     /// Records that the ledger has the anchor with `root`.
     pub fn confirm_anchor(&self, root: &Digest) -> Result<(), StorageError> {
-        let mut state = self.shared.state.write();
+        let mut state = self.shared.state.global.write();
         self.shared.journal.start_append()?.append_record(RecordKind::AnchorConfirmation, root);
         state.apply_anchor_confirmation(root);
         Ok(())
@@ -76,7 +76,8 @@ impl Store {
     fn build_anchor_proof(&self, checkpoint: &StoredCheckpoint) -> Result<Option<AnchorProof>, StorageError> {
         let (journal, position) = (&self.shared.journal, checkpoint.position);
         let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
-        let Some(location) = self.shared.find_first_row(later_anchors)? else { return Ok(None) };
+        let unflushed_row = self.shared.state.global.read().memtables.find_first_location(&later_anchors)?;
+        let Some(location) = self.shared.find_first_location(&later_anchors, unflushed_row)? else { return Ok(None) };
         let anchor: AnchorRecord = journal.read_record(RecordKind::Anchor, location)?;
         let chunk_index = anchor.chunks.partition_point(|chunk| chunk.location.position < position);
         let leaves = match anchor.chunks.get(chunk_index) {
@@ -103,17 +104,13 @@ pub(crate) struct AnchorState {
     unconfirmed: Vec<Anchor>,
 }
 
-impl State {
-    pub fn has_full_chunk(&self) -> bool {
-        self.summary.anchors.open_leaves.len() >= CHUNK_LEAF_COUNT
-    }
-
+impl GlobalState {
     /// Journals the open leaves if they fill a chunk.
     pub fn write_full_chunk(&mut self, appender: &mut Appender<'_>) {
-        if !self.has_full_chunk() {
+        let leaves = &mut self.summary.anchors.open_leaves;
+        if leaves.len() < CHUNK_LEAF_COUNT {
             return;
         }
-        let leaves = &mut self.summary.anchors.open_leaves;
         // There are more only after a chunk's record was lost.
         let leaves = leaves.split_off(leaves.len() - CHUNK_LEAF_COUNT);
         let location = appender.append_record(RecordKind::AnchorChunk, &leaves);
@@ -130,7 +127,7 @@ impl State {
 
     pub fn apply_anchor(&mut self, record: &AnchorRecord, location: Location) -> Anchor {
         let anchor = Anchor { root: record.root, checkpoint_count: count_leaves(record), sequence: location.get_end() };
-        self.memtable.insert_row(Key::for_anchor(location.position), &location);
+        self.memtables.active.insert_row(Key::for_anchor(location.position), &location);
         let anchors = &mut self.summary.anchors;
         anchors.open_leaves.clear();
         anchors.open_chunks.clear();

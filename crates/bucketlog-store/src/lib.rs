@@ -15,6 +15,7 @@ mod record;
 mod recovery;
 mod state;
 mod store;
+mod stripe;
 mod writer;
 
 pub use anchor::{Anchor, AnchorProof};

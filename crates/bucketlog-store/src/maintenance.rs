@@ -1,6 +1,5 @@
 //! The threads that flush and compact the index. Both sleep without a timer until they have work.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::StoreConfig;
 use crate::journal::frame::RecordKind;
 use crate::progress::is_disk_full;
-use crate::state::{SnapshotId, State};
+use crate::state::SnapshotId;
 use crate::store::Shared;
 
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,21 +57,24 @@ impl Signal {
 }
 
 impl Shared {
-    /// Starts a flush if one is due. Call it after each write.
-    pub fn schedule_flush(&self, state: &State) {
-        if !self.is_flush_due(state) {
-            return;
+    /// Counts `row_bytes` of new rows, and starts a flush if one is due. Call it after each write.
+    pub fn schedule_flush(&self, row_bytes: usize) {
+        if row_bytes > 0 {
+            self.state.unflushed_bytes.fetch_add(row_bytes, Ordering::Relaxed);
         }
-        if state.frozen_memtable.is_none() {
+        if self.is_flush_due() && !self.state.is_flushing.load(Ordering::Relaxed) {
             self.flush_signal.request_work();
-        } else if state.memtable.get_byte_count() > MAX_MEMTABLE_FACTOR * self.config.memtable_bytes {
-            self.is_flush_behind.store(true, Ordering::Relaxed);
         }
+    }
+
+    pub fn is_index_behind(&self) -> bool {
+        self.state.unflushed_bytes.load(Ordering::Relaxed) > MAX_MEMTABLE_FACTOR * self.config.memtable_bytes
+            || self.is_compaction_behind.load(Ordering::Relaxed)
     }
 
     pub fn run_flushes(&self) {
         while self.flush_signal.wait_for_work() {
-            if let Err(error) = self.flush_memtable() {
+            if let Err(error) = self.flush_memtables() {
                 return self.stop_after_index_error(error);
             }
         }
@@ -89,28 +91,27 @@ impl Shared {
         }
     }
 
-    fn is_flush_due(&self, state: &State) -> bool {
-        state.memtable.get_byte_count() >= self.config.memtable_bytes
-            || self.journal.get_end() - state.memtable_start >= self.config.replay_bytes
+    fn is_flush_due(&self) -> bool {
+        let tail_bytes = self.journal.get_end().saturating_sub(self.state.snapshot_position.load(Ordering::Relaxed));
+        self.state.unflushed_bytes.load(Ordering::Relaxed) >= self.config.memtable_bytes
+            || tail_bytes >= self.config.replay_bytes
     }
 
-    fn flush_memtable(&self) -> Result<(), StorageError> {
-        let mut state = self.state.write();
-        if !self.is_flush_due(&state) {
+    fn flush_memtables(&self) -> Result<(), StorageError> {
+        if !self.is_flush_due() {
             return Ok(());
         }
         let nonce: u64 = rand::random();
-        let location = self.journal.start_append()?.append_record(RecordKind::IndexSnapshot, &nonce);
-        let memtable = Arc::new(state.take_memtable(SnapshotId { location, nonce }));
-        state.frozen_memtable = Some(Arc::clone(&memtable));
-        self.is_flush_behind.store(false, Ordering::Relaxed);
-        drop(state);
+        let memtables = self.state.start_flush(|| {
+            let location = self.journal.start_append()?.append_record(RecordKind::IndexSnapshot, &nonce);
+            Ok(SnapshotId { location, nonce })
+        })?;
         self.retry_while_full(&self.flush_signal, || {
             // The index on disk must never refer to a record that a power loss can still remove.
-            self.journal.block_until_durable(location.get_end())?;
-            self.tree.ingest_rows(&memtable)
+            self.journal.block_until_durable(self.state.snapshot_position.load(Ordering::Relaxed))?;
+            self.tree.ingest_rows(&memtables)
         })?;
-        self.state.write().frozen_memtable = None;
+        self.state.finish_flush();
         if self.tree.is_compaction_behind() {
             self.is_compaction_behind.store(true, Ordering::Relaxed);
         }

@@ -16,7 +16,7 @@ use crate::record::decode_entry;
 use crate::store::Shared;
 
 const MAX_RANGE_ENTRIES: u64 = 65_536;
-/// The rows that are fetched at a time, while the state is locked for reading.
+/// The rows that are fetched at a time, while the stripe is locked for reading.
 const PAGE_ROW_COUNT: u64 = 256;
 /// Two entries are fetched by one read if at most this many other bytes lie between them.
 const MAX_SPAN_GAP_BYTES: u64 = 4096;
@@ -96,10 +96,10 @@ impl Shared {
     /// Returns the row, if any, of each of `sequences`, which is not empty.
     fn read_page(&self, bucket: BucketKey, sequences: Range<u64>) -> Result<Vec<Option<EntryRow>>, StorageError> {
         let build_key = |sequence| Key::for_entry(bucket, sequence);
-        let state = self.state.read();
-        let get_unflushed_row = |sequence| state.get_unflushed_value(&build_key(sequence)).map(decode_row).transpose();
+        let stripe = self.state.get_stripe(bucket).read();
+        let get_unflushed_row = |sequence| stripe.memtables.get_value(&build_key(sequence)).map(decode_row).transpose();
         let mut rows = sequences.clone().map(get_unflushed_row).collect::<Result<Vec<_>, _>>()?;
-        drop(state);
+        drop(stripe);
         match rows.iter().rposition(Option::is_none) {
             None => (),
             // Unlike a scan, a point lookup skips tables by their filters.

@@ -28,11 +28,13 @@ pub struct StoredCheckpoint {
 }
 
 impl LogReader for Store {
+    /// On a thread other than the bucket's writer, `pending` may be newer than the other fields.
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
-        let Some(row) = self.shared.get_head_row(self.shared.hasher.hash_bucket(bucket))? else { return Ok(None) };
-        let state = self.shared.state.read();
-        let head = state.summary.providers.decode_head(*bucket, &row)?;
-        let pending = state.summary.get_pending(bucket)?;
+        let bucket_key = self.shared.hasher.hash_bucket(bucket);
+        let Some(row) = self.shared.get_head_row(bucket_key)? else { return Ok(None) };
+        let stripe = self.shared.state.get_stripe(bucket_key).read();
+        let head = stripe.summary.providers.decode_head(*bucket, &row)?;
+        let pending = stripe.get_pending(bucket)?;
         Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
     }
 
@@ -47,7 +49,7 @@ impl LogReader for Store {
         if !shared.get_head_prefix(bucket_key)?.is_some_and(|prefix| prefix.may_contain_entry(id_key)) {
             return Ok(None);
         }
-        let Some(sequence) = shared.get_row(&Key::for_entry_id(bucket_key, id_key))? else {
+        let Some(sequence) = shared.get_row(bucket_key, &Key::for_entry_id(bucket_key, id_key))? else {
             return Ok(None);
         };
         Ok((shared.get_entry_row(bucket, bucket_key, sequence)?.id == *entry_id).then_some(sequence))
@@ -96,11 +98,18 @@ impl Store {
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
         let bucket_key = shared.hasher.hash_bucket(bucket);
-        let Some(row) = shared.get_row::<EntryRow>(&Key::for_entry(bucket_key, sequence))? else { return Ok(None) };
+        let Some(row) = shared.get_row::<EntryRow>(bucket_key, &Key::for_entry(bucket_key, sequence))? else {
+            return Ok(None);
+        };
         let build_key = |size| Key::for_catch_up_checkpoint(bucket_key, size);
         let location = match row.checkpoint_location {
             Some(location) => Some(location),
-            None => shared.find_first_row(build_key(sequence + 1)..=build_key(u64::MAX))?,
+            None => {
+                let later_sizes = build_key(sequence + 1)..=build_key(u64::MAX);
+                let unflushed_row =
+                    shared.state.get_stripe(bucket_key).read().memtables.find_first_location(&later_sizes)?;
+                shared.find_first_location(&later_sizes, unflushed_row)?
+            }
         };
         match location.map(|location| shared.read_checkpoint(location)).transpose() {
             Err(StorageError::Damaged(reason)) => {
@@ -114,9 +123,11 @@ impl Store {
     /// Lists the buckets whose `info.incarnation` is below `incarnation`. Reads every bucket's row, and blocks.
     pub fn list_buckets_below_incarnation(&self, incarnation: u32) -> Result<Vec<BucketId>, StorageError> {
         let mut incarnations: HashMap<BucketId, u32> = HashMap::default();
-        for (_, value) in self.shared.state.read().list_memtables().flat_map(|table| table.list_rows(Table::Buckets)) {
-            let (bucket, stored_incarnation) = decode_row(value)?;
-            incarnations.entry(bucket).or_insert(stored_incarnation);
+        for stripe in &self.shared.state.stripes {
+            for (_, value) in stripe.read().memtables.list_rows(Table::Buckets as usize) {
+                let (bucket, stored_incarnation) = decode_row(value)?;
+                incarnations.entry(bucket).or_insert(stored_incarnation);
+            }
         }
         let mut buckets = Vec::new();
         for value in self.shared.tree.list_values(Table::Buckets) {
@@ -130,19 +141,23 @@ impl Store {
 }
 
 impl Shared {
-    pub fn get_row<T: BorshDeserialize>(&self, key: &Key) -> Result<Option<T>, StorageError> {
-        self.read_row(key, decode_row)
+    /// Returns the row at `key`, which belongs to `bucket`.
+    pub fn get_row<T: BorshDeserialize>(&self, bucket: BucketKey, key: &Key) -> Result<Option<T>, StorageError> {
+        self.state.read_row(&self.tree, bucket, key, decode_row).map_err(|error| self.handle_index_error(error))
     }
 
-    /// Returns the value with the lowest key in `range`, in a table whose rows never change.
-    pub fn find_first_row(&self, range: RangeInclusive<Key>) -> Result<Option<Location>, StorageError> {
-        let state = self.state.read();
-        let unflushed_row = state.list_memtables().filter_map(|memtable| memtable.find_first_row(&range)).min();
-        let unflushed_row = unflushed_row.map(|(key, value)| (key.as_slice().into(), value.into()));
-        drop(state);
-        let flushed_row =
-            self.tree.list_rows(&range).next().transpose().map_err(|error| self.handle_index_error(error))?;
-        flushed_row.into_iter().chain(unflushed_row).min().map(|(_, value)| decode_row(&value)).transpose()
+    /// Returns the value with the lowest key in `range`, given the memtables' first row in it. The rows never change.
+    pub fn find_first_location(
+        &self,
+        range: &RangeInclusive<Key>,
+        unflushed_row: Option<(Key, Location)>,
+    ) -> Result<Option<Location>, StorageError> {
+        match self.tree.list_rows(range).next().transpose().map_err(|error| self.handle_index_error(error))? {
+            Some((key, value)) if unflushed_row.is_none_or(|row| *key < *row.0.as_slice()) => {
+                decode_row(&value).map(Some)
+            }
+            _ => Ok(unflushed_row.map(|(_, location)| location)),
+        }
     }
 
     pub fn get_head_prefix(&self, bucket: BucketKey) -> Result<Option<HeadPrefix>, StorageError> {
@@ -170,21 +185,15 @@ impl Shared {
 
     fn get_head_row(&self, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
         // The cache discards the loaded row if a write inserts a newer one meanwhile.
-        let load_row = || self.read_row(&Key::for_head(bucket), |value| Ok(value.into())).map_err(Some)?.ok_or(None);
-        self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
-    }
-
-    fn read_row<T>(
-        &self,
-        key: &Key,
-        decode_value: impl Fn(&[u8]) -> Result<T, StorageError>,
-    ) -> Result<Option<T>, StorageError> {
-        // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
-        if let Some(value) = self.state.read().get_unflushed_value(key) {
-            return decode_value(value).map(Some);
+        let load_row = || {
+            let row = self.state.read_row(&self.tree, bucket, &Key::for_head(bucket), |value| Ok(value.into()));
+            row.map_err(Some)?.ok_or(None)
+        };
+        match self.head_cache.get_or_insert_with(&bucket, load_row) {
+            Ok(row) => Ok(Some(row)),
+            Err(None) => Ok(None),
+            Err(Some(error)) => Err(self.handle_index_error(error)),
         }
-        let row = self.tree.get_value(key).and_then(|value| value.as_deref().map(decode_value).transpose());
-        row.map_err(|error| self.handle_index_error(error))
     }
 
     pub fn get_entry_row(
@@ -193,7 +202,7 @@ impl Shared {
         bucket_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        self.get_row(&Key::for_entry(bucket_key, sequence))?
+        self.get_row(bucket_key, &Key::for_entry(bucket_key, sequence))?
             .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
     }
 

@@ -17,7 +17,7 @@ use crate::journal::segments::Segments;
 use crate::journal::verify_record;
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
-use crate::state::{SnapshotId, State, Summary};
+use crate::state::{Snapshot, SnapshotId, State};
 
 pub(crate) struct Recovery {
     pub state: State,
@@ -38,7 +38,7 @@ pub(crate) fn recover_state(
     if directory.has_marker(Marker::RebuildIndex)? {
         directory.remove_index()?;
     }
-    let recovery = match replay_journal(config, directory, segments, identity) {
+    let mut recovery = match replay_journal(config, directory, segments, identity) {
         Err(StorageError::Damaged(reason)) => {
             tracing::warn!(reason, "rebuilding the index from the journal");
             directory.remove_index()?;
@@ -46,7 +46,7 @@ pub(crate) fn recover_state(
         }
         result => result?,
     };
-    let gaps = &recovery.state.summary.unreported_gaps;
+    let gaps = &recovery.state.global.get_mut().summary.unreported_gaps;
     if let Some(first_gap) = gaps.first() {
         tracing::error!(gap_count = gaps.len(), ?first_gap, "durable journal records are damaged or missing");
         directory.set_marker(Marker::LostState)?;
@@ -64,20 +64,21 @@ fn replay_journal(
 ) -> Result<Recovery, StorageError> {
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
     let tree = Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?;
-    let (start, summary) = match tree.get_value(&Key::for_table(Table::Snapshot))? {
+    let snapshot = match tree.get_value(&Key::for_table(Table::Snapshot))? {
         Some(row) => {
-            let (id, summary): (SnapshotId, Summary) = decode_row(&row)?;
-            if !contains_snapshot_record(segments, seed, id)? {
+            let snapshot: Snapshot = decode_row(&row)?;
+            if !contains_snapshot_record(segments, seed, snapshot.id)? {
                 // The record was durable before the index was flushed.
                 directory.set_marker(Marker::LostState)?;
                 return Err(StorageError::Damaged("the journal lacks the record at which the index ends".into()));
             }
-            (id.location.get_end(), summary)
+            snapshot
         }
         None if tree.get_disk_bytes() > 0 => return Err(StorageError::Damaged("the index has no snapshot".into())),
-        None => (0, Summary::default()),
+        None => Snapshot::default(),
     };
-    let mut recovery = Recovery { state: State::new(summary, start, hasher), tree, end: start, hasher };
+    let start = snapshot.id.location.get_end();
+    let mut recovery = Recovery { state: State::new(snapshot, hasher), tree, end: start, hasher };
     recovery.end = scan_journal(segments, seed, start, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
@@ -86,6 +87,8 @@ fn replay_journal(
         }
         Ok(())
     })?;
+    let row_bytes = recovery.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum();
+    *recovery.state.unflushed_bytes.get_mut() = row_bytes;
     Ok(recovery)
 }
 
@@ -112,16 +115,20 @@ impl Recovery {
             RecordKind::Identity | RecordKind::Commit | RecordKind::Entry => (),
             // After a gap, updates that do not fit are expected, and that gap has reported the loss.
             RecordKind::Update => {
-                return Ok(self.replay_update(decode_body!(), location)? || self.state.summary.has_gaps);
+                return Ok(
+                    self.replay_update(decode_body!(), location)? || self.state.global.get_mut().summary.has_gaps
+                );
             }
             RecordKind::Repair => self.replay_repair(decode_body!())?,
-            RecordKind::Metadata => self.state.apply_metadata(decode_body!()),
-            RecordKind::Boot => self.state.apply_boot(&decode_body!()),
-            RecordKind::AnchorChunk => self.state.apply_anchor_chunk(decode_body!(), location),
-            RecordKind::Anchor => _ = self.state.apply_anchor(&decode_body!(), location),
-            RecordKind::AnchorConfirmation => self.state.apply_anchor_confirmation(&decode_body!()),
+            RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
+            RecordKind::Boot => self.state.global.get_mut().apply_boot(&decode_body!()),
+            RecordKind::AnchorChunk => self.state.global.get_mut().apply_anchor_chunk(decode_body!(), location),
+            RecordKind::Anchor => _ = self.state.global.get_mut().apply_anchor(&decode_body!(), location),
+            RecordKind::AnchorConfirmation => self.state.global.get_mut().apply_anchor_confirmation(&decode_body!()),
             RecordKind::IndexSnapshot => {
-                self.tree.ingest_rows(&self.state.take_memtable(SnapshotId { location, nonce: decode_body!() }))?;
+                let id = SnapshotId { location, nonce: decode_body!() };
+                self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
+                self.state.finish_flush();
                 while self.tree.is_compaction_behind() && self.tree.compact_once()? {}
             }
         }
@@ -130,8 +137,10 @@ impl Recovery {
 
     /// Applies `record` if it continues the bucket's state, and returns whether it does.
     fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
-        let decode_head = |row: &[u8]| self.state.summary.providers.decode_head(record.bucket, row);
-        let stored_head = self.get_row(&Key::for_head(self.hasher.hash_bucket(&record.bucket)), decode_head)?;
+        let bucket_key = self.hasher.hash_bucket(&record.bucket);
+        let stripe = self.state.get_stripe(bucket_key);
+        let decode_head = |row: &[u8]| stripe.read_recursive().summary.providers.decode_head(record.bucket, row);
+        let stored_head = self.state.read_row(&self.tree, bucket_key, &Key::for_head(bucket_key), decode_head)?;
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
             prefix: HeadPrefix::default(),
@@ -143,41 +152,35 @@ impl Recovery {
         if (head.end.frontier.size(), head.checkpoint.round) != (record.previous_size, record.previous_round) {
             return Ok(false);
         }
-        self.state.summary.bucket_count += u64::from(is_new);
+        let mut stripe = stripe.write();
+        stripe.summary.bucket_count += u64::from(is_new);
         if record.is_pending_only() {
-            self.state.apply_pending(record.bucket, record.pending);
+            stripe.apply_pending(record.bucket, record.pending);
         } else {
             let anchor_leaf = record.checkpoint.as_deref().map(hash_checkpoint);
-            self.state.apply_update(record, location, head, anchor_leaf);
+            self.state.global.write().summary.anchors.open_leaves.extend(anchor_leaf);
+            stripe.apply_update(bucket_key, record, location, head);
         }
         Ok(true)
     }
 
     fn replay_repair(&mut self, record: RepairRecord) -> Result<(), StorageError> {
-        let key = Key::for_entry(self.hasher.hash_bucket(&record.bucket), record.sequence);
-        if let Some(row) = self.get_row(&key, decode_row::<EntryRow>)?.filter(|row| row.id == record.id) {
-            self.state.memtable.insert_row(key, &EntryRow { location: record.location, ..row });
+        let bucket_key = self.hasher.hash_bucket(&record.bucket);
+        let key = Key::for_entry(bucket_key, record.sequence);
+        let row = self.state.read_row(&self.tree, bucket_key, &key, decode_row::<EntryRow>)?;
+        if let Some(row) = row.filter(|row| row.id == record.id) {
+            let mut stripe = self.state.get_stripe(bucket_key).write();
+            stripe.memtables.active.insert_row(key, &EntryRow { location: record.location, ..row });
         }
         Ok(())
     }
 
     fn add_gap(&mut self, range: Range<u64>) {
-        self.state.summary.has_gaps = true;
-        let gaps = &mut self.state.summary.unreported_gaps;
-        match gaps.last_mut() {
+        let summary = &mut self.state.global.get_mut().summary;
+        summary.has_gaps = true;
+        match summary.unreported_gaps.last_mut() {
             Some(last_gap) if last_gap.end == range.start => last_gap.end = range.end,
-            _ => gaps.push(range),
-        }
-    }
-
-    fn get_row<T>(
-        &self,
-        key: &Key,
-        decode_value: impl Fn(&[u8]) -> Result<T, StorageError>,
-    ) -> Result<Option<T>, StorageError> {
-        match self.state.get_unflushed_value(key) {
-            Some(value) => decode_value(value).map(Some),
-            None => self.tree.get_value(key)?.as_deref().map(decode_value).transpose(),
+            _ => summary.unreported_gaps.push(range),
         }
     }
 }

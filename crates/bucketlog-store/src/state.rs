@@ -1,45 +1,55 @@
-//! The store's state in memory, and how each journal record changes it. Writing and replay share this code.
+//! The store's state in memory.
+//!
+//! Buckets are spread over stripes with a lock each, so that shards rarely wait for each other. A record is journaled
+//! and applied under one lock, so a snapshot that holds all locks matches a position in the journal. The lock order is
+//! stripes by index, the global state, then the journal's end.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest};
-
-use bucketlog_protocol::{Pending, StorageError};
-use foldhash::HashMap;
+use bucketlog_protocol::StorageError;
+use parking_lot::RwLock;
 
 use crate::anchor::AnchorState;
-use crate::index::{EntryRow, Head, Key, KeyHasher, Memtable, ProviderTable, Table, decode_row};
+use crate::index::{BucketKey, Key, KeyHasher, Memtable, Memtables, Table, Tree};
 use crate::journal::frame::Location;
-use crate::record::{BootRecord, MetadataRecord, UpdateRecord};
+use crate::record::{BootRecord, MetadataRecord};
+use crate::stripe::{Stripe, StripeSummary};
 
+/// Part of the index's format.
+const STRIPE_COUNT: usize = 32;
 /// Older boots are forgotten, so their positions count as not covered.
 const MAX_BOOT_COUNT: usize = 4096;
 
-/// The state that is not in index rows. Each flush of the index stores a copy.
+pub(crate) struct State {
+    /// In the order of their buckets' keys.
+    pub stripes: Vec<RwLock<Stripe>>,
+    pub global: RwLock<GlobalState>,
+    /// The size of the rows that writes have added since the last snapshot.
+    pub unflushed_bytes: AtomicUsize,
+    /// The journal position of the last snapshot.
+    pub snapshot_position: AtomicU64,
+    pub is_flushing: AtomicBool,
+}
+
+/// The state that belongs to no bucket.
+pub(crate) struct GlobalState {
+    pub summary: GlobalSummary,
+    pub memtables: Memtables,
+}
+
+/// The part of the global state that is not in index rows.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Summary {
-    /// Encoded [`bucketlog_protocol::Pending`] values.
-    pub pending: HashMap<BucketId, Box<[u8]>>,
+pub(crate) struct GlobalSummary {
     pub metadata: BTreeMap<String, Vec<u8>>,
     pub boots: VecDeque<Boot>,
     pub anchors: AnchorState,
-    pub providers: ProviderTable,
     /// Gaps that replay has found, and that no boot record has listed since.
     pub unreported_gaps: Vec<Range<u64>>,
     pub has_gaps: bool,
-    pub bucket_count: u64,
-    pub entry_count: u64,
-    pub blob_bytes: u64,
-}
-
-impl Summary {
-    pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {
-        self.pending.get(bucket).map(|bytes| decode_row(bytes)).transpose()
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -56,86 +66,71 @@ pub(crate) struct SnapshotId {
     pub nonce: u64,
 }
 
-pub(crate) struct State {
-    pub summary: Summary,
-    pub memtable: Memtable,
-    /// The rows that are being flushed.
-    pub frozen_memtable: Option<Arc<Memtable>>,
-    /// The journal position at which `memtable` starts.
-    pub memtable_start: u64,
-    hasher: KeyHasher,
+/// The index row that each flush writes.
+#[derive(Default, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    pub id: SnapshotId,
+    global: GlobalSummary,
+    stripes: [StripeSummary; STRIPE_COUNT],
 }
 
 impl State {
-    pub fn new(summary: Summary, memtable_start: u64, hasher: KeyHasher) -> Self {
-        Self { summary, memtable: Memtable::default(), frozen_memtable: None, memtable_start, hasher }
-    }
-
-    /// Lists the memtables, the newest first.
-    pub fn list_memtables(&self) -> impl Iterator<Item = &Memtable> {
-        [&self.memtable].into_iter().chain(self.frozen_memtable.as_deref())
-    }
-
-    pub fn get_unflushed_value(&self, key: &Key) -> Option<&[u8]> {
-        self.list_memtables().find_map(|memtable| memtable.get_value(key))
-    }
-
-    /// Ends the memtable at the record of `id`, and returns it with the snapshot row added.
-    pub fn take_memtable(&mut self, id: SnapshotId) -> Memtable {
-        let successor = self.memtable.build_successor();
-        self.memtable.insert_row(Key::for_table(Table::Snapshot), &(id, &self.summary));
-        self.memtable_start = id.location.get_end();
-        mem::replace(&mut self.memtable, successor)
-    }
-
-    pub fn apply_pending(&mut self, bucket: BucketId, pending: Option<Box<[u8]>>) {
-        match pending {
-            Some(pending) => self.summary.pending.insert(bucket, pending),
-            None => self.summary.pending.remove(&bucket),
-        };
-    }
-
-    /// Applies the update at `location` to `head`, the bucket's state before it. `anchor_leaf` is the hash of the
-    /// update's checkpoint. Returns the new head row.
-    pub fn apply_update<'a>(
-        &mut self,
-        record: UpdateRecord<'a>,
-        location: Location,
-        mut head: Head<'a>,
-        anchor_leaf: Option<Digest>,
-    ) -> &[u8] {
-        let bucket_key = self.hasher.hash_bucket(&record.bucket);
-        let checkpoint_location = record.checkpoint.is_some().then_some(location);
-        for entry in &record.entries {
-            let (sequence, byte_offset) = (head.end.frontier.size(), head.end.byte_count);
-            let mut nodes = Vec::with_capacity(sequence.trailing_ones() as usize);
-            head.end.append_entry(record.bucket, entry.id, entry.blob_length, |node, hash| {
-                nodes.extend((node.level > 0).then_some(hash));
-            });
-            let row = EntryRow { id: entry.id, byte_offset, location: entry.location, checkpoint_location, nodes };
-            self.memtable.insert_row(Key::for_entry(bucket_key, sequence), &row);
-            let entry_id = self.hasher.hash_entry_id(&entry.id);
-            self.memtable.insert_row(Key::for_entry_id(bucket_key, entry_id), &sequence);
-            head.prefix.add_entry(entry_id);
-            self.summary.entry_count += 1;
-            self.summary.blob_bytes += u64::from(entry.blob_length);
+    pub fn new(snapshot: Snapshot, hasher: KeyHasher) -> Self {
+        Self {
+            stripes: snapshot.stripes.into_iter().map(|summary| RwLock::new(Stripe::new(summary, hasher))).collect(),
+            global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
+            unflushed_bytes: AtomicUsize::new(0),
+            snapshot_position: AtomicU64::new(snapshot.id.location.get_end()),
+            is_flushing: AtomicBool::new(false),
         }
-        if let Some(signed) = &record.checkpoint {
-            if record.previous_size > head.checkpoint.size {
-                self.memtable.insert_row(Key::for_catch_up_checkpoint(bucket_key, signed.checkpoint.size), &location);
-            }
-            (head.checkpoint, head.prefix.checkpoint_location) = (signed.checkpoint, checkpoint_location);
-        }
-        if let Some(info) = record.info {
-            self.memtable.insert_row(Key::for_bucket(bucket_key), &(record.bucket, info.incarnation));
-            head.info = info;
-        }
-        self.summary.anchors.open_leaves.extend(anchor_leaf);
-        self.apply_pending(record.bucket, record.pending);
-        let row = self.summary.providers.build_row(head.prefix, &head.info, head.end, head.checkpoint);
-        self.memtable.insert_row(Key::for_head(bucket_key), &row)
     }
 
+    pub fn get_stripe(&self, bucket: BucketKey) -> &RwLock<Stripe> {
+        &self.stripes[bucket.get_partition(STRIPE_COUNT)]
+    }
+
+    /// Returns the newest value at `key`, which belongs to `bucket`.
+    pub fn read_row<T>(
+        &self,
+        tree: &Tree,
+        bucket: BucketKey,
+        key: &Key,
+        decode_value: impl Fn(&[u8]) -> Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
+        if let Some(value) = self.get_stripe(bucket).read().memtables.get_value(key) {
+            return decode_value(value).map(Some);
+        }
+        tree.get_value(key)?.as_deref().map(decode_value).transpose()
+    }
+
+    /// Freezes all memtables at the record that `write_record` returns, and adds the snapshot row. Returns the
+    /// memtables in the order of their keys.
+    pub fn start_flush(
+        &self,
+        write_record: impl FnOnce() -> Result<SnapshotId, StorageError>,
+    ) -> Result<Vec<Arc<Memtable>>, StorageError> {
+        let mut stripes: Vec<_> = self.stripes.iter().map(RwLock::write).collect();
+        let global = &mut *self.global.write();
+        let id = write_record()?;
+        let stripe_summaries: [_; STRIPE_COUNT] = std::array::from_fn(|index| &stripes[index].summary);
+        global.memtables.active.insert_row(Key::for_table(Table::Snapshot), &(id, &global.summary, stripe_summaries));
+        self.snapshot_position.store(id.location.get_end(), Ordering::Relaxed);
+        self.unflushed_bytes.store(0, Ordering::Relaxed);
+        self.is_flushing.store(true, Ordering::Relaxed);
+        let memtables = stripes.iter_mut().map(|stripe| &mut stripe.memtables).chain([&mut global.memtables]);
+        Ok(memtables.map(Memtables::freeze).collect())
+    }
+
+    /// Drops the frozen memtables, whose rows have reached the tree.
+    pub fn finish_flush(&self) {
+        self.stripes.iter().for_each(|stripe| stripe.write().memtables.drop_frozen());
+        self.global.write().memtables.drop_frozen();
+        self.is_flushing.store(false, Ordering::Relaxed);
+    }
+}
+
+impl GlobalState {
     pub fn apply_metadata(&mut self, record: MetadataRecord) {
         for (key, value) in record {
             match value {
@@ -146,7 +141,7 @@ impl State {
     }
 
     pub fn apply_boot(&mut self, record: &BootRecord) {
-        let Summary { boots, unreported_gaps, .. } = &mut self.summary;
+        let GlobalSummary { boots, unreported_gaps, .. } = &mut self.summary;
         if let Some(previous_boot) = boots.back_mut() {
             previous_boot.end = Some(record.previous_end);
         }

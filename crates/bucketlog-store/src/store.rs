@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use bucketlog_proof::{BatchPosition, BucketId};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::directory::{Directory, Marker};
@@ -24,10 +24,13 @@ use crate::progress::{build_input_error, clone_error};
 use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
 use crate::state::State;
+use crate::stripe::StripeSummary;
 use crate::{OpenError, StoreConfig};
 
 /// The most bytes of keys and values in one [`Store::write_metadata`] call.
 const MAX_METADATA_WRITE_BYTES: usize = 16 << 20;
+
+const SYNC_THREAD_NAME: &str = "store-sync";
 
 /// A handle to a provider's disk. Clones share one journal, so each shard and each reader takes its own.
 ///
@@ -65,23 +68,24 @@ impl Store {
         let Recovery { mut state, tree, end, .. } = recover_state(&config, &directory, &segments, &identity)?;
         let journal = Journal::new(segments, identity, end);
 
-        let is_unused = |boot_id: &u32| state.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
+        let global = state.global.get_mut();
+        let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
         let boot_id = std::iter::repeat_with(rand::random).find(is_unused).expect("the iterator is infinite");
-        let record = BootRecord { boot_id, previous_end: end, reported_gaps: state.summary.unreported_gaps.clone() };
+        let record = BootRecord { boot_id, previous_end: end, reported_gaps: global.summary.unreported_gaps.clone() };
         let mut appender = journal.start_append()?;
         appender.append_record(RecordKind::Boot, &record);
-        state.apply_boot(&record);
-        state.write_full_chunk(&mut appender);
+        global.apply_boot(&record);
+        global.write_full_chunk(&mut appender);
         drop(appender);
 
         let shared = Arc::new(Shared {
             has_lost_state: AtomicBool::new(directory.has_marker(Marker::LostState)?),
             hasher: KeyHasher(identity.secret),
             head_cache: build_head_cache(config.get_head_cache_bytes()),
-            state: RwLock::new(state),
+            state,
             flush_signal: Signal::default(),
             compaction_signal: Signal::default(),
-            is_flush_behind: AtomicBool::new(false),
+
             is_compaction_behind: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
             config,
@@ -144,7 +148,7 @@ impl Store {
     /// Returns true if the journal reaches as far as it did when a batch was signed at `position`. The incarnation
     /// is not compared, and damage before the end is reported by [`Self::has_lost_state`] instead.
     pub fn covers_position(&self, position: &BatchPosition) -> bool {
-        let state = self.shared.state.read();
+        let state = self.shared.state.global.read();
         let boot = state.summary.boots.iter().rev().find(|boot| boot.boot_id == position.boot_id);
         let durable_sequence = self.shared.journal.progress.get_durable_sequence();
         boot.is_some_and(|boot| position.journal_sequence <= boot.end.unwrap_or(durable_sequence))
@@ -181,40 +185,43 @@ impl Store {
             return Err(build_input_error(message));
         }
         let record: MetadataRecord = changes.iter().map(|&(key, value)| (key.into(), value.map(Vec::from))).collect();
-        let mut state = self.shared.state.write();
+        let mut state = self.shared.state.global.write();
         let location = self.shared.journal.start_append()?.append_record(RecordKind::Metadata, &record);
         state.apply_metadata(record);
-        self.shared.schedule_flush(&state);
+        self.shared.schedule_flush(0);
         Ok(location.get_end())
     }
 
     pub fn get_metadata(&self, key: &str) -> Option<Vec<u8>> {
-        self.shared.state.read().summary.metadata.get(key).cloned()
+        self.shared.state.global.read().summary.metadata.get(key).cloned()
     }
 
     /// Lists the keys that start with `prefix`, in order, with their values.
     pub fn list_metadata(&self, prefix: &str) -> Vec<(String, Vec<u8>)> {
-        let state = self.shared.state.read();
+        let state = self.shared.state.global.read();
         let rows = state.summary.metadata.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         rows.take_while(|(key, _)| key.starts_with(prefix)).map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 
     pub fn list_pending_buckets(&self) -> Vec<BucketId> {
-        self.shared.state.read().summary.pending.keys().copied().collect()
+        let mut buckets = Vec::new();
+        self.shared.state.stripes.iter().for_each(|stripe| buckets.extend(stripe.read().summary.pending.keys()));
+        buckets
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let Shared { journal, tree, state, damaged_entry_count, .. } = &*self.shared;
-        let index_bytes = tree.get_disk_bytes();
-        let summary = &state.read().summary;
+        let sum_stripes = |get_count: fn(&StripeSummary) -> u64| {
+            state.stripes.iter().map(|stripe| get_count(&stripe.read().summary)).sum()
+        };
         StoreStatistics {
-            bucket_count: summary.bucket_count,
-            pending_bucket_count: summary.pending.len() as u64,
-            entry_count: summary.entry_count,
-            blob_bytes: summary.blob_bytes,
+            bucket_count: sum_stripes(|summary| summary.bucket_count),
+            pending_bucket_count: sum_stripes(|summary| summary.pending.len() as u64),
+            entry_count: sum_stripes(|summary| summary.entry_count),
+            blob_bytes: sum_stripes(|summary| summary.blob_bytes),
             journal_bytes: journal.get_end(),
             unsynced_bytes: journal.get_unsynced_bytes(),
-            index_bytes,
+            index_bytes: tree.get_disk_bytes(),
             available_bytes: journal.available_bytes.load(Ordering::Relaxed),
             sync_count: journal.sync_count.load(Ordering::Relaxed),
             damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
@@ -235,11 +242,10 @@ pub(crate) struct Shared {
     pub tree: Tree,
     pub head_cache: HeadCache,
     pub hasher: KeyHasher,
-    /// Locked before the journal's end, so that records change the state in journal order.
-    pub state: RwLock<State>,
+    pub state: State,
     pub flush_signal: Signal,
     pub compaction_signal: Signal,
-    pub is_flush_behind: AtomicBool,
+
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
     directory: Directory,
@@ -281,7 +287,7 @@ struct Workers {
 impl Workers {
     fn start(shared: &Arc<Shared>) -> io::Result<Self> {
         let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
-        workers.spawn("store-sync", |shared| SyncWorker::run(&shared.journal, &shared.config))?;
+        workers.spawn(SYNC_THREAD_NAME, |shared| SyncWorker::run(&shared.journal, &shared.config))?;
         workers.spawn("store-flush", Shared::run_flushes)?;
         workers.spawn("store-compact", Shared::run_compactions)?;
         Ok(workers)
@@ -291,7 +297,13 @@ impl Workers {
         let shared = Arc::clone(&self.shared);
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             if catch_unwind(AssertUnwindSafe(|| run_worker(&shared))).is_err() {
-                shared.journal.set_failure(io::Error::other(format!("thread {name} panicked")).into());
+                let reason = format!("thread {name} panicked");
+                if name == SYNC_THREAD_NAME {
+                    shared.journal.set_failure(io::Error::other(reason).into());
+                } else {
+                    // If the cause is in the index's files, a plain restart would meet it again.
+                    shared.handle_index_error(StorageError::Damaged(reason));
+                }
             }
         })?;
         self.threads.lock().push(thread);

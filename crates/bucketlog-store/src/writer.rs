@@ -40,14 +40,14 @@ impl Storage for Store {
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
         };
+        let bucket_key = shared.hasher.hash_bucket(&record.bucket);
         if record.is_pending_only() {
-            let mut state = shared.state.write();
+            let mut stripe = shared.state.get_stripe(bucket_key).write();
             let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
-            state.apply_pending(record.bucket, record.pending);
-            shared.schedule_flush(&state);
+            stripe.apply_pending(record.bucket, record.pending);
+            shared.schedule_flush(0);
             return Ok(location.get_end());
         }
-        let bucket_key = shared.hasher.hash_bucket(&record.bucket);
         let stored_prefix = shared.get_head_prefix(bucket_key)?;
         let head = Head {
             prefix: stored_prefix.unwrap_or_default(),
@@ -57,15 +57,21 @@ impl Storage for Store {
         };
         let anchor_leaf = update.checkpoint.map(hash_checkpoint);
 
-        let mut state = shared.state.write();
-        let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
-        state.summary.bucket_count += u64::from(stored_prefix.is_none());
-        let head_row = state.apply_update(record, location, head, anchor_leaf);
+        let mut stripe = shared.state.get_stripe(bucket_key).write();
+        let location = {
+            // The anchor's leaves must be in journal order.
+            let mut global = shared.state.global.write();
+            let mut appender = shared.journal.start_append()?;
+            let location = appender.append_record(RecordKind::Update, &record);
+            global.summary.anchors.open_leaves.extend(anchor_leaf);
+            global.write_full_chunk(&mut appender);
+            location
+        };
+        stripe.summary.bucket_count += u64::from(stored_prefix.is_none());
+        let previous_byte_count = stripe.memtables.active.get_byte_count();
+        let head_row = stripe.apply_update(bucket_key, record, location, head);
         shared.head_cache.insert(bucket_key, head_row.into());
-        if state.has_full_chunk() {
-            state.write_full_chunk(&mut shared.journal.start_append()?);
-        }
-        shared.schedule_flush(&state);
+        shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         Ok(location.get_end())
     }
 
@@ -79,10 +85,11 @@ impl Storage for Store {
 
     fn has_capacity(&self) -> bool {
         let (shared, journal) = (&*self.shared, &self.shared.journal);
-        let overload_flags = [&journal.is_disk_full, &shared.is_flush_behind, &shared.is_compaction_behind];
+
         journal.available_bytes.load(Ordering::Relaxed) >= shared.config.min_free_bytes
             && journal.get_unsynced_bytes() <= shared.config.max_unsynced_bytes
-            && !overload_flags.iter().any(|flag| flag.load(Ordering::Relaxed))
+            && !journal.is_disk_full.load(Ordering::Relaxed)
+            && !shared.is_index_behind()
             && journal.progress.check_failure().is_ok()
     }
 }
@@ -92,24 +99,26 @@ impl Store {
     /// `entry` is exactly the one that the log holds there.
     pub fn repair_entry(&self, bucket: &BucketId, sequence: u64, entry: &Entry) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let key = Key::for_entry(shared.hasher.hash_bucket(bucket), sequence);
+        let bucket_key = shared.hasher.hash_bucket(bucket);
+        let key = Key::for_entry(bucket_key, sequence);
         let id = entry.header.id();
-        let row = shared.get_row::<EntryRow>(&key)?;
+        let row = shared.get_row::<EntryRow>(bucket_key, &key)?;
         let Some(row) = row.filter(|row| row.id == id && entry.verify_blob().is_ok()) else { return Ok(false) };
-        let mut state = shared.state.write();
+        let mut stripe = shared.state.get_stripe(bucket_key).write();
         let mut appender = shared.journal.start_append()?;
         let location = appender.append_record(RecordKind::Entry, entry);
         appender.append_record(RecordKind::Repair, &RepairRecord { bucket: *bucket, sequence, id, location });
         drop(appender);
-        state.memtable.insert_row(key, &EntryRow { location, ..row });
-        shared.schedule_flush(&state);
+        let row_bytes = stripe.memtables.active.insert_row(key, &EntryRow { location, ..row }).len();
+        shared.schedule_flush(row_bytes);
         Ok(true)
     }
 
     /// Forgets, as lost state, each pending value whose staged entries are damaged.
     pub(crate) fn drop_damaged_pending(&self) -> Result<(), StorageError> {
         for bucket in self.list_pending_buckets() {
-            let Some(pending) = self.shared.state.read().summary.get_pending(&bucket)? else { continue };
+            let stripe = self.shared.state.get_stripe(self.shared.hasher.hash_bucket(&bucket));
+            let Some(pending) = stripe.read().get_pending(&bucket)? else { continue };
             match pending.list_staged().iter().try_for_each(|&staged| self.shared.read_staged(staged).map(drop)) {
                 Err(StorageError::Damaged(reason)) => tracing::error!(%bucket, reason, "a pending vote is lost"),
                 result => {

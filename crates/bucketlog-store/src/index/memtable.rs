@@ -1,14 +1,55 @@
 //! Index rows that have not been flushed.
 
+use std::mem;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use bucketlog_protocol::StorageError;
 use foldhash::{HashMap, HashMapExt};
 
-use super::{Key, Table};
+use super::{Key, Table, decode_row};
+use crate::journal::frame::Location;
 
 /// A value's offset and length in the arena.
 type Span = (usize, u32);
+
+/// The memtable that takes new rows, and the one that is being flushed.
+#[derive(Default)]
+pub(crate) struct Memtables {
+    pub active: Memtable,
+    frozen: Option<Arc<Memtable>>,
+}
+
+impl Memtables {
+    pub fn get_value(&self, key: &Key) -> Option<&[u8]> {
+        self.list_memtables().find_map(|memtable| memtable.get_value(key))
+    }
+
+    /// Lists the rows of the table with `table_index`, in no order except that a row precedes its older value.
+    pub fn list_rows(&self, table_index: usize) -> impl Iterator<Item = (Key, &[u8])> {
+        self.list_memtables().flat_map(move |memtable| memtable.list_rows(table_index))
+    }
+
+    /// Returns the row with the lowest key in `range`, which lies within one table of locations.
+    pub fn find_first_location(&self, range: &RangeInclusive<Key>) -> Result<Option<(Key, Location)>, StorageError> {
+        let rows = self.list_rows(range.start().get_table_index()).filter(|row| range.contains(&row.0));
+        rows.min_by_key(|row| row.0).map(|(key, value)| Ok((key, decode_row(value)?))).transpose()
+    }
+
+    pub fn freeze(&mut self) -> Arc<Memtable> {
+        let successor = self.active.build_successor();
+        Arc::clone(self.frozen.insert(Arc::new(mem::replace(&mut self.active, successor))))
+    }
+
+    pub fn drop_frozen(&mut self) {
+        self.frozen = None;
+    }
+
+    fn list_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        [&self.active].into_iter().chain(self.frozen.as_deref())
+    }
+}
 
 /// Rows are hashed, and sorted only once, by the thread that flushes them.
 #[derive(Default)]
@@ -19,7 +60,7 @@ pub(crate) struct Memtable {
 
 impl Memtable {
     /// Returns an empty memtable that takes as many rows as this one without reallocating.
-    pub fn build_successor(&self) -> Self {
+    fn build_successor(&self) -> Self {
         let build_table = |table: &HashMap<_, _>| HashMap::with_capacity(table.len());
         Self { tables: self.tables.each_ref().map(build_table), arena: Vec::with_capacity(self.arena.len() * 9 / 8) }
     }
@@ -36,23 +77,8 @@ impl Memtable {
         self.tables[key.get_table_index()].get(key).map(|&span| self.get_span(span))
     }
 
-    /// Lists the rows of `table`, in no order.
-    pub fn list_rows(&self, table: Table) -> impl Iterator<Item = (&Key, &[u8])> {
-        self.tables[table as usize].iter().map(|(key, &span)| (key, self.get_span(span)))
-    }
-
-    /// Returns the row with the lowest key in `range`, which lies within one table.
-    pub fn find_first_row(&self, range: &RangeInclusive<Key>) -> Option<(Key, &[u8])> {
-        let rows = self.tables[range.start().get_table_index()].iter().filter(|(key, _)| range.contains(key));
-        rows.min_by_key(|(key, _)| **key).map(|(&key, &span)| (key, self.get_span(span)))
-    }
-
-    pub fn list_sorted_rows(&self) -> impl Iterator<Item = (Key, &[u8])> {
-        self.tables.iter().flat_map(|table| {
-            let mut rows: Vec<_> = table.iter().map(|(&key, &span)| (key, self.get_span(span))).collect();
-            rows.sort_unstable_by_key(|row| row.0);
-            rows
-        })
+    pub fn list_rows(&self, table_index: usize) -> impl Iterator<Item = (Key, &[u8])> {
+        self.tables[table_index].iter().map(|(&key, &span)| (key, self.get_span(span)))
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -9,6 +9,6 @@ mod rows;
 mod tree;
 
 pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
-pub(crate) use memtable::Memtable;
+pub(crate) use memtable::{Memtable, Memtables};
 pub(crate) use rows::{BucketKey, EntryIdKey, EntryRow, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;

@@ -24,7 +24,7 @@ pub(crate) enum Table {
     CatchUpCheckpoints,
     /// Journal position to the anchor record's [`Location`].
     Anchors,
-    /// One row: the snapshot of [`crate::state::Summary`].
+    /// One row: the [`crate::state::Snapshot`].
     Snapshot,
 }
 
@@ -34,6 +34,13 @@ impl Table {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BucketKey([u8; HASH_BYTES]);
+
+impl BucketKey {
+    /// Returns which of `partition_count` equal key ranges contains the bucket. Requires `partition_count <= 256`.
+    pub fn get_partition(self, partition_count: usize) -> usize {
+        usize::from(self.0[0]) * partition_count / 256
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct EntryIdKey(pub [u8; HASH_BYTES]);

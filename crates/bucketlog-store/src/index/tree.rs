@@ -57,11 +57,18 @@ impl Tree {
         self.tree.prefix([table as u8], SeqNo::MAX, None).map(|row| row.value().map_err(convert_error))
     }
 
-    /// Adds all rows of `memtable`, atomically and durably.
-    pub fn ingest_rows(&self, memtable: &Memtable) -> Result<(), StorageError> {
+    /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
+    pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
-        for (key, value) in memtable.list_sorted_rows() {
-            ingestion.write(key.as_slice(), value).map_err(convert_error)?;
+        let mut rows = Vec::new();
+        for table_index in 0..Table::COUNT {
+            for memtable in memtables {
+                rows.extend(memtable.list_rows(table_index));
+                rows.sort_unstable_by_key(|row| row.0);
+                for (key, value) in rows.drain(..) {
+                    ingestion.write(key.as_slice(), value).map_err(convert_error)?;
+                }
+            }
         }
         ingestion.finish().map_err(convert_error)
     }
