@@ -1,0 +1,106 @@
+//! Applies edited transactions and Raft log commands. Every record must be provable, also after reopening.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use arbitrary::Arbitrary;
+use bucketlog_fuzz::{Edit, NETWORK, OWNER, POSITION, PROVIDERS, RECORD, decode_canonical, edit_value, sign_statement};
+use bucketlog_ledger::state::{Command, Ledger, MemoryStore};
+use bucketlog_proof::mmr::verify_inclusion;
+use bucketlog_proof::transaction::{OperatorCertificate, Registration};
+use bucketlog_proof::*;
+
+const MAX_STEP_COUNT: usize = 32;
+
+#[derive(Arbitrary, Debug)]
+enum Input {
+    /// Edits an operation before its sender signs it.
+    Transaction {
+        template: u8,
+        edits: Vec<Edit>,
+    },
+    /// Edits a command after verification, as if every inner signature were valid.
+    Command {
+        template: u8,
+        edits: Vec<Edit>,
+    },
+    Bytes(Vec<u8>),
+}
+
+/// Valid operations with their senders' indexes and their commands. The first four create the bucket.
+static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| {
+    let register = |index: usize, incarnation, previous_record_index| {
+        let operator = OperatorCertificate::sign(&PROVIDERS[index], &NETWORK, &RECORD.primaries.0[index]);
+        let address = format!("host:{}", index + 1);
+        (index, Operation::RegisterProvider(Registration { operator, address, incarnation, previous_record_index }))
+    };
+    let sign_twice = |statement| [0, 1].map(|index| sign_statement(statement, &PROVIDERS[index], POSITION));
+    let value = RoundValue { bucket: RECORD.bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) };
+    let supports = sign_twice(Statement::Vote(value)).map(|signature| Support { kind: SupportKind::Vote, signature });
+    let checkpoint = Checkpoint { round: 1, size: 1, ..Checkpoint::initial(RECORD.bucket) };
+    let signatures = sign_twice(Statement::Checkpoint(checkpoint));
+    let provider = RECORD.primaries.0[0];
+    let operations = [
+        register(0, 1, None),
+        register(1, 1, None),
+        register(2, 1, None),
+        (0, Operation::CreateBuckets(vec![BucketRequest::sign(&OWNER, &NETWORK, 0, RECORD.primaries)])),
+        (0, Operation::SubmitRounds(vec![Submission { value, supports }])),
+        (
+            0,
+            Operation::PostAnchor(AnchorRecord {
+                provider,
+                position: POSITION,
+                checkpoint_count: 1,
+                root: value.proposal,
+            }),
+        ),
+        (0, Operation::PostCheckpoint(SignedCheckpoint { checkpoint, signatures }.into())),
+        register(0, 2, Some(0)),
+    ];
+    let add_command = |(sender, operation): (usize, Operation)| {
+        (
+            sender,
+            operation.clone(),
+            verify_transaction(&Transaction::sign(operation, &PROVIDERS[sender], &NETWORK)).unwrap(),
+        )
+    };
+    operations.map(add_command).into()
+});
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<(Input, u64)>| {
+    let mut ledger = Ledger::open(MemoryStore::default()).unwrap();
+    for (_, _, command) in &TEMPLATES[..4] {
+        ledger.apply(command, 0).unwrap().result.unwrap();
+    }
+    for (input, timestamp_ms) in steps.into_iter().take(MAX_STEP_COUNT) {
+        ledger.apply(&build_command(input).unwrap_or(Command::Tick), timestamp_ms).unwrap();
+    }
+    let reopened = Ledger::open(ledger.view().store.clone()).unwrap();
+    let view = reopened.view();
+    assert_eq!(view.summary, ledger.view().summary);
+    let head = view.summary.get_head();
+    for index in 0..head.size {
+        let (stored, path) = view.prove_record(index).unwrap().unwrap();
+        verify_inclusion(stored.record.hash_leaf(stored.time_ms), index, head.size, &path, &head.root).unwrap();
+    }
+    view.get_bucket(&RECORD.bucket).unwrap().unwrap();
+    view.read_feed(&RECORD.primaries.0[0], 0, 1000).unwrap();
+});
+
+fn build_command(input: Input) -> Option<Command> {
+    let get_template = |template: u8| &TEMPLATES[usize::from(template) % TEMPLATES.len()];
+    match input {
+        Input::Transaction { template, edits } => {
+            let (sender, operation, _) = get_template(template);
+            verify_transaction(&Transaction::sign(edit_value(operation, &edits)?, &PROVIDERS[*sender], &NETWORK))
+        }
+        Input::Command { template, edits } => edit_value(&get_template(template).2, &edits),
+        Input::Bytes(bytes) => verify_transaction(&decode_canonical(&bytes)?),
+    }
+}
+
+fn verify_transaction(transaction: &Transaction) -> Option<Command> {
+    Command::verify(transaction, &NETWORK, &CachingVerifier::new(256)).ok()
+}
