@@ -32,9 +32,20 @@ pub(super) struct Failover {
 /// The lower bounds on the wait for a primary.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Timeouts {
-    pub minimum: Duration,
+    minimum: Duration,
     /// An allowance for uploading the client's pending blobs. It applies if the other primary's delay is unknown.
-    pub upload: Duration,
+    upload: Duration,
+}
+
+impl Timeouts {
+    /// Raises `minimum` to twice the median delay of `providers`. Otherwise, under general overload, one provider that
+    /// is idle because it was avoided would attract the appends of all others.
+    pub fn new(minimum: Duration, upload: Duration, providers: &[Candidate]) -> Self {
+        let mut delays: Vec<_> = providers.iter().map(|provider| provider.delay.unwrap_or_default()).collect();
+        delays.sort_unstable();
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        Self { minimum: minimum.max((2 * median).min(MAX_ATTEMPT_TIMEOUT)), upload }
+    }
 }
 
 /// Returns where to send an append that has waited for `wait` at the primary of `current_rank`, if anywhere.
@@ -52,7 +63,7 @@ pub(super) fn select_failover(
             None => timeouts.minimum.max(3 * current.latency.unwrap_or_default()) + timeouts.upload,
         };
         let timeout = if candidate.is_available { timeout } else { AVOIDED_TIMEOUT_FACTOR * timeout };
-        let is_current_degraded = current.delay >= Some(timeout);
+        let is_current_degraded = timeout < MAX_ATTEMPT_TIMEOUT && current.delay >= Some(timeout);
         (!candidate.is_waiting && wait >= timeout).then_some(Failover { rank, is_current_degraded })
     });
     let is_expired = wait >= MAX_ATTEMPT_TIMEOUT.max(timeouts.minimum);
@@ -70,7 +81,7 @@ mod tests {
             ..Candidate::default()
         });
         candidates[0].is_waiting = true;
-        let timeouts = Timeouts { minimum: Duration::from_millis(180), upload: Duration::ZERO };
+        let timeouts = Timeouts::new(Duration::from_millis(180), Duration::ZERO, &candidates);
         select_failover(&candidates, 0, Duration::from_millis(wait_ms), timeouts)
             .map(|failover| (failover.rank, failover.is_current_degraded))
     }
@@ -79,7 +90,6 @@ mod tests {
     fn stalled_provider_is_replaced_at_the_minimum_timeout() {
         assert_eq!(select([179, 10, 10], 179), None);
         assert_eq!(select([180, 10, 10], 180), Some((1, true)));
-        assert_eq!(select([180, 180, 10], 180), Some((2, true)));
     }
 
     #[test]
@@ -90,6 +100,7 @@ mod tests {
     #[test]
     fn general_overload_causes_no_retry_before_the_maximum_timeout() {
         assert_eq!(select([900, 700, 800], 1_200), None);
+        assert_eq!(select([900, 900, 0], 900), None);
         assert_eq!(select([3_999, 3_999, 3_999], 3_999), None);
         assert_eq!(select([4_000, 4_000, 4_000], 4_000), Some((1, false)));
     }

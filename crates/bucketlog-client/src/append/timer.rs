@@ -10,7 +10,7 @@ use super::failover::{Candidate, Timeouts, select_failover};
 use super::table::{PendingEntry, fail_append};
 use crate::Error;
 use crate::client::Shared;
-use crate::provider::{Fault, Provider};
+use crate::provider::{Fault, Health};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(15);
 /// The pause after a tick is at least this many times its duration, which bounds the timer's share of a core.
@@ -37,53 +37,52 @@ pub(super) async fn run_timer(shared: Arc<Shared>) {
     }
 }
 
-/// Each provider's state at the start of a tick, by provider index.
+/// Every provider's state at the start of a tick.
 struct Snapshot {
     now: Instant,
-    oldest_sent_at: Vec<Option<Instant>>,
-    candidates: HashMap<usize, Candidate>,
+    /// By provider index.
+    candidates: Vec<Candidate>,
+    timeouts: Timeouts,
 }
 
 impl Snapshot {
-    fn record_attempts(&mut self, pending: &PendingEntry) {
-        for (provider, attempt) in pending.providers.iter().zip(&pending.attempts) {
-            let Some(attempt) = attempt else { continue };
-            self.oldest_sent_at.resize(self.oldest_sent_at.len().max(provider.index + 1), None);
-            let oldest = self.oldest_sent_at[provider.index].get_or_insert(attempt.sent_at);
-            *oldest = attempt.sent_at.min(*oldest);
-        }
-    }
-
-    fn get_candidate(&mut self, provider: &Provider, is_waiting: bool) -> Candidate {
-        let candidate = self.candidates.entry(provider.index).or_insert_with(|| {
-            let health = provider.get_health();
-            let oldest_sent_at = self.oldest_sent_at.get(provider.index).copied().flatten();
-            Candidate {
-                is_available: health.is_available(),
-                is_waiting: false,
-                delay: health.estimate_append_delay(oldest_sent_at, self.now),
-                latency: health.get_recent_append_latency(self.now),
-            }
-        });
-        Candidate { is_waiting, ..*candidate }
+    /// `oldest_sent_at` has, by provider index, the time of the oldest unanswered attempt.
+    fn new(shared: &Shared, oldest_sent_at: &HashMap<usize, Instant>, now: Instant) -> Self {
+        let build_candidate = |(index, health): (usize, Health)| Candidate {
+            is_available: health.is_available(),
+            is_waiting: false,
+            delay: health.estimate_append_delay(oldest_sent_at.get(&index).copied(), now),
+            latency: health.get_recent_append_latency(now),
+        };
+        let candidates: Vec<_> = shared.directory.list_health().into_iter().enumerate().map(build_candidate).collect();
+        let pending_bytes = shared.appender.table.get_pending_bytes();
+        let upload = Duration::from_secs_f64(pending_bytes as f64 / ASSUMED_UPLOAD_BYTES_PER_SECOND);
+        Self { now, timeouts: Timeouts::new(shared.config.min_failover_timeout, upload, &candidates), candidates }
     }
 }
 
 fn handle_tick(shared: &Arc<Shared>, now: Instant) {
     let table = &shared.appender.table;
-    let upload = Duration::from_secs_f64(table.get_pending_bytes() as f64 / ASSUMED_UPLOAD_BYTES_PER_SECOND);
-    let timeouts = Timeouts { minimum: shared.config.min_failover_timeout, upload };
-    let mut snapshot = Snapshot { now, oldest_sent_at: Vec::new(), candidates: HashMap::default() };
+    let mut oldest_sent_at = HashMap::<usize, Instant>::default();
     let due_ids = table.filter_appends(|pending| {
-        snapshot.record_attempts(pending);
-        let late_at = || pending.attempts[pending.current_rank].map(|attempt| attempt.sent_at + timeouts.minimum);
-        now >= pending.deadline || pending.retry_at.or_else(late_at).is_some_and(|due_at| now >= due_at)
+        for (provider, attempt) in pending.providers.iter().zip(&pending.attempts) {
+            let Some(attempt) = attempt else { continue };
+            let oldest = oldest_sent_at.entry(provider.index).or_insert(attempt.sent_at);
+            *oldest = attempt.sent_at.min(*oldest);
+        }
+        let current = pending.attempts[pending.current_rank];
+        let late_at = current.map(|attempt| attempt.sent_at + shared.config.min_failover_timeout);
+        now >= pending.deadline || pending.retry_at.or(late_at).is_some_and(|due_at| now >= due_at)
     });
+    if due_ids.is_empty() {
+        return;
+    }
+    let snapshot = Snapshot::new(shared, &oldest_sent_at, now);
     for append_id in due_ids {
         let mut shard = table.lock_shard(append_id);
         let Some(pending) = shard.get_mut(&append_id) else { continue };
         if now < pending.deadline {
-            retry_append(shared, (append_id, pending), &mut snapshot, timeouts);
+            retry_append(shared, append_id, pending, &snapshot);
             continue;
         }
         drop(shard);
@@ -94,21 +93,18 @@ fn handle_tick(shared: &Arc<Shared>, now: Instant) {
     }
 }
 
-fn retry_append(
-    shared: &Arc<Shared>,
-    (append_id, pending): (u64, &mut PendingEntry),
-    snapshot: &mut Snapshot,
-    timeouts: Timeouts,
-) {
-    let now = snapshot.now;
+fn retry_append(shared: &Arc<Shared>, append_id: u64, pending: &mut PendingEntry, snapshot: &Snapshot) {
+    let Snapshot { now, timeouts, .. } = *snapshot;
     let Some(attempt) = pending.attempts[pending.current_rank] else {
         if pending.retry_at.is_some_and(|retry_at| now >= retry_at) {
             pending.send_attempt(shared, append_id, pending.select_retry_rank(), now);
         }
         return;
     };
-    let candidates =
-        std::array::from_fn(|rank| snapshot.get_candidate(&pending.providers[rank], pending.attempts[rank].is_some()));
+    let candidates = std::array::from_fn(|rank| Candidate {
+        is_waiting: pending.attempts[rank].is_some(),
+        ..snapshot.candidates[pending.providers[rank].index]
+    });
     let Some(failover) = select_failover(&candidates, pending.current_rank, now - attempt.sent_at, timeouts) else {
         return;
     };

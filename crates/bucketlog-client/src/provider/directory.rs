@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::{Mutex, Notify, OnceCell};
 use tokio::time::{sleep, timeout};
 
-use super::Provider;
+use super::{Health, Provider};
 use crate::client::Shared;
 use crate::{Client, Error};
 
@@ -98,6 +98,14 @@ impl Directory {
         let mut providers = self.providers.write();
         let index = providers.len();
         providers.entry(*id).or_insert_with(|| Arc::new(Provider::new(*id, index))).clone()
+    }
+
+    /// Returns every provider's health, by [`Provider::index`].
+    pub fn list_health(&self) -> Vec<Health> {
+        let providers = self.providers.read();
+        let mut health = vec![Health::default(); providers.len()];
+        providers.values().for_each(|provider| health[provider.index] = provider.get_health());
+        health
     }
 
     /// Applies and stores the ledger's records.
