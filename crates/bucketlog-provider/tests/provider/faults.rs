@@ -1,0 +1,228 @@
+//! Stopped nodes and damaged disks.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::Checkpoint;
+use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::provider::{ProveRequest, ReadRequest};
+use futures::future::join_all;
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, copy_directory, wait_until};
+
+/// Checks that provider `index` votes, by saving a write while another provider is down.
+async fn assert_provider_votes(cluster: &mut Cluster, index: usize, bucket: &Bucket, expected_sequence: u64) {
+    cluster.wait_for_metric(index, "lagging_buckets", 0).await;
+    cluster.stop_provider((index + 1) % 3);
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(index), "vote").await, expected_sequence);
+}
+
+/// Saves "old", copies provider 0's disk, saves "new", and restores the copy. Provider 0 is stopped on return.
+async fn roll_back_disk(cluster: &mut Cluster) -> Bucket {
+    let bucket = Bucket::create(cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "old").await;
+    cluster.stop_provider(0);
+    let directory = cluster.configs[0].data_directory.clone();
+    copy_directory(&directory, &directory.with_extension("copy"));
+    cluster.start_provider(0).await;
+    bucket.append_blob(&cluster.connect_provider(0), "new").await;
+    let get_position = async || Some(cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.position?);
+    let request = ReadRequest { min_round: 2, ..bucket.build_read(0) };
+    let checkpoint = cluster.connect_provider(0).read(request).await.unwrap().checkpoint.unwrap();
+    let own = checkpoint.signatures.iter().find(|signature| signature.signer == cluster.keys[0].public_key()).unwrap();
+    let is_anchored = async || get_position().await.filter(|position| position.boot_id == own.position.boot_id);
+    wait_until("the ledger has seen the second boot", is_anchored).await;
+    cluster.stop_provider(0);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(directory.with_extension("copy"), directory).unwrap();
+    bucket
+}
+
+#[tokio::test]
+async fn writes_need_two_primaries_and_a_restarted_one_catches_up() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let client = cluster.connect_provider(0);
+    cluster.stop_provider(2);
+    assert_eq!(bucket.append_blob(&client, "degraded").await, 0);
+    assert!(cluster.ledger.get_bucket(bucket.id).await.unwrap().unwrap().decision.is_some());
+
+    cluster.stop_provider(1);
+    cluster.wait_for_metric(0, "connected_peers", 0).await;
+    assert_eq!(bucket.try_append(&client, &bucket.sign_blob("alone")).await, Err(Refusal::NoQuorum.into()));
+
+    cluster.start_provider(2).await;
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(2), 1).await, ["degraded"]);
+    assert_eq!(cluster.get_metric(2, "incarnation").await, Some(1));
+}
+
+#[tokio::test]
+async fn providers_restart_and_save_without_the_ledger_and_anchor_afterwards() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    cluster.stop_ledger();
+    for blob in ["first restart", "second restart"] {
+        (0..3).for_each(|index| cluster.stop_provider(index));
+        for index in 0..3 {
+            cluster.start_provider(index).await;
+        }
+        bucket.append_blob(&cluster.connect_provider(0), blob).await;
+    }
+    let client = cluster.connect_provider(0);
+    assert_eq!(bucket.read_blobs(&client, 3).await, ["before", "first restart", "second restart"]);
+
+    cluster.start_ledger();
+    for sequence in 0..3 {
+        let grant = bucket.sign_grant(&bucket.owner);
+        let request = ProveRequest { bucket: bucket.id, grant, sequence, is_earliest: true, min_round: 0 };
+        let find_anchor = async || {
+            let anchor = client.prove(request.clone()).await.unwrap().anchor?;
+            cluster.ledger.prove_anchor(cluster.keys[0].public_key(), anchor.root).await.unwrap()
+        };
+        wait_until("the checkpoint's anchor is on the ledger", find_anchor).await;
+    }
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+}
+
+#[tokio::test]
+async fn empty_disk_is_recovered_from_peers() {
+    let mut cluster = Cluster::start().await;
+    let buckets = Bucket::create_many(&cluster, 300).await;
+    let client = cluster.connect_provider(0);
+    join_all(buckets.iter().map(|bucket| bucket.append_blob(&client, bucket.id.0.to_vec()))).await;
+    cluster.stop_provider(1);
+    fs::remove_dir_all(&cluster.configs[1].data_directory).unwrap();
+    cluster.start_provider(1).await;
+
+    assert_eq!(cluster.get_metric(1, "incarnation").await, Some(2));
+    cluster.wait_for_metric(1, "entries", 300).await;
+    let client = cluster.connect_provider(1);
+    for bucket in &buckets {
+        assert_eq!(bucket.read_blobs(&client, 1).await, [&bucket.id.0[..]]);
+    }
+    assert_provider_votes(&mut cluster, 1, &buckets[0], 1).await;
+}
+
+#[tokio::test]
+async fn ledger_reveals_a_rollback_while_peers_are_down() {
+    let mut cluster = Cluster::start().await;
+    let bucket = roll_back_disk(&mut cluster).await;
+    (1..3).for_each(|index| cluster.stop_provider(index));
+    cluster.spawn_provider(0);
+    cluster.wait_for_metric(0, "incarnation", 2).await;
+    let result = cluster.connect_provider(0).read(bucket.build_read(0)).await;
+    assert_eq!(result, Err(Refusal::CatchingUp.into()));
+
+    (1..3).for_each(|index| cluster.spawn_provider(index));
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 2).await, ["old", "new"]);
+    assert_provider_votes(&mut cluster, 0, &bucket, 2).await;
+}
+
+#[tokio::test]
+async fn restarted_peers_reveal_a_rollback_while_the_ledger_is_down() {
+    let mut cluster = Cluster::start().await;
+    let bucket = roll_back_disk(&mut cluster).await;
+    cluster.stop_ledger();
+    (1..3).for_each(|index| cluster.stop_provider(index));
+    cluster.start_provider(0).await;
+    (1..3).for_each(|index| cluster.spawn_provider(index));
+    wait_until("the provider stops serving", async || (!cluster.is_ready(0).await).then_some(())).await;
+
+    cluster.start_ledger();
+    cluster.wait_for_metric(0, "incarnation", 2).await;
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 2).await, ["old", "new"]);
+    assert_provider_votes(&mut cluster, 0, &bucket, 2).await;
+}
+
+#[tokio::test]
+async fn damaged_entry_is_repaired_from_a_peer() {
+    let cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    let blobs = [1, 2, 3].map(|byte| vec![byte; 1000]);
+    for blob in &blobs {
+        bucket.append_blob(&client, blob.clone()).await;
+    }
+    cluster.wait_for_metric(0, "journal_unsynced_bytes", 0).await;
+    for segment in fs::read_dir(cluster.configs[0].data_directory.join("journal")).unwrap() {
+        let path = segment.unwrap().path();
+        let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        for (offset, _) in bytes.windows(1000).enumerate().filter(|(_, window)| *window == blobs[1]) {
+            std::os::unix::fs::FileExt::write_all_at(&file, &[0xff], offset as u64 + 500).unwrap();
+        }
+    }
+    assert_eq!(bucket.read_blobs(&client, 3).await, blobs);
+    assert_eq!(cluster.get_metric(0, "repaired_entries_total").await, Some(1));
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+}
+
+#[tokio::test]
+async fn provider_moves_to_a_new_address() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(0);
+    let config = &mut cluster.configs[0];
+    config.listen_address.set_port(18_100);
+    config.advertised_address = config.listen_address.to_string();
+    cluster.start_provider(0).await;
+    let get_record = async || Some(cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.record);
+    let is_moved = async || get_record().await.filter(|record| record.address == cluster.configs[0].advertised_address);
+    assert_eq!(wait_until("the ledger lists the new address", is_moved).await.incarnation, 1);
+
+    cluster.stop_provider(2);
+    bucket.append_blob(&cluster.connect_provider(0), "blob").await;
+    cluster.stop_provider(1);
+    cluster.start_provider(2).await;
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(2), 1).await, ["blob"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn saved_writes_survive_restarts_and_disk_loss_under_load() {
+    let mut cluster = Cluster::start().await;
+    let buckets = Bucket::create_many(&cluster, 16).await;
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    let clients = [0, 1, 2].map(|index| cluster.connect_provider(index));
+    let start_writer = |writer_index: usize| {
+        let (bucket, client) = (buckets[writer_index % 16].clone(), clients[writer_index % 3].clone());
+        let is_stopping = is_stopping.clone();
+        tokio::spawn(async move {
+            let mut saved = Vec::new();
+            while !is_stopping.load(Ordering::Relaxed) {
+                let blob = rand::random::<[u8; 32]>().to_vec();
+                saved.push((bucket.append_blob(&client, blob.clone()).await, blob));
+            }
+            saved
+        })
+    };
+    let writers: Vec<_> = (0..48).map(start_writer).collect();
+    for (index, is_disk_lost) in [(0, false), (1, false), (2, false), (1, true)] {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.stop_provider(index);
+        if is_disk_lost {
+            fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.start_provider(index).await;
+    }
+    is_stopping.store(true, Ordering::Relaxed);
+    let saved: Vec<_> = join_all(writers).await.into_iter().map(Result::unwrap).collect();
+
+    for (bucket_index, bucket) in buckets.iter().enumerate() {
+        let mut writes: Vec<_> = saved.iter().skip(bucket_index).step_by(16).flatten().cloned().collect();
+        writes.sort();
+        let (sequences, blobs): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        assert_eq!(sequences, (0..blobs.len() as u64).collect::<Vec<_>>());
+        let mut heads: Vec<Checkpoint> = Vec::new();
+        for client in &clients {
+            assert_eq!(bucket.read_blobs(client, blobs.len()).await, blobs);
+            heads.push(client.read(bucket.build_read(0)).await.unwrap().checkpoint.unwrap().checkpoint);
+        }
+        assert_eq!(heads, [heads[0]; 3]);
+    }
+}

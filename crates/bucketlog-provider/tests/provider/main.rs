@@ -1,0 +1,7 @@
+//! Providers and a ledger in one process, each on its own runtime, called over loopback without the SDK.
+
+mod bucket;
+mod cluster;
+mod faults;
+mod limits;
+mod service;

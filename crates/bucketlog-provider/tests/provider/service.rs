@@ -1,0 +1,147 @@
+//! The client service of healthy providers.
+
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::mmr::hash_leaf;
+use bucketlog_proof::{Canonical, DirectVerifier, EntryKind, Policy, ReadGrant, Record, SigningKey, encode};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::ProviderError;
+use bucketlog_rpc::provider::{ProveRequest, ReadRequest};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+
+#[tokio::test]
+async fn every_primary_saves_and_serves_blobs_of_all_sizes() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let blobs = [vec![], vec![1; 256 << 10], vec![2; MAX_BLOB_BYTES]];
+    for (index, blob) in blobs.iter().enumerate() {
+        assert_eq!(bucket.append_blob(&cluster.connect_provider(index), blob.clone()).await, index as u64);
+    }
+    for index in 0..3 {
+        assert_eq!(bucket.read_blobs(&cluster.connect_provider(index), 3).await, blobs);
+    }
+}
+
+#[tokio::test]
+async fn entry_sent_to_all_primaries_is_saved_once() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let (clients, entry) = ([0, 1, 2].map(|index| cluster.connect_provider(index)), bucket.sign_blob("once"));
+    let sequences = futures::future::join_all(clients.iter().map(|client| bucket.append_entry(client, &entry))).await;
+    assert_eq!(sequences, [0; 3]);
+    assert_eq!(bucket.append_blob(&clients[0], "next").await, 1);
+}
+
+#[tokio::test]
+async fn read_waits_for_min_round_and_proves_consistency() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let client = cluster.connect_provider(0);
+    let read_head = ReadRequest { grant: None, max_count: 0, is_fresh: true, ..bucket.build_read(0) };
+    assert_eq!(client.read(read_head.clone()).await.unwrap().checkpoint, None);
+    bucket.append_blob(&client, "0").await;
+    let first = client.read(read_head.clone()).await.unwrap().checkpoint.unwrap().checkpoint;
+    for blob in ["1", "2"] {
+        bucket.append_blob(&client, blob).await;
+    }
+
+    let request = ReadRequest { min_round: 3, is_fresh: false, known_sizes: vec![0, 1, 4], ..read_head };
+    for client in [1, 2].map(|index| cluster.connect_provider(index)) {
+        let response = wait_until("round 3 is readable", async || client.read(request.clone()).await.ok()).await;
+        let checkpoint = bucket.verify_checkpoint(response.checkpoint.unwrap());
+        assert_eq!((checkpoint.checkpoint().size, response.range), (3, None));
+        checkpoint.verify_extension(first.size, &first.root, &response.consistency_paths[1]).unwrap();
+        assert_eq!(response.consistency_paths.iter().map(Vec::len).collect::<Vec<_>>(), [0, 2, 0]);
+    }
+    let result = client.read(ReadRequest { min_round: 4, ..request }).await;
+    assert_eq!(result, Err(Refusal::CatchingUp.into()));
+}
+
+#[tokio::test]
+async fn proof_leads_to_an_anchor_on_the_ledger() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let client = cluster.connect_provider(1);
+    for blob in ["0", "1"] {
+        bucket.append_blob(&client, blob).await;
+    }
+    let grant = bucket.sign_grant(&bucket.owner);
+    let request = ProveRequest { bucket: bucket.id, grant, sequence: 0, is_earliest: true, min_round: 0 };
+    let prove = async || Some(client.prove(request.clone()).await.unwrap()).filter(|response| response.anchor.is_some());
+    let response = wait_until("the checkpoint is in an anchor", prove).await;
+    assert_eq!(response.checkpoint.checkpoint.size, 1);
+    response.proof.verify(&response.header, &bucket.verify_checkpoint(response.checkpoint.clone())).unwrap();
+    let anchor = response.anchor.unwrap();
+    assert_eq!(anchor.inclusion.compute_root(hash_leaf(&response.checkpoint.digest().0)), Ok(anchor.root));
+
+    let find_anchor = async || cluster.ledger.prove_anchor(cluster.keys[1].public_key(), anchor.root).await.unwrap();
+    let proof = wait_until("the anchor is on the ledger", find_anchor).await;
+    let record = proof.verify(&cluster.genesis, &DirectVerifier).unwrap();
+    assert!(matches!(record, Record::Anchor(record) if record.root == anchor.root));
+
+    let error = client.prove(ProveRequest { sequence: 2, ..request }).await.unwrap_err();
+    assert_eq!(error, Refusal::Invalid("sequence 2 is out of range for size 2".into()).into());
+}
+
+#[tokio::test]
+async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let client = cluster.connect_provider(0);
+    bucket.append_blob(&client, "secret").await;
+    let stranger = SigningKey::generate();
+    let other_session = ReadGrant::sign(&bucket.owner, &cluster.identity.network(), &bucket.id, &stranger.public_key());
+    let unauthorized = ProviderError::Refused(Refusal::Unauthorized);
+
+    for grant in [None, Some(bucket.sign_grant(&stranger)), Some(other_session.clone())] {
+        assert_eq!(client.read(ReadRequest { grant, ..bucket.build_read(0) }).await.unwrap_err(), unauthorized);
+    }
+    let request = ProveRequest { bucket: bucket.id, grant: other_session, sequence: 0, is_earliest: false, min_round: 0 };
+    assert_eq!(client.prove(request).await.unwrap_err(), unauthorized);
+    let entry = bucket.sign_entry(&stranger, EntryKind::Blob, "intrusion");
+    assert_eq!(bucket.try_append(&client, &entry).await.unwrap_err(), unauthorized);
+}
+
+#[tokio::test]
+async fn subscription_delivers_entries_in_order_until_its_reader_is_revoked() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let (client, reader) = (cluster.connect_provider(2), SigningKey::generate());
+    let set_readers = async |readers| {
+        let policy = encode(&Policy { writers: Vec::new(), readers });
+        bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, policy)).await
+    };
+    set_readers(vec![reader.public_key()]).await;
+    let request = ReadRequest { grant: Some(bucket.sign_grant(&reader)), ..bucket.build_read(1) };
+    let mut responses = client.subscribe(request).await.unwrap();
+    let mut previous = responses.try_next().await.unwrap().unwrap().checkpoint.unwrap().checkpoint;
+
+    for sequence in 1..10 {
+        bucket.append_blob(&cluster.connect_provider(0), vec![sequence as u8]).await;
+        let response = responses.try_next().await.unwrap().unwrap();
+        let (checkpoint, range) = (bucket.verify_checkpoint(response.checkpoint.unwrap()), response.range.unwrap());
+        range.verify(&checkpoint, sequence).unwrap();
+        checkpoint.verify_extension(previous.size, &previous.root, &response.consistency_paths[0]).unwrap();
+        assert_eq!(range.entries[0].blob, vec![sequence as u8]);
+        previous = *checkpoint.checkpoint();
+    }
+    set_readers(Vec::new()).await;
+    assert_eq!(responses.next().await, Some(Err(Refusal::Unauthorized.into())));
+}
+
+#[tokio::test]
+async fn provider_without_the_feed_does_not_call_a_bucket_unknown() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::new(&cluster), cluster.connect_provider(0));
+    let entry = bucket.sign_blob("early");
+    cluster.wait_for_metric(0, "ledger_feed_current", 1).await;
+    assert_eq!(bucket.try_append(&client, &entry).await, Err(Refusal::UnknownBucket.into()));
+    assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::UnknownBucket.into()));
+
+    cluster.stop_ledger();
+    cluster.wait_for_metric(0, "ledger_feed_current", 0).await;
+    assert_eq!(bucket.try_append(&client, &entry).await, Err(Refusal::CatchingUp.into()));
+    assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
+}
