@@ -20,6 +20,8 @@ use super::clients::Registration;
 use super::wait_for_bucket;
 use crate::session::Session;
 
+/// More than the well-formed requests that fit a batch. It bounds the refusals that one batch causes.
+const MAX_BATCH_REQUESTS: usize = 32_768;
 /// A reply batch takes no further step's replies once it has this many.
 const FULL_BATCH_LENGTH: usize = 1024;
 
@@ -92,6 +94,8 @@ impl AppendStream {
     }
 
     async fn handle_batch(&mut self, batch: proto::AppendBatch) -> Result<(), Status> {
+        check_limit("request count", batch.requests.len(), MAX_BATCH_REQUESTS)
+            .map_err(|error| encode_refusal(Refusal::Invalid(error.to_string())))?;
         let mut inputs = Vec::new();
         let mut byte_count = 0;
         for message in batch.requests {

@@ -73,7 +73,8 @@ impl Cluster {
             let provider = keys[index].public_key();
             let operator = OperatorCertificate::sign(&SigningKey::generate(), &identity.network(), &provider);
             let data_directory = directory.path().join(format!("provider-{index}"));
-            let config = ProviderConfig::new(data_directory, get_address(10 + index), get_address(20 + index), operator);
+            let config =
+                ProviderConfig::new(data_directory, get_address(10 + index), get_address(20 + index), operator);
             ProviderConfig { threads: index + 1, min_free_bytes: Some(0), ..config }
         });
         Self {
@@ -142,7 +143,10 @@ impl Cluster {
         let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
         let address = SocketAddr::new(self.ledger_config.listen_address.ip(), 18_099).to_string();
         let registration = Registration { operator, address, incarnation: 1, previous_record_index: None };
-        self.ledger.submit(&Transaction::sign(Operation::RegisterProvider(registration), &key, &network)).await.unwrap();
+        self.ledger
+            .submit(&Transaction::sign(Operation::RegisterProvider(registration), &key, &network))
+            .await
+            .unwrap();
         TlsIdentity::new(&key, network)
     }
 

@@ -50,6 +50,9 @@ async fn bad_requests_fail_alone() {
     let oversized = proto::AppendRequest { blob: vec![0; MAX_APPEND_BATCH_BYTES].into(), ..Default::default() };
     let batches = client.append(stream::iter([proto::AppendBatch { requests: vec![oversized] }])).await.unwrap();
     assert_eq!(batches.into_inner().message().await.unwrap_err().code(), Code::OutOfRange);
+    let requests = vec![proto::AppendRequest::default(); 32_769];
+    let batches = client.append(stream::iter([proto::AppendBatch { requests }])).await.unwrap();
+    assert_eq!(batches.into_inner().message().await.unwrap_err().code(), Code::InvalidArgument);
     assert_eq!(client.read(proto::ReadRequest::default()).await.unwrap_err().code(), Code::InvalidArgument);
     let request = ReadRequest { known_sizes: vec![1; 33], ..bucket.build_read(0) };
     assert_eq!(client.read(request.into_proto()).await.unwrap_err().code(), Code::InvalidArgument);

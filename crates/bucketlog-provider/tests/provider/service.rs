@@ -69,7 +69,8 @@ async fn proof_leads_to_an_anchor_on_the_ledger() {
     }
     let grant = bucket.sign_grant(&bucket.owner);
     let request = ProveRequest { bucket: bucket.id, grant, sequence: 0, is_earliest: true, min_round: 0 };
-    let prove = async || Some(client.prove(request.clone()).await.unwrap()).filter(|response| response.anchor.is_some());
+    let prove =
+        async || Some(client.prove(request.clone()).await.unwrap()).filter(|response| response.anchor.is_some());
     let response = wait_until("the checkpoint is in an anchor", prove).await;
     assert_eq!(response.checkpoint.checkpoint.size, 1);
     response.proof.verify(&response.header, &bucket.verify_checkpoint(response.checkpoint.clone())).unwrap();
@@ -98,7 +99,8 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
     for grant in [None, Some(bucket.sign_grant(&stranger)), Some(other_session.clone())] {
         assert_eq!(client.read(ReadRequest { grant, ..bucket.build_read(0) }).await.unwrap_err(), unauthorized);
     }
-    let request = ProveRequest { bucket: bucket.id, grant: other_session, sequence: 0, is_earliest: false, min_round: 0 };
+    let request =
+        ProveRequest { bucket: bucket.id, grant: other_session, sequence: 0, is_earliest: false, min_round: 0 };
     assert_eq!(client.prove(request).await.unwrap_err(), unauthorized);
     let entry = bucket.sign_entry(&stranger, EntryKind::Blob, "intrusion");
     assert_eq!(bucket.try_append(&client, &entry).await.unwrap_err(), unauthorized);

@@ -1,0 +1,162 @@
+//! Failover of `LedgerClient` across scripted nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::{
+    BucketId, Digest, Genesis, LedgerNode, ProviderId, ProviderRecord, PublicKey, Record, RecordProof, RoundValue,
+    SigningKey, Transaction,
+};
+use bucketlog_rpc::ledger::{
+    BucketEntry, FeedBatch, FeedRecord, LedgerStatus, Outcome, ProviderEntry, create_ledger_server,
+};
+use bucketlog_rpc::{LedgerClient, LedgerError, LedgerService, Routes, TlsIdentity, bind_listener, serve};
+use futures::stream::{self, BoxStream, StreamExt};
+
+const BUCKET: BucketId = BucketId([1; 32]);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Leader,
+    Redirect(u32),
+    Reject,
+    /// Accepts calls and never answers.
+    Silent,
+    /// Closes every connection.
+    Dead,
+}
+
+struct ScriptedNode {
+    behavior: Behavior,
+    call_count: AtomicUsize,
+}
+
+impl ScriptedNode {
+    async fn answer_call<T>(&self, value: T) -> Result<T, LedgerError> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        match self.behavior {
+            Behavior::Leader => Ok(value),
+            Behavior::Redirect(index) => Err(LedgerError::NotLeader { leader_index: Some(index) }),
+            Behavior::Reject => Err(LedgerError::Rejected("invalid\nrequest".into())),
+            Behavior::Silent | Behavior::Dead => std::future::pending().await,
+        }
+    }
+}
+
+impl LedgerService for ScriptedNode {
+    async fn submit(&self, _: Transaction) -> Result<Outcome, LedgerError> {
+        self.answer_call(Outcome::Applied).await
+    }
+
+    async fn get_bucket(&self, _: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
+        self.answer_call(Vec::new()).await
+    }
+
+    async fn get_provider(&self, _: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn prove_record(&self, _: u64) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn prove_bucket(&self, _: BucketId) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn prove_anchor(&self, _: ProviderId, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    /// The leader sends one record and ends the stream. A follower has an empty history. Others are silent.
+    fn follow(&self, _: ProviderId, index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
+        let record = Record::Decision(RoundValue { bucket: BUCKET, epoch: 0, round: index, proposal: Digest([0; 32]) });
+        let (records, next_index) = match self.behavior {
+            Behavior::Leader => (vec![FeedRecord { index, time_ms: 0, record }], index + 1),
+            Behavior::Redirect(_) => (Vec::new(), 0),
+            _ => return stream::pending().boxed(),
+        };
+        stream::iter([Ok(FeedBatch { records, next_index, is_current: true })]).boxed()
+    }
+
+    async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
+        self.answer_call(LedgerStatus::default()).await
+    }
+}
+
+fn start_nodes(behaviors: &[Behavior]) -> (LedgerClient, Vec<Arc<ScriptedNode>>) {
+    let keys: Vec<_> = behaviors.iter().map(|_| SigningKey::generate()).collect();
+    let listeners: Vec<_> = keys.iter().map(|_| bind_listener(([127, 0, 0, 1], 0).into()).unwrap()).collect();
+    let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+    let ledger_nodes = keys.iter().zip(addresses).map(|(key, address)| LedgerNode { key: key.public_key(), address });
+    let genesis = Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default() };
+    let mut nodes = Vec::new();
+    for ((&behavior, key), listener) in behaviors.iter().zip(&keys).zip(listeners) {
+        let node = Arc::new(ScriptedNode { behavior, call_count: AtomicUsize::new(0) });
+        let (identity, routes) =
+            (TlsIdentity::new(key, genesis.network_id()), Routes::new(create_ledger_server(node.clone())));
+        tokio::spawn(async move {
+            while behavior == Behavior::Dead && listener.accept().await.is_ok() {}
+            serve(&listener, &identity, routes).await
+        });
+        nodes.push(node);
+    }
+    let client = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis);
+    (client.with_timeout(Duration::from_secs(60)), nodes)
+}
+
+#[tokio::test]
+async fn call_passes_dead_and_silent_nodes_and_follows_a_redirect() {
+    use Behavior::*;
+    let (client, nodes) = start_nodes(&[Dead, Silent, Redirect(4), Silent, Leader]);
+    assert_eq!(client.get_bucket(BUCKET).await, Ok(None));
+    assert_eq!(nodes[4].call_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn call_escapes_nodes_that_redirect_to_each_other_or_to_a_dead_node() {
+    use Behavior::*;
+    for behaviors in [
+        [Redirect(1), Redirect(0), Redirect(0), Leader, Redirect(0)],
+        [Dead, Redirect(0), Redirect(0), Redirect(0), Leader],
+        [Silent, Redirect(0), Redirect(0), Redirect(9), Leader],
+    ] {
+        assert_eq!(start_nodes(&behaviors).0.list_providers().await, Ok(Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn slow_leader_gets_one_call_and_the_timeout_is_reported() {
+    use Behavior::*;
+    let (client, nodes) = start_nodes(&[Silent, Redirect(0), Redirect(0)]);
+    let error = client.with_timeout(Duration::from_secs(1)).get_bucket(BUCKET).await.unwrap_err();
+    assert!(matches!(&error, LedgerError::Unavailable(reason) if reason.starts_with("timed out after 1s")), "{error}");
+    assert!(nodes[0].call_count.load(Ordering::Relaxed) <= 1);
+}
+
+#[tokio::test]
+async fn rejection_is_final_and_printable() {
+    let (client, nodes) = start_nodes(&[Behavior::Reject]);
+    assert_eq!(client.prove_record(0).await, Err(LedgerError::Rejected("invalid request".into())));
+    assert_eq!(nodes[0].call_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn feed_has_no_gap_or_repeat_across_nodes() {
+    use Behavior::*;
+    let (client, _) = start_nodes(&[Leader, Dead, Redirect(0), Silent]);
+    let mut batches = client.follow(PublicKey([0; 32]), 5);
+    let mut indexes = Vec::new();
+    while indexes.len() < 2 {
+        let batch = batches.next().await.unwrap();
+        assert_eq!(batch.is_current, !batch.records.is_empty(), "only the leader is current");
+        indexes.extend(batch.records.iter().map(|record| record.index));
+        assert_eq!(batch.next_index, 5 + indexes.len() as u64);
+    }
+    assert_eq!(indexes, [5, 6]);
+}
