@@ -120,6 +120,12 @@ fn main() {
     let store = Store::open(build_config(0)).unwrap();
     print!("reopening: {:.0?}; ", start.elapsed());
     measure_reads(&store, &buckets);
+
+    drop(store);
+    fs::remove_dir_all(build_config(0).directory.join("index")).unwrap();
+    let start = Instant::now();
+    let journal_bytes = Store::open(build_config(0)).unwrap().get_statistics().journal_bytes;
+    println!("rebuilding the index from {} MB of journal: {:.1?}", journal_bytes / 1_000_000, start.elapsed());
 }
 
 fn run_shards<T: Send>(

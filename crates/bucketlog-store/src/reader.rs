@@ -184,16 +184,7 @@ impl Shared {
     }
 
     fn get_head_row(&self, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
-        // The cache discards the loaded row if a write inserts a newer one meanwhile.
-        let load_row = || {
-            let row = self.state.read_row(&self.tree, bucket, &Key::for_head(bucket), |value| Ok(value.into()));
-            row.map_err(Some)?.ok_or(None)
-        };
-        match self.head_cache.get_or_insert_with(&bucket, load_row) {
-            Ok(row) => Ok(Some(row)),
-            Err(None) => Ok(None),
-            Err(Some(error)) => Err(self.handle_index_error(error)),
-        }
+        self.state.get_head_row(&self.tree, bucket).map_err(|error| self.handle_index_error(error))
     }
 
     pub fn get_entry_row(

@@ -78,7 +78,8 @@ fn replay_journal(
         None => Snapshot::default(),
     };
     let start = snapshot.id.location.get_end();
-    let mut recovery = Recovery { state: State::new(snapshot, hasher), tree, end: start, hasher };
+    let mut recovery =
+        Recovery { state: State::new(snapshot, hasher, config.get_head_cache_bytes()), tree, end: start, hasher };
     recovery.end = scan_journal(segments, seed, start, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
@@ -138,9 +139,9 @@ impl Recovery {
     /// Applies `record` if it continues the bucket's state, and returns whether it does.
     fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
-        let stripe = self.state.get_stripe(bucket_key);
-        let decode_head = |row: &[u8]| stripe.read_recursive().summary.providers.decode_head(record.bucket, row);
-        let stored_head = self.state.read_row(&self.tree, bucket_key, &Key::for_head(bucket_key), decode_head)?;
+        let head_row = self.state.get_head_row(&self.tree, bucket_key)?;
+        let mut stripe = self.state.get_stripe(bucket_key).write();
+        let stored_head = head_row.map(|row| stripe.summary.providers.decode_head(record.bucket, &row)).transpose()?;
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
             prefix: HeadPrefix::default(),
@@ -152,14 +153,14 @@ impl Recovery {
         if (head.end.frontier.size(), head.checkpoint.round) != (record.previous_size, record.previous_round) {
             return Ok(false);
         }
-        let mut stripe = stripe.write();
+
         stripe.summary.bucket_count += u64::from(is_new);
         if record.is_pending_only() {
             stripe.apply_pending(record.bucket, record.pending);
         } else {
             let anchor_leaf = record.checkpoint.as_deref().map(hash_checkpoint);
             self.state.global.write().summary.anchors.open_leaves.extend(anchor_leaf);
-            stripe.apply_update(bucket_key, record, location, head);
+            self.state.head_cache.insert(bucket_key, stripe.apply_update(bucket_key, record, location, head).into());
         }
         Ok(true)
     }

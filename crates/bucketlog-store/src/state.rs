@@ -14,7 +14,7 @@ use bucketlog_protocol::StorageError;
 use parking_lot::RwLock;
 
 use crate::anchor::AnchorState;
-use crate::index::{BucketKey, Key, KeyHasher, Memtable, Memtables, Table, Tree};
+use crate::index::{BucketKey, HeadCache, Key, KeyHasher, Memtable, Memtables, Table, Tree, build_head_cache};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
@@ -28,6 +28,7 @@ pub(crate) struct State {
     /// In the order of their buckets' keys.
     pub stripes: Vec<RwLock<Stripe>>,
     pub global: RwLock<GlobalState>,
+    pub head_cache: HeadCache,
     /// The size of the rows that writes have added since the last snapshot.
     pub unflushed_bytes: AtomicUsize,
     /// The journal position of the last snapshot.
@@ -75,8 +76,9 @@ pub(crate) struct Snapshot {
 }
 
 impl State {
-    pub fn new(snapshot: Snapshot, hasher: KeyHasher) -> Self {
+    pub fn new(snapshot: Snapshot, hasher: KeyHasher, head_cache_bytes: u64) -> Self {
         Self {
+            head_cache: build_head_cache(head_cache_bytes),
             stripes: snapshot.stripes.into_iter().map(|summary| RwLock::new(Stripe::new(summary, hasher))).collect(),
             global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
             unflushed_bytes: AtomicUsize::new(0),
@@ -102,6 +104,13 @@ impl State {
             return decode_value(value).map(Some);
         }
         tree.get_value(key)?.as_deref().map(decode_value).transpose()
+    }
+
+    pub fn get_head_row(&self, tree: &Tree, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
+        // The cache discards the loaded row if a write inserts a newer one meanwhile. `Err(None)` is a missing row.
+        let load_row =
+            || self.read_row(tree, bucket, &Key::for_head(bucket), |value| Ok(value.into())).map_err(Some)?.ok_or(None);
+        self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
     }
 
     /// Freezes all memtables at the record that `write_record` returns, and adds the snapshot row. Returns the

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::directory::{Directory, Marker};
-use crate::index::{HeadCache, KeyHasher, Tree, build_head_cache};
+use crate::index::{KeyHasher, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
 use crate::journal::segments::Segments;
@@ -81,7 +81,7 @@ impl Store {
         let shared = Arc::new(Shared {
             has_lost_state: AtomicBool::new(directory.has_marker(Marker::LostState)?),
             hasher: KeyHasher(identity.secret),
-            head_cache: build_head_cache(config.get_head_cache_bytes()),
+
             state,
             flush_signal: Signal::default(),
             compaction_signal: Signal::default(),
@@ -240,7 +240,7 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     pub journal: Journal,
     pub tree: Tree,
-    pub head_cache: HeadCache,
+
     pub hasher: KeyHasher,
     pub state: State,
     pub flush_signal: Signal,

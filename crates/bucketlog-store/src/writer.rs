@@ -70,7 +70,7 @@ impl Storage for Store {
         stripe.summary.bucket_count += u64::from(stored_prefix.is_none());
         let previous_byte_count = stripe.memtables.active.get_byte_count();
         let head_row = stripe.apply_update(bucket_key, record, location, head);
-        shared.head_cache.insert(bucket_key, head_row.into());
+        shared.state.head_cache.insert(bucket_key, head_row.into());
         shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         Ok(location.get_end())
     }

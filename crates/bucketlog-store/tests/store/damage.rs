@@ -260,3 +260,28 @@ fn old_journal_under_a_newer_index_is_lost_state() {
     assert!(store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
 }
+
+/// Takes minutes on a disk. Run it with `TMPDIR=/dev/shm` after upgrading `lsm-tree`.
+#[test]
+#[ignore = "slow"]
+fn flipped_bit_in_any_byte_of_the_index_loses_nothing() {
+    let mut disk = TestDisk::new();
+    disk.config.memtable_bytes = 1 << 30;
+    let buckets = fill_buckets(&mut disk.open_store(), 2, 2);
+    disk.config.memtable_bytes = 1;
+    let store = disk.open_store();
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    store.close();
+    disk.config.memtable_bytes = 1 << 30;
+    let backup = disk.back_up("");
+    let files: Vec<_> =
+        disk.list_files("index").into_iter().map(|path| (fs::read(&path).unwrap().len(), path)).collect();
+    for (length, path) in files {
+        for offset in 0..length {
+            backup.restore();
+            eprintln!("flipping a bit at {offset} of {path:?}");
+            flip_bit(&path, offset, (offset % 8) as u8);
+            assert!(!recover_buckets(&disk, &buckets));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+# Writing the journal
+
+## Problem
+
+Every vote waits for a sync. Sixty providers share one disk in the main benchmark, so small syncs must be cheap. With
+real blob sizes, one provider must reach most of the disk's bandwidth.
+
+## Options
+
+`write_path` benchmark, two alternating runs each, 32-vCPU VM, ext4 on virtio (write-back cache, no FUA), load average
+39 to 51 from other jobs. `--buffered` and `--zero-fill-bytes 0` select the variants.
+
+Small batches: `--buckets 200 --blob-bytes 2048`, with `--stores 60 --batch 4` or with one store and `--batch 1`.
+
+| Variant | 60 stores: syncs/s | p50 | Sync thread's CPU per sync | 1 store: p50 |
+|---|---|---|---|---|
+| Buffered, growing file | 12,400; 13,400 | 4.8; 4.5 ms | 210; 220 µs | 466; 442 µs |
+| Direct, growing file | 12,500; 11,900 | 4.7; 4.8 ms | 195; 186 µs | 469; 419 µs |
+| Buffered, zero fill | 15,300; 16,400 | 3.4; 3.2 ms | 190; 166 µs | 269; 290 µs |
+| **Direct, zero fill** | 17,800; 18,100 | 3.1; 2.9 ms | 142; 138 µs | 287; 296 µs |
+
+Large batches: one store, 2.1 GB of 128 KiB blobs, pipelined.
+
+| Variant | Blob MB/s | CPU per blob |
+|---|---|---|
+| Buffered | 373; 267 | 347; 485 µs |
+| **Direct** | 2,608; 3,566 | 32; 27 µs |
+
+A later direct run at load average 125 gave 1,534 MB/s. `dd bs=8M oflag=direct conv=fdatasync` gave 1,100 and 572 MB/s
+between the first runs. The store cannot be faster than the disk, so that `dd` is not the roofline, and a host cache
+probably absorbs runs this short. The share of the disk's sustained bandwidth has not been measured.
+
+## Decision
+
+Direct I/O always, and zero fill while the mean batch is at most 32 KiB. Each helps a different case: direct I/O alone
+gains nothing for small syncs and 7 to 13 times for large ones; zero fill alone gains 23% for small syncs. Zero fill
+doubles the bytes written, so it is off for large batches. The 32 KiB threshold is a guess that was not swept. The fill
+starts at 64 KiB and doubles up to 1 MiB, so an idle provider reserves almost nothing.
+
+Batches are padded to 4 KiB and never rewrite a durable block. That wastes 2 KiB per sync on average, but a torn write
+cannot harm an earlier batch.
+
+## Costs
+
+- The journal is not in the page cache, so reading a recent entry or checkpoint signature goes to the disk. That is why
+  the index row of a bucket is self-contained.
+- Entries of one bucket are scattered. Reading them one by one, with a point lookup each, gave 15,500 entries/s
+  (`--buckets 300 --writes 300000`). One index scan plus `POSIX_FADV_WILLNEED` for all locations gave 90,200. The two
+  changes were not measured separately.
+- A sync costs about 140 µs of CPU on this VM, ten times the rest of a write. At 16 writes per sync, 60 stores spend 12
+  of 31 µs per write in the sync thread; at 256, one store spends 1. The number of writes per sync is therefore the
+  largest remaining lever, and it belongs to the caller, which decides when to request a sync.

@@ -1,0 +1,71 @@
+# The provider's index
+
+## Problem
+
+Nearly every write reaches an idle bucket, so it loads the bucket, checks for a duplicate and adds rows. The budget for
+all storage work is 15 µs of CPU per write. The index must also never be durable ahead of the journal: after a power
+loss it would point at records that are gone, or at other records that reuse their positions.
+
+## fjall or its engine
+
+The plan was fjall. Its write-ahead log can reach the disk whenever the kernel chooses, so rows would have to be held
+back until their records are durable, and then be written twice. An earlier measurement on this VM, 180,000 inserts/s, gives
+17 µs for a write's three rows. It was rejected on those grounds, without a prototype.
+
+The store uses `lsm-tree`, fjall's engine, directly. Rows collect in hash maps; a thread waits for the journal, sorts
+them and ingests them as one atomic run. That costs about 2 µs per write.
+
+Reading its source showed that `lsm-tree` 3.1.14 does not verify its manifest's checksum, so the store does. One flipped
+bit in each of the 4,943 bytes of a small index then gave no wrong answer and no crash.
+
+## Steps
+
+CPU per write for `--writes 400000 --pipelined` (150,000 buckets). The variants ran at the same time, twice, at a load
+average above 110.
+
+| Variant | µs |
+|---|---|
+| Every lookup in the tree, 400-byte bucket rows (`ddce0b4`) | 26.6; 25.3 |
+| Compact bucket rows and an entry filter in them, with a cache too small for the buckets (16 MB) | 23.6; 23.4 |
+| The same with a cache that holds them (64 MiB, `4b5b728`) | 11.6; 14.7 |
+| The same with 8 MB memtables in place of 16 MiB | 15.6; 14.9 |
+| 32 locks in place of one (`62758de`) | 13.9; 14.3 |
+
+The first profile had filter probes, block index decoding and the block cache at the top: a lookup visits up to eight
+runs. Compact rows and the filter were not measured separately from each other.
+
+The filter has 256 bits, so it helps only buckets of up to a few hundred entries, which is what benchmarks create. To
+see the cost without it: 1,000 buckets of 1,000 entries cost 13.8 µs per write at load average 20 and 16.8 µs at 124.
+One bucket of 10 million entries, 1,000 per round, costs 14 µs per entry, 4.4 of them in compaction, and an inclusion
+proof in it takes 237 µs. Many deep buckets with a cold cache have not been measured.
+
+## Locks
+
+The first version had one lock over all memtables, on the guess that it was held for about 1 µs. Hashing and cache
+misses under it took several times that, and four shards were slower than one. For `--shards 4 --buckets 100000
+--writes 400000 --pipelined`, alternating runs:
+
+| Variant | Writes/s | µs per write |
+|---|---|---|
+| One lock | 70,300; 63,500 | 30.9; 35.7 |
+| 32 stripes by bucket | 115,000; 106,500 | 24.8; 22.1 |
+
+An earlier pair of runs, during a burst of other load, showed no gain: 102,600 and 102,800 writes/s at 17.9 and 15.6 µs
+with one lock, against 90,800 and 81,300 at 15.4 and 15.2 µs. Repeat this on an idle machine. All shards still share the
+lock on the journal's end, four times per write.
+
+## Memory and startup
+
+The benchmark's peak resident memory is 195 MB with mimalloc's defaults, and 135 MB with `MIMALLOC_ALLOW_THP=0
+MIMALLOC_PURGE_DELAY=0`, which cost 2 µs per write in the same run (`--writes 400000`). The cache is up to 64 MiB of
+that, and two memtables most of the rest.
+
+Replay first looked up every update's bucket in the tree, and rebuilt the index of a million writes in 32 s. Sharing the
+cache with it gave 19 s.
+
+## Room for later work
+
+Rows point into the journal, and a `Repair` record moves an entry, so compaction can copy live entries out of a segment
+in the same way. It will also need a record that restates a bucket, because a rebuild reads the journal from its start
+and takes a missing segment for damage. A bucket's rows share a key prefix in each table, so a migrated bucket can be
+dropped by range. Positions are logical, so segments can live on several disks.
