@@ -18,8 +18,15 @@ later, unrelated process to find and restart them. Many clusters start at once o
 
 Binding port 0 and closing it yields a port from the ephemeral range, which any outgoing connection may take while its
 node is stopped; 60 providers hold 3,540 such connections. Testing a port outside that range still races with another
-cluster that has chosen its ports and not yet bound them, or has a node stopped. So ports come from 12000-31999 through
-a locked cursor file shared by the user's processes, and each is also tested with `bind`.
+cluster that has chosen its ports and not yet bound them, or has a node stopped. So ports come from 12000-31999, and each is
+tested with `bind`.
+
+The first version kept clusters apart with a round-robin cursor in a locked file under `TMPDIR`. Two tests then failed
+with "Address already in use" while other clusters ran on the machine. The cursor has two holes, and the logs do not
+show which one it was: a process with another `TMPDIR` has its own cursor, and the cursor wraps onto a stopped cluster
+after 20,000 ports. The replacement is a registry at a fixed path in `/tmp`, which reserves a cluster's ports until its
+directory is deleted. Another user's clusters and other programs can still take a stopped node's port; the start then
+fails and names the address.
 
 ## Parent death and CPU affinity
 

@@ -108,7 +108,7 @@ pub(super) fn create_layout(directory: &Path, options: &ClusterOptions) -> Resul
             directory.display()
         );
     }
-    let addresses = allocate_addresses(2 * (ledger_node_count + provider_count))?;
+    let addresses = allocate_addresses(directory, 2 * (ledger_node_count + provider_count))?;
     let ledger_names = (0..ledger_node_count).map(|index| (Role::Ledger, index));
     let names = ledger_names.chain((0..provider_count).map(|index| (Role::Provider, index)));
     let nodes = map_in_parallel(names.zip(addresses.chunks(2)), |((role, index), addresses)| {

@@ -1,67 +1,110 @@
 //! Allocation of loopback ports for a new cluster.
 //!
 //! A stopped node's port is unbound, so testing a port is not enough to keep two clusters apart. All of a user's
-//! processes therefore advance one cursor, and reuse a port only after the cursor wraps.
+//! clusters therefore record their ports in one registry file, and keep them for as long as their directory exists.
 
+use std::collections::HashSet;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{MAX_TEXT_FILE_BYTES, read_bounded};
 
 /// Below the default ephemeral ranges of Linux and macOS, so that no outgoing connection takes a stopped node's port.
 const PORT_RANGE: Range<u16> = 12_000..32_000;
 
-/// Returns `count` addresses on which nothing listens.
-pub(super) fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>> {
-    // Without the cursor file, a random start makes a collision unlikely.
-    let mut cursor_file = lock_cursor_file().ok();
-    let start = cursor_file.as_mut().and_then(read_cursor).unwrap_or_else(|| rand::random_range(PORT_RANGE));
-    let addresses: Vec<SocketAddr> = (start..PORT_RANGE.end)
-        .chain(PORT_RANGE.start..start)
+#[derive(Serialize, Deserialize)]
+struct Reservation {
+    directory: PathBuf,
+    ports: Vec<u16>,
+}
+
+/// Reserves `count` addresses, on which nothing listens, for the cluster in `directory`.
+pub(super) fn allocate_addresses(directory: &Path, count: usize) -> Result<Vec<SocketAddr>> {
+    // Not `TMPDIR`, which differs between processes that share the loopback interface.
+    let registry_path = format!("/tmp/bucketlog-ports-{}.json", rustix::process::geteuid().as_raw());
+    allocate_from_range(registry_path.as_ref(), PORT_RANGE, directory, count)
+}
+
+fn allocate_from_range(
+    registry_path: &Path,
+    range: Range<u16>,
+    directory: &Path,
+    count: usize,
+) -> Result<Vec<SocketAddr>> {
+    // If the registry is inaccessible or damaged, the random start still makes a collision unlikely.
+    let registry = lock_registry(registry_path).ok();
+    let mut reservations = registry.as_ref().and_then(read_reservations).unwrap_or_default();
+    let directory = directory.canonicalize()?;
+    reservations.retain(|reservation| reservation.directory != directory && reservation.directory.exists());
+    let reserved_ports: HashSet<u16> = reservations.iter().flat_map(|entry| &entry.ports).copied().collect();
+    let start = rand::random_range(range.clone());
+    let addresses: Vec<SocketAddr> = (start..range.end)
+        .chain(range.start..start)
+        .filter(|port| !reserved_ports.contains(port))
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
         .filter(|address| TcpListener::bind(address).is_ok())
         .take(count)
         .collect();
-    ensure!(addresses.len() == count, "{} loopback ports in {PORT_RANGE:?} are free, {count} needed", addresses.len());
-    if let (Some(file), Some(last)) = (cursor_file, addresses.last()) {
-        file.write_all_at(&(last.port() + 1).to_le_bytes(), 0)?;
-        file.unlock()?;
+    ensure!(
+        addresses.len() == count,
+        "{} loopback ports in {range:?} are free, {count} needed; delete unused cluster directories, listed in {}",
+        addresses.len(),
+        registry_path.display()
+    );
+    if let Some(registry) = registry {
+        reservations.push(Reservation { directory, ports: addresses.iter().map(SocketAddr::port).collect() });
+        let bytes = serde_json::to_vec(&reservations)?;
+        registry.write_all_at(&bytes, 0)?;
+        registry.set_len(bytes.len() as u64)?;
+        registry.unlock()?;
     }
     Ok(addresses)
 }
 
-fn lock_cursor_file() -> io::Result<File> {
-    let user_id = rustix::process::geteuid().as_raw();
-    let path = std::env::temp_dir().join(format!("bucketlog-port-cursor-{user_id}"));
+fn lock_registry(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
-    if file.metadata()?.uid() != user_id {
+    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     file.lock()?;
     Ok(file)
 }
 
-fn read_cursor(file: &mut File) -> Option<u16> {
-    let mut bytes = [0; 2];
-    file.read_exact(&mut bytes).ok()?;
-    Some(u16::from_le_bytes(bytes)).filter(|port| PORT_RANGE.contains(port))
+fn read_reservations(registry: &File) -> Option<Vec<Reservation>> {
+    serde_json::from_slice(&read_bounded(registry, MAX_TEXT_FILE_BYTES).ok()?).ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
     use super::*;
 
     #[test]
     fn concurrent_allocations_are_disjoint() {
-        let threads = [(); 16].map(|()| std::thread::spawn(|| allocate_addresses(130).unwrap()));
-        let addresses: HashSet<_> = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
+        let directories = [(); 16].map(|()| tempfile::tempdir().unwrap());
+        let addresses: HashSet<_> = std::thread::scope(|scope| {
+            let threads = directories.each_ref().map(|entry| scope.spawn(|| allocate_addresses(entry.path(), 130)));
+            threads.into_iter().flat_map(|thread| thread.join().unwrap().unwrap()).collect()
+        });
         assert_eq!(addresses.len(), 16 * 130);
+    }
+
+    #[test]
+    fn port_stays_reserved_until_its_directory_is_deleted() {
+        let [parent, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let port = allocate_addresses(parent.path(), 1).unwrap()[0].port();
+        let allocate = |path: &Path| allocate_from_range(&parent.path().join("registry"), port..port + 1, path, 1);
+        assert_eq!(allocate(first.path()).unwrap()[0].port(), port);
+        assert!(allocate(second.path()).unwrap_err().to_string().contains("0 loopback ports"));
+        first.close().unwrap();
+        assert_eq!(allocate(second.path()).unwrap()[0].port(), port);
     }
 }
