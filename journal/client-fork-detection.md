@@ -26,3 +26,9 @@ linked. So a read takes up to 32 known sizes, and one answer links them all.
 
 The store applies the same "insert a checkpoint that extends these prefixes" operation to the stored set under a file lock,
 instead of overwriting it, so processes that share a profile do not drop each other's checkpoints.
+
+## A wrong answer found by the history checker
+
+On a busy bucket, `read_latest` learned a size, read the last entry, and returned it with the second answer's checkpoint,
+which had grown meanwhile. The checker reported 100 of 8,468 reads whose "latest" entry was not the last of its checkpoint.
+It now returns the checkpoint whose last entry it read.

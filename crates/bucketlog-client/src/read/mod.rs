@@ -26,7 +26,7 @@ pub struct LogEntry {
     pub header: EntryHeader,
     /// The bytes that were appended.
     pub blob: Bytes,
-    /// The checkpoint against which the entry was verified.
+    /// A checkpoint that is verified to contain the entry.
     pub checkpoint: Checkpoint,
 }
 
@@ -57,7 +57,7 @@ impl Bucket {
         Ok(self.read_answer(Query::default()).await?.head)
     }
 
-    /// Returns the last entry of [`Self::read_head`], or `None` if the bucket is empty.
+    /// Returns the last entry of a checkpoint as recent as [`Self::read_head`], or `None` if the bucket is empty.
     pub async fn read_latest(&self) -> Result<Option<LogEntry>, Error> {
         if let Some(sequence) = self.get_known_checkpoint().size.checked_sub(1) {
             // One request suffices unless another device has written.
@@ -68,10 +68,10 @@ impl Bucket {
         } else {
             self.read_head().await?;
         }
-        match self.get_known_checkpoint().size.checked_sub(1) {
-            Some(sequence) => self.read(sequence).await.map(Some),
-            None => Ok(None),
-        }
+        let checkpoint = self.get_known_checkpoint();
+        let Some(sequence) = checkpoint.size.checked_sub(1) else { return Ok(None) };
+        // The log may grow again meanwhile. The read proves that its own checkpoint extends `checkpoint`.
+        Ok(Some(LogEntry { checkpoint, ..self.read(sequence).await? }))
     }
 
     /// Returns from 1 to `max_count` entries, starting with `first_sequence`.

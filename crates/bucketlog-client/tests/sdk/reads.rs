@@ -171,3 +171,16 @@ async fn appends_interleaved_with_another_device_never_reach_the_unlinked_limit(
         assert_eq!(bucket.append(build_blob(index)).await.unwrap().sequence, 2 * index + 1);
     }
 }
+
+#[tokio::test]
+async fn latest_entry_is_the_last_of_its_checkpoint_while_the_log_grows() {
+    let world = World::start();
+    let bucket = world.open_bucket(LONG_TIMEOUT).await;
+    world.is_growing_on_read.store(true, Ordering::SeqCst);
+    for _ in 0..3 {
+        let known_size = bucket.get_known_checkpoint().size;
+        let entry = bucket.read_latest().await.unwrap().unwrap();
+        assert_eq!(entry.sequence + 1, entry.checkpoint.size);
+        assert!(entry.checkpoint.size > known_size);
+    }
+}

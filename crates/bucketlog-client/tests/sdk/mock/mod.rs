@@ -34,6 +34,8 @@ pub struct World {
     pub primaries: Primaries,
     pub log: Mutex<Log>,
     pub is_ledger_paused: AtomicBool,
+    /// Makes another device save an entry before each read.
+    pub is_growing_on_read: AtomicBool,
     /// The latest round that the ledger decided, or 0.
     pub decided_round: AtomicU64,
     /// The provider index and `is_takeover` of each append request.
@@ -77,6 +79,7 @@ impl World {
             provider_keys,
             log: Mutex::default(),
             is_ledger_paused: AtomicBool::default(),
+            is_growing_on_read: AtomicBool::default(),
             decided_round: AtomicU64::default(),
             append_requests: Mutex::default(),
             subscription_indexes: Mutex::default(),

@@ -1,6 +1,7 @@
 //! A provider with a selectable fault.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_client::Refusal;
@@ -84,6 +85,7 @@ impl World {
     }
 
     async fn handle_read(&self, index: usize, request: &ReadRequest) -> Result<ReadResponse, Status> {
+        self.append_entries(self.is_growing_on_read.load(Ordering::SeqCst).into());
         let size = self.admit_read(index).await?;
         let mut response = self.log.lock().read_range(request, size);
         if let (Behavior::Corrupting, Some(range)) = (self.get_behavior(index), &mut response.range) {
