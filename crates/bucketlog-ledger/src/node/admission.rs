@@ -46,7 +46,7 @@ pub struct Admission {
 struct TransactionQueue {
     items: Arc<Semaphore>,
     threads: ThreadLimit,
-    proposals: Semaphore,
+    proposals: Arc<Semaphore>,
 }
 
 struct ThreadLimit(Arc<Semaphore>);
@@ -56,7 +56,7 @@ impl Admission {
         let create_queue = |item_count, proposal_count| TransactionQueue {
             items: Arc::new(Semaphore::new(item_count)),
             threads: ThreadLimit::new(),
-            proposals: Semaphore::new(proposal_count),
+            proposals: Arc::new(Semaphore::new(proposal_count)),
         };
         Self {
             regular_queue: create_queue(MAX_REGULAR_ITEM_COUNT, MAX_REGULAR_ITEM_COUNT),
@@ -82,7 +82,7 @@ impl Admission {
         &self,
         transaction: Transaction,
         network: NetworkId,
-    ) -> Result<(Command, impl Send), LedgerError> {
+    ) -> Result<(Command, [OwnedSemaphorePermit; 2]), LedgerError> {
         let (queue, item_count) = match &transaction.operation {
             Operation::CreateBuckets(requests) if requests.len() > MAX_REGULAR_CREATION_COUNT => {
                 (&self.bulk_queue, requests.len())
@@ -93,7 +93,8 @@ impl Admission {
         let items = acquire_permits(&queue.items, item_count, "transactions")?;
         let verifier = self.verifier.clone();
         let command = queue.threads.run_blocking(move || Command::verify(&transaction, &network, &verifier)).await??;
-        Ok((command, (items, queue.proposals.acquire().await)))
+        let proposal = queue.proposals.clone().acquire_owned().await.expect("the semaphore is never closed");
+        Ok((command, [items, proposal]))
     }
 
     pub async fn read_state<T: Send + 'static>(

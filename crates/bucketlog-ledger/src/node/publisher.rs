@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::raft::types::LogId;
 use crate::state::{AppendedRecord, Audience, FeedBatch, Ledger, Summary, View};
+use crate::storage::prefetch::PrefetchingStore;
 use crate::storage::tree::TreeStore;
 
 /// A feed that is at most this many records behind is served from memory.
@@ -22,8 +23,8 @@ pub struct AppliedState {
 }
 
 impl AppliedState {
-    fn new(ledger: &Ledger<TreeStore>, id: LogId) -> Arc<Self> {
-        Arc::new(Self { store: ledger.view().store.clone(), summary: ledger.view().summary.clone(), id })
+    fn new(ledger: &Ledger<PrefetchingStore>, id: LogId) -> Arc<Self> {
+        Arc::new(Self { store: ledger.view().store.tree.clone(), summary: ledger.view().summary.clone(), id })
     }
 
     pub fn view(&self) -> View<'_, TreeStore> {
@@ -50,7 +51,7 @@ pub enum RecentFeed {
 }
 
 impl Publisher {
-    pub fn new(ledger: &Ledger<TreeStore>, id: LogId) -> Self {
+    pub fn new(ledger: &Ledger<PrefetchingStore>, id: LogId) -> Self {
         let state = AppliedState::new(ledger, id);
         Self(Mutex::new(Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() }))
     }
@@ -60,7 +61,7 @@ impl Publisher {
     }
 
     /// Publishes the state after entry `id`, which appended `records`. They are `None` for an installed snapshot.
-    pub fn publish_state(&self, ledger: &Ledger<TreeStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
+    pub fn publish_state(&self, ledger: &Ledger<PrefetchingStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
         let state = AppliedState::new(ledger, id);
         let published = &mut *self.0.lock();
         published.state = state;

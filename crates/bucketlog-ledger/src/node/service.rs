@@ -46,8 +46,14 @@ impl Node {
 
     async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
         self.get_leader_replica()?;
-        let (command, _permits) = self.admission.admit_transaction(transaction, self.network).await?;
-        let (_, result) = self.get_leader_replica()?.propose_command(command).await?;
+        let (command, permits) = self.admission.admit_transaction(transaction, self.network).await?;
+        let replica = self.get_leader_replica()?;
+        // The task keeps the permits if the client gives up, because the command stays in the log.
+        let proposal = tokio::spawn(async move {
+            let _permits = permits;
+            replica.propose_command(command).await
+        });
+        let (_, result) = proposal.await.map_err(|error| LedgerError::Unavailable(error.to_string()))??;
         Ok(result?)
     }
 

@@ -8,24 +8,27 @@ use bucketlog_rpc::ledger::Outcome;
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine, Snapshot, SnapshotMeta};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use openraft::{Membership, StoredMembership};
+use openraft::{EntryPayload, Membership, StoredMembership};
 use parking_lot::Mutex;
 
 use super::snapshot::SnapshotData;
 use super::types::{Entry, LogId, NodeIndex, RaftTypes};
 use crate::node::publisher::Publisher;
-use crate::state::{Applied, Ledger, StoreError};
+use crate::state::{Applied, Ledger, StoreError, list_bucket_keys};
 use crate::storage::Monitor;
 use crate::storage::log::Log;
+use crate::storage::prefetch::PrefetchingStore;
 use crate::storage::tree::TreeStore;
 
 /// The most entries that one call to a blocking thread applies.
 const MAX_APPLY_BATCH: usize = 1024;
+/// Entries are prefetched in groups that read about this many rows.
+const PREFETCH_KEY_COUNT: usize = 1024;
 
 /// Applying an entry does not make it durable: after a crash, the log replays the entries since the last snapshot.
 pub struct StateMachine {
     /// Only one task uses it. The lock lets that task lend it to a blocking thread.
-    ledger: Arc<Mutex<Ledger<TreeStore>>>,
+    ledger: Arc<Mutex<Ledger<PrefetchingStore>>>,
     publisher: Arc<Publisher>,
     log: Log,
     monitor: Monitor,
@@ -42,7 +45,7 @@ pub struct SnapshotBuilder {
 
 impl StateMachine {
     pub fn new(
-        ledger: Ledger<TreeStore>,
+        ledger: Ledger<PrefetchingStore>,
         publisher: Arc<Publisher>,
         log: Log,
         monitor: Monitor,
@@ -65,8 +68,30 @@ pub fn describe_snapshot(id: LogId, node_count: NodeIndex) -> SnapshotMetaOf<Raf
     SnapshotMeta { last_log_id: Some(id.into()), last_membership }
 }
 
+fn apply_entries(
+    ledger: &mut Ledger<PrefetchingStore>,
+    publisher: &Publisher,
+    entries: Vec<EntryResponder<RaftTypes>>,
+) -> Result<(), StoreError> {
+    let mut entries = entries.into_iter().peekable();
+    while entries.peek().is_some() {
+        let (mut group, mut keys) = (Vec::new(), Vec::new());
+        while keys.len() < PREFETCH_KEY_COUNT
+            && let Some(entry) = entries.next()
+        {
+            if let EntryPayload::Normal(stamped) = &entry.0.payload {
+                keys.extend(list_bucket_keys(&stamped.command));
+            }
+            group.push(entry);
+        }
+        ledger.view().store.prefetch_rows(&keys)?;
+        group.into_iter().try_for_each(|entry| apply_entry(ledger, publisher, entry))?;
+    }
+    Ok(())
+}
+
 fn apply_entry(
-    ledger: &mut Ledger<TreeStore>,
+    ledger: &mut Ledger<PrefetchingStore>,
     publisher: &Publisher,
     (entry, responder): EntryResponder<RaftTypes>,
 ) -> Result<(), StoreError> {
@@ -78,7 +103,7 @@ fn apply_entry(
             Applied { result: Ok(Outcome::Applied), records: Vec::new() }
         }
     };
-    ledger.view().store.put_applied_id(id);
+    ledger.view().store.tree.put_applied_id(id);
     publisher.publish_state(ledger, id, Some(records));
     if let Some(responder) = responder {
         responder.send(result);
@@ -102,10 +127,8 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         let mut batches = entries.ready_chunks(MAX_APPLY_BATCH);
         while let Some(batch) = batches.next().await {
             let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
-            let apply_batch = move || {
-                let mut ledger = ledger.lock();
-                batch.into_iter().try_for_each(|entry| apply_entry(&mut ledger, &publisher, entry?))
-            };
+            let batch = batch.into_iter().collect::<io::Result<Vec<_>>>()?;
+            let apply_batch = move || apply_entries(&mut ledger.lock(), &publisher, batch);
             self.monitor.run_blocking(apply_batch).await?;
         }
         Ok(())
@@ -130,10 +153,10 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         self.log.sync_records().await?;
         let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
         let replace_ledger = move || {
-            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open(store)?);
-            new_ledger.view().store.make_current()?;
+            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open(PrefetchingStore::new(store))?);
+            new_ledger.view().store.tree.make_current()?;
             publisher.publish_state(&new_ledger, id, None);
-            std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.retire();
+            std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.tree.retire();
             Ok(())
         };
         self.monitor.run_blocking(replace_ledger).await

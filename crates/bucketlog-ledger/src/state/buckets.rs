@@ -7,7 +7,7 @@ use bucketlog_proof::{
 
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, Audience, BucketEntry, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
+    ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
     VerifiedBucketRequest, VerifiedSubmission, View, split_error,
 };
 
@@ -109,5 +109,19 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_bucket(&self, bucket: &BucketId) -> Result<Option<BucketEntry>, StoreError> {
         Ok(BUCKETS.get(self.store, bucket)?.map(|row| row.to_entry(*bucket)))
+    }
+}
+
+/// Lists the store keys of the bucket rows that `command` reads.
+pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
+    match command {
+        Command::CreateBuckets(requests) => {
+            let buckets = requests.iter().flatten().map(|item| BucketId::derive(&item.owner, item.bucket_index));
+            buckets.map(|bucket| BUCKETS.encode_key(&bucket)).collect()
+        }
+        Command::SubmitRounds { submissions, .. } => {
+            submissions.iter().map(|submission| BUCKETS.encode_key(&submission.value.bucket)).collect()
+        }
+        _ => Vec::new(),
     }
 }

@@ -18,6 +18,7 @@ use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::{Frontier, ProviderId};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
+pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
 pub use self::history::{AppendedRecord, Audience};

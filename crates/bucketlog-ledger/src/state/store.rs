@@ -110,7 +110,7 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         })
     }
 
-    fn encode_key(&self, key: &K) -> Vec<u8> {
+    pub fn encode_key(&self, key: &K) -> Vec<u8> {
         encode(&(self.0 as u8, key))
     }
 

@@ -9,6 +9,7 @@
 
 mod files;
 pub mod log;
+pub mod prefetch;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,8 @@ use tokio::sync::mpsc;
 
 use self::files::{allow_missing, sync_directory};
 use self::log::Log;
-use self::tree::{TreeDirectory, TreeStore};
+use self::prefetch::PrefetchingStore;
+use self::tree::TreeDirectory;
 use crate::raft::types::LogId;
 use crate::state::{Ledger, StoreError};
 
@@ -85,7 +87,7 @@ impl Monitor {
 pub struct Storage {
     pub log: Log,
     pub trees: TreeDirectory,
-    pub ledger: Ledger<TreeStore>,
+    pub ledger: Ledger<PrefetchingStore>,
     pub applied_id: LogId,
     /// False if the files are new, were copied, or belong to a node that had not caught up yet.
     pub is_original: bool,
@@ -113,7 +115,14 @@ impl Storage {
         }
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
-        Ok(Self { log, trees, ledger: Ledger::open(store)?, applied_id, is_original, is_replacing_corrupt_data })
+        Ok(Self {
+            log,
+            trees,
+            ledger: Ledger::open(PrefetchingStore::new(store))?,
+            applied_id,
+            is_original,
+            is_replacing_corrupt_data,
+        })
     }
 }
 

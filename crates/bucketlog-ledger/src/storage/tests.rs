@@ -38,7 +38,7 @@ async fn append_entries(log: &mut Log, indexes: std::ops::RangeInclusive<u64>, i
 }
 
 fn flush_state(storage: &Storage, applied_index: u64) {
-    let store = storage.ledger.view().store;
+    let store = &storage.ledger.view().store.tree;
     store.put_applied_id(build_id(applied_index));
     store.seal_memtable();
     store.flush_memtables().unwrap();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, TIMEOUT, wait_until};
 use crate::fixtures::Parties;
 use crate::workload::read_feed;
 
@@ -133,7 +133,7 @@ async fn decide_rounds(cluster: &Cluster, round: u64, rate: u32, batch_size: u32
             latencies.lock().extend(count_delivery(&pending, &item.record));
             async {}
         }));
-        clients.push(client);
+        clients.push(client.with_timeout(TIMEOUT));
     }
     let (start, mut submissions) = (Instant::now(), JoinSet::new());
     for (index, (transaction, values)) in transactions.into_iter().enumerate() {
@@ -144,8 +144,7 @@ async fn decide_rounds(cluster: &Cluster, round: u64, rate: u32, batch_size: u32
         submissions.spawn(async move { client.submit(&transaction).await.unwrap() });
     }
     submissions.join_all().await;
-    crate::cluster::wait_until("the feeds deliver each decision", async || pending.lock().is_empty().then_some(()))
-        .await;
+    wait_until("the feeds deliver each decision", async || pending.lock().is_empty().then_some(())).await;
     let mut latencies = latencies.lock();
     latencies.sort_unstable();
     let [p50, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);

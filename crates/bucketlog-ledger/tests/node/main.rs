@@ -8,3 +8,7 @@ mod load;
 mod recovery;
 mod service;
 mod workload;
+
+/// The allocator of the `bucketlog` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
