@@ -1,0 +1,92 @@
+//! Failures that other systems have had with power, disks, clocks and overload.
+
+use bucketlog_proof::{Statement, SupportKind};
+use bucketlog_protocol::ShardConfig;
+use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
+use bucketlog_sim::packet::Node;
+
+use crate::script::*;
+
+fn count_receipts(script: &Script) -> usize {
+    let operations = script.clients.requests.iter().map(|request| &request.operation);
+    operations.filter(|operation| matches!(operation, Operation::Write(write) if !write.receipts.is_empty())).count()
+}
+
+#[test]
+fn power_loss_on_all_primaries_right_after_saved_loses_nothing() {
+    let mut script = Script::start_honest();
+    let bucket = script.bucket;
+    for sequence in 0..10 {
+        let write_index = script.start_write_at(A, false);
+        assert_eq!(script.wait_for_outcome(write_index), Outcome::Saved { sequence });
+        [X, A, B].into_iter().for_each(|provider| script.restart_provider(provider));
+        let read_index = script.start_read(0, bucket, true);
+        assert_eq!(script.wait_for_outcome(read_index), Outcome::Read { size: sequence + 1 });
+    }
+}
+
+#[test]
+fn follower_that_lost_power_pairs_with_a_lagging_primary_without_a_fork() {
+    let mut script = Script::start_honest();
+    script.providers[B].conditions.feed_lag_ms = 600_000;
+    script.drop_packets(|envelope| envelope.recipient == Node::Provider(B));
+    let first_index = script.start_write_at(X, false);
+    assert_eq!(script.wait_for_outcome(first_index), Outcome::Saved { sequence: 0 });
+    script.cut_power(X);
+    script.restart_provider(A);
+    script.heal_network();
+    let second_index = script.start_write_at(B, false);
+    assert_eq!(script.wait_for_outcome(second_index), Outcome::Saved { sequence: 1 });
+}
+
+#[test]
+fn followers_refuse_a_blob_with_a_flipped_bit() {
+    let mut script = Script::start_with_cheat();
+    let mut signed =
+        std::iter::repeat_with(|| script.create_entry()).find(|signed| !signed.entry.blob.is_empty()).unwrap();
+    let mut blob = signed.entry.blob.to_vec();
+    blob[0] ^= 1;
+    signed.entry.blob = blob.into();
+    let candidate = script.get_cheat().create_candidate(vec![signed]);
+    script.get_cheat().send_offer(A, &candidate, SupportKind::Vote);
+    script.run_for(EXCHANGE_US);
+    assert!(!script.has_signed(A, Statement::Vote(candidate.proposal.to_value())));
+}
+
+#[test]
+fn full_disks_stop_receipts_until_space_returns() {
+    let mut script = Script::start_honest();
+    script.providers.iter().for_each(|provider| provider.disk.0.borrow_mut().is_full = true);
+    let request_index = script.start_write_at(A, false);
+    script.run_for(10 * SECOND_US);
+    assert_eq!(count_receipts(&script), 0);
+    script.providers.iter().for_each(|provider| provider.disk.0.borrow_mut().is_full = false);
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Saved { sequence: 0 });
+}
+
+#[test]
+fn overload_refuses_writes_and_honors_every_receipt() {
+    let mut script = Script::start_with_config(ShardConfig { max_queued_entries: 16, ..ShardConfig::default() });
+    for _ in 0..60 {
+        script.start_write_at(A, true);
+    }
+    script.run_for(SECOND_US / 2);
+    let statistics = script.providers[A].process.as_ref().unwrap().shard.get_statistics();
+    assert!(statistics.refused_append_count >= 30, "{statistics:?}");
+    script.check_progress();
+    assert_eq!(script.get_history().entries.len(), 61);
+}
+
+#[test]
+fn clocks_that_are_an_hour_off_do_not_change_the_order() {
+    let mut script = Script::start_honest();
+    script.providers[A].conditions.clock_offset_ms = 3_600_000;
+    script.providers[B].conditions.clock_offset_ms = -3_600_000;
+    for sequence in 0..12 {
+        let entry = script.create_entry();
+        let clock_offset_ms = (sequence as i64 % 3 - 1) * 3_600_000;
+        let request_index = script.start_write(entry, WriteOptions { clock_offset_ms, ..WriteOptions::default() });
+        assert_eq!(script.wait_for_outcome(request_index), Outcome::Saved { sequence });
+        script.run_for(20 * SECOND_US);
+    }
+}

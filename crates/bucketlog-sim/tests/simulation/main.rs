@@ -1,0 +1,8 @@
+//! All tests of the simulator and the model, in one binary that `mutations/run.py` builds once per mutation.
+
+mod incidents;
+mod model;
+mod recovery;
+mod schedules;
+mod script;
+mod seeds;

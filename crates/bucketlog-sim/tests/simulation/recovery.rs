@@ -1,0 +1,194 @@
+//! One test for each rule of recovery from an old or empty disk. `X` cheats only where a test starts with a cheat.
+
+use bucketlog_proof::{Statement, SupportKind};
+use bucketlog_protocol::Message;
+use bucketlog_sim::adversary::Adversary;
+use bucketlog_sim::client::Outcome;
+use bucketlog_sim::disk::Image;
+use bucketlog_sim::packet::{Node, Packet};
+
+use crate::script::*;
+
+#[test]
+fn recovered_primary_supports_only_the_reported_value() {
+    let mut script = Script::start_with_cheat();
+    let decided = script.decide_directly_at(A);
+    script.drop_packets(is_honest_round_traffic);
+    script.lose_disk(A, Image::default());
+    assert!(script.run_recovery(A));
+    let rival = script.offer_rival(&[A]);
+    assert!(!script.submit_as_cheat(&rival));
+    script.check_progress();
+    assert_eq!(script.find_candidate(&decided), Some(0));
+}
+
+#[test]
+fn primary_does_not_vote_before_both_peers_report() {
+    let mut script = Script::start_with_cheat();
+    script.decide_directly_at(A);
+    script.lose_disk(A, Image::default());
+    let is_recovered = script.run_recovery(A);
+    let rival = script.offer_rival(&[A]);
+    assert!(!script.submit_as_cheat(&rival));
+    assert!(!is_recovered);
+}
+
+#[test]
+fn peer_does_not_report_before_its_feed_has_the_incarnation() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_honest_round_traffic);
+    let forgotten = script.offer_rival(&[A]);
+    script.providers[B].conditions.feed_lag_ms = 600_000;
+    script.lose_disk(A, Image::default());
+    let is_recovered = script.run_recovery(A);
+
+    // B still accepts A's forgotten vote.
+    let rival = script.offer_rival(&[A]);
+    script.get_cheat().send_offer(B, &forgotten, SupportKind::Vote);
+    script.run_for(EXCHANGE_US);
+    script.get_cheat().send_commit(B, &forgotten);
+    assert!(!script.submit_as_cheat(&rival));
+    assert!(!is_recovered);
+
+    script.providers[B].conditions.feed_lag_ms = 0;
+    assert!(script.run_recovery(A));
+    script.check_progress();
+    assert_eq!(script.find_candidate(&forgotten), Some(0));
+}
+
+#[test]
+fn primary_does_not_vote_before_its_feed_has_its_incarnation() {
+    let mut script = Script::start_honest();
+    script.run_for(2 * SECOND_US);
+    let backup = script.providers[A].create_backup();
+    script.providers[A].conditions.feed_lag_ms = 600_000;
+    script.lose_disk(A, backup);
+    assert!(!script.run_recovery(A));
+    script.providers[A].conditions.feed_lag_ms = 0;
+    assert!(script.run_recovery(A));
+}
+
+#[test]
+fn primary_copies_the_reported_checkpoint_before_it_votes() {
+    let mut script = Script::start_with_cheat();
+    script.save_entry_at(B);
+    script.decide_directly_at(A);
+    script
+        .drop_packets(|envelope| is_honest_round_traffic(envelope) || matches!(envelope.packet, Packet::Fetch { .. }));
+    script.lose_disk(A, Image::default());
+    let is_recovered_early = script.run_recovery(A);
+
+    script.drop_packets(is_honest_round_traffic);
+    script.run_for(5 * SECOND_US);
+    assert!(script.run_recovery(A));
+    let rival = script.offer_rival(&[A]);
+    assert!(!script.submit_as_cheat(&rival));
+    assert!(!is_recovered_early);
+}
+
+#[test]
+fn primaries_do_not_vote_again_in_a_round_that_a_forgotten_vote_decided() {
+    let mut script = Script::start_with_cheat();
+    let decided = script.offer_rival(&[A]);
+    script.cut_power(A);
+    assert!(script.submit_as_cheat(&decided));
+    script.lose_disk(A, Image::default());
+    assert!(script.run_recovery(A));
+
+    let entry = script.create_entry();
+    let rival = script.get_cheat().create_candidate(vec![entry]);
+    for recipient in [A, B] {
+        script.get_cheat().send_offer(recipient, &rival, SupportKind::Vote);
+    }
+    script.run_for(EXCHANGE_US);
+    script.get_cheat().send_commit(A, &rival);
+    script.run_for(EXCHANGE_US);
+    assert!(!script.has_signed(A, Statement::Vote(rival.proposal.to_value())));
+}
+
+#[test]
+fn empty_provider_is_not_taken_for_an_empty_bucket() {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    script.cut_power(B);
+    script.lose_disk(A, Image::default());
+    script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Default::default() });
+    script.run_for(SECOND_US);
+
+    let bucket = script.bucket;
+    let request_index = script.start_read(0, bucket, true);
+    let reply = Packet::ReadReply { request_id: request_index as u64, result: Ok(None) };
+    script.get_cheat().send_packet(Node::Client(0), reply);
+    script.run_for(SECOND_US / 2);
+    assert_eq!(script.get_outcome(request_index), None);
+
+    script.power_on(B);
+    assert!(script.run_recovery(A));
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Read { size: 1 });
+}
+
+#[test]
+fn three_empty_disks_do_not_start_a_second_history() {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    [X, A, B].into_iter().for_each(|provider| script.lose_disk(provider, Image::default()));
+    let request_index = script.start_write_at(A, false);
+    script.run_for(10 * SECOND_US);
+    assert_eq!(script.get_outcome(request_index), None);
+}
+
+#[test]
+fn three_disk_losses_within_one_round_do_not_start_a_second_history() {
+    let mut script = Script::start_honest();
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Peer(Message::Commit(_))));
+    let decided = script.propose_at(A);
+    assert_eq!(script.find_candidate(&decided), Some(0));
+    script.drop_packets(is_round_traffic);
+    for provider in [A, B] {
+        script.lose_disk(provider, Image::default());
+        assert!(script.run_recovery(provider));
+    }
+    script.run_for(2 * SECOND_US);
+    script.lose_disk(X, Image::default());
+    script.heal_network();
+    let request_index = script.start_write_at(X, false);
+    script.run_for(10 * SECOND_US);
+    assert_eq!(script.get_outcome(request_index), None);
+}
+
+#[test]
+fn two_restored_backups_do_not_block_the_third_primary() {
+    let mut script = Script::start_honest();
+    script.drop_packets(|envelope| is_round_traffic(envelope) && !is_between_honest(envelope));
+    script.propose_at(A);
+    let surviving = script.propose_at(X);
+    for provider in [A, B] {
+        let backup = script.providers[provider].create_backup();
+        script.lose_disk(provider, backup);
+    }
+    // Each of the two gets the other's report before it can finish.
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(X));
+    assert!(!script.run_recovery(A));
+    script.drop_packets(|envelope| {
+        envelope.sender == Node::Provider(X) && !matches!(envelope.packet, Packet::Peer(Message::Report(_)))
+    });
+    assert!(script.run_recovery(A) && script.run_recovery(B));
+    script.check_progress();
+    assert_eq!(script.find_candidate(&surviving), Some(0));
+}
+
+#[test]
+fn undetected_backup_does_not_fork() {
+    let mut script = Script::start_honest();
+    script.run_for(2 * SECOND_US);
+    let backup = script.providers[A].create_backup();
+    script.save_entry_at(A);
+    script.replace_disk(A, backup, false);
+    script.power_on(A);
+    script.run_for(SECOND_US / 2);
+    script.drop_packets(is_round_traffic);
+    let rival = script.propose_at(A);
+    assert_eq!(rival.proposal.round, 1);
+    script.check_progress();
+    assert_eq!(script.find_candidate(&rival), Some(1));
+}

@@ -1,0 +1,212 @@
+//! Schedules in which the primary `X` cheats, and `A` and `B` are honest.
+
+use bucketlog_proof::{Canonical, ProviderStatus, RoundValue, Statement, SupportKind};
+use bucketlog_protocol::Message;
+use bucketlog_sim::PROGRESS_TIMEOUT_US;
+use bucketlog_sim::adversary::Adversary;
+use bucketlog_sim::client::Outcome;
+use bucketlog_sim::disk::Image;
+use bucketlog_sim::packet::{Node, Packet};
+
+use crate::script::*;
+
+#[test]
+fn equivocation_across_a_partition_decides_one_value() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_between_honest);
+    let offers = [A, B].map(|recipient| (recipient, script.offer_rival(&[recipient])));
+    for (recipient, candidate) in &offers {
+        assert!(script.has_signed(*recipient, Statement::Vote(candidate.proposal.to_value())));
+        let checkpoint = script.get_cheat().compute_checkpoint(candidate);
+        script.get_cheat().send_commit(*recipient, candidate);
+        script.get_cheat().send_cosignature(*recipient, checkpoint);
+    }
+    script.run_for(EXCHANGE_US);
+    assert!(script.get_history().checkpoints.is_empty());
+
+    let [(_, first), (_, second)] = &offers;
+    assert!(script.submit_as_cheat(first));
+    assert!(!script.submit_as_cheat(second));
+    script.run_for(5 * SECOND_US);
+    script.check_progress();
+    assert_eq!((script.find_candidate(first), script.find_candidate(second)), (Some(0), None));
+}
+
+#[test]
+fn two_proposers_restart_while_the_cheat_withholds_its_vote() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_between_honest);
+    let candidates = [A, B].map(|proposer| script.propose_at(proposer));
+    script.restart_provider(A);
+    script.restart_provider(B);
+    script.check_progress();
+    assert!(candidates.iter().all(|candidate| script.find_candidate(candidate).is_some()));
+    let providers = script.providers[A].create_backup().providers;
+    assert_eq!(providers[&script.env.topology.get_provider_id(X)].status, ProviderStatus::Active);
+}
+
+#[test]
+fn yielded_blobs_survive_a_restart_when_the_cheat_withholds_them() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_honest_round_traffic);
+    let own = script.propose_at(A);
+    let rival = script.offer_rival(&[A]);
+    assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
+    script.cut_power(A);
+    assert!(script.submit_as_cheat(&rival));
+    script.power_on(A);
+    script.check_progress();
+    assert_eq!(script.find_candidate(&rival), Some(0));
+    assert!(script.find_candidate(&own).is_some());
+}
+
+#[test]
+fn replayed_submission_does_not_reopen_the_current_round() {
+    let mut script = Script::start_with_cheat();
+    let earlier = script.offer_rival(&[A, B]);
+    assert!(script.submit_as_cheat(&earlier));
+    script.run_for(2 * SECOND_US);
+
+    script.drop_packets(is_honest_submission);
+    let current = script.propose_at(A);
+    script.drop_packets(is_honest_round_traffic);
+    let rival = script.offer_rival(&[A]);
+    assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
+    assert!(script.submit_as_cheat(&current));
+
+    assert!(!script.submit_as_cheat(&earlier));
+    assert!(!script.submit_as_cheat(&rival));
+    let mut other_epoch = rival.clone();
+    other_epoch.proposal.epoch += 1;
+    script.get_cheat().send_offer(A, &other_epoch, SupportKind::Vote);
+    assert!(!script.submit_as_cheat(&other_epoch));
+    assert_eq!(script.get_decision(), Some(current.proposal.to_value()));
+    script.check_progress();
+    assert_eq!((script.find_candidate(&current), script.find_candidate(&rival)), (Some(1), None));
+}
+
+#[test]
+fn proposer_remembers_its_cosignature_across_a_restart() {
+    let mut script = Script::start_with_cheat();
+    let decided = script.decide_directly_at(A);
+    script.restart_provider(A);
+    script.run_for(SECOND_US);
+    let rival = script.offer_rival(&[A, B]);
+    assert!(!script.submit_as_cheat(&rival));
+    script.check_progress();
+    assert_eq!(script.find_candidate(&decided), Some(0));
+}
+
+#[test]
+fn ledger_refuses_a_proposal_from_before_a_disk_loss() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_between_honest);
+    let forgotten = script.propose_at(A);
+    script.lose_disk(A, Image::default());
+    script.run_for(EXCHANGE_US);
+    script.heal_network();
+    assert!(script.run_recovery(A));
+
+    let decided = script.decide_directly_at(B);
+    assert_eq!(decided.proposal.round, forgotten.proposal.round);
+    assert!(!script.submit_as_cheat(&forgotten));
+    script.get_cheat().send_offer(B, &forgotten, SupportKind::Vote);
+    script.check_progress();
+    assert_eq!((script.find_candidate(&decided), script.find_candidate(&forgotten)), (Some(0), None));
+}
+
+/// The cheat's next proposal is always waiting when a round ends, because only its co-signature ends a round.
+#[test]
+fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_honest_round_traffic);
+    let acknowledged = script.propose_at(A);
+    let mut rival = script.offer_rival(&[A, B]);
+    assert!(script.submit_as_cheat(&rival));
+
+    let mut forward_count = 0;
+    script.drop_packets(move |envelope| match envelope.packet {
+        Packet::Peer(Message::Cosign { .. }) => is_between_honest(envelope),
+        // The first attempt to enlist B is lost too.
+        Packet::Peer(Message::Forward { .. }) if is_between_honest(envelope) => {
+            forward_count += 1;
+            forward_count == 1
+        }
+        _ => false,
+    });
+    let deadline_us = script.env.now_us + PROGRESS_TIMEOUT_US / 2;
+    while script.find_candidate(&acknowledged).is_none() {
+        assert!(script.env.now_us < deadline_us, "the entry is still censored after round {}", rival.proposal.round);
+        if script.get_decision() == Some(rival.proposal.to_value()) && script.find_candidate(&rival).is_some() {
+            let checkpoint = script.get_cheat().compute_checkpoint(&rival);
+            rival = script.offer_rival(&[A, B]);
+            assert_eq!(rival.proposal.parent, checkpoint.digest());
+            [A, B].into_iter().for_each(|recipient| script.get_cheat().send_cosignature(recipient, checkpoint));
+        }
+        [A, B].into_iter().for_each(|recipient| script.get_cheat().send_offer(recipient, &rival, SupportKind::Vote));
+        script.run_for(4 * EXCHANGE_US);
+        script.submit_as_cheat(&rival);
+    }
+    assert!(script.find_candidate(&acknowledged) > Some(5), "the cheat did not lead");
+    script.check_progress();
+}
+
+#[test]
+fn fresh_read_skips_a_cheat_that_claims_a_pending_round_forever() {
+    let mut script = Script::start_with_cheat();
+    script.save_entry_at(A);
+    let entry = script.create_entry();
+    let mut pending = script.get_cheat().create_candidate(vec![entry]);
+    pending.proposal.round += 1;
+    for recipient in [A, B] {
+        script.get_cheat().send_offer(recipient, &pending, SupportKind::Vote);
+        let value = RoundValue { round: 2, ..pending.proposal.to_value() };
+        script.get_cheat().send_support(recipient, value, SupportKind::Vote);
+    }
+    script.run_for(EXCHANGE_US);
+    let bucket = script.bucket;
+    let request_index = script.start_read(0, bucket, true);
+    script.run_for(EXCHANGE_US);
+    assert_eq!(script.get_outcome(request_index), Some(Outcome::Read { size: 1 }));
+}
+
+/// Saves a second entry whose checkpoint `B` lacks, and reads from `B` and a cheat that replays the first checkpoint.
+fn read_with_replayed_answer(has_voted: bool) {
+    let mut script = Script::start_honest();
+    script.adversary = Some(Adversary { index: X, censored_client: Some(1), ..Adversary::default() });
+    script.save_entry_at(A);
+    let bucket = script.bucket;
+    let old_checkpoint = script.env.transcript.get_traffic(&bucket).checkpoints[0].clone();
+
+    script.providers[B].conditions.feed_lag_ms = 600_000;
+    script.drop_packets(move |envelope| {
+        let is_delivered = match envelope.packet {
+            Packet::Peer(Message::Propose(_)) => has_voted,
+            Packet::Read { .. } => true,
+            _ => false,
+        };
+        (envelope.recipient == Node::Provider(B) && !is_delivered)
+            || (envelope.sender, envelope.recipient) == (Node::Provider(A), Node::Client(1))
+    });
+    let write_index = script.start_write_at(A, false);
+    assert_eq!(script.wait_for_outcome(write_index), Outcome::Saved { sequence: 1 });
+    assert_eq!(script.get_decision().is_none(), has_voted);
+
+    let read_index = script.start_read(1, bucket, true);
+    let reply = Packet::ReadReply { request_id: read_index as u64, result: Ok(Some(old_checkpoint)) };
+    script.get_cheat().send_packet(Node::Client(1), reply);
+    script.run_for(SECOND_US / 2);
+    assert_eq!(script.get_outcome(read_index), None);
+    script.heal_network();
+    assert_eq!(script.wait_for_outcome(read_index), Outcome::Read { size: 2 });
+}
+
+#[test]
+fn replayed_answer_does_not_hide_a_round_that_the_ledger_decided() {
+    read_with_replayed_answer(false);
+}
+
+#[test]
+fn replayed_answer_does_not_hide_a_round_that_was_decided_directly() {
+    read_with_replayed_answer(true);
+}
