@@ -28,6 +28,8 @@ pub(crate) struct Usage {
     pub queued_bytes: usize,
     /// Blob bytes of candidates that came from peers.
     pub candidate_bytes: usize,
+    /// Bytes of unverified offers for rounds that this primary cannot join yet.
+    pub early_offer_bytes: usize,
     pub catch_up_count: usize,
 }
 
@@ -37,6 +39,7 @@ impl Usage {
         self.queued_entries = self.queued_entries + new.queued_entries - old.queued_entries;
         self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
         self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
+        self.early_offer_bytes = self.early_offer_bytes + new.early_offer_bytes - old.early_offer_bytes;
         self.catch_up_count = self.catch_up_count + new.catch_up_count - old.catch_up_count;
     }
 }

@@ -65,6 +65,16 @@ pub struct Offer {
     pub third_vote: Option<StatementSignature>,
 }
 
+impl Offer {
+    /// Returns about how much memory the entries take.
+    pub(crate) fn count_bytes(&self) -> usize {
+        let count_entry_bytes = |signed: &SignedEntry| {
+            size_of_val(signed) + signed.entry.blob.len() + size_of_val(&signed.signature.inclusion.path[..])
+        };
+        self.entries.iter().map(count_entry_bytes).sum()
+    }
+}
+
 impl Message {
     pub fn bucket(&self) -> BucketId {
         match self {

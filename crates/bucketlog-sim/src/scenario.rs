@@ -14,6 +14,8 @@ use crate::random::Random;
 use crate::topology::Topology;
 
 pub(crate) const CLIENT_COUNT: usize = 3;
+/// The time that a provider gets to recover its disk while a peer cheats.
+const RECOVERY_US: u64 = 5_000_000;
 
 /// What happened in a run that passed. Equal seeds give equal summaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,19 +159,24 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     injector.repair_all_faults(cluster);
     let topology = cluster.env.topology.clone();
     let adversary_index = cluster.adversary.as_ref().map(|adversary| adversary.index);
-    let faulty_providers = injector.list_faulty_providers(cluster);
+    let mut faulty_providers = injector.list_faulty_providers(cluster);
     let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4) && faulty_providers.len() < 2;
     if is_provider_lost {
         let any_provider = cluster.env.random.draw_index(cluster.providers.len());
         cluster.cut_power(faulty_providers.first().copied().unwrap_or(any_provider));
     }
-    // A cheating primary and one that lost its disk are two faults, under which only safety is promised.
-    let has_two_faults =
-        |members: [usize; 3]| injector.has_lost_disk() && adversary_index.is_some_and(|index| members.contains(&index));
+    cluster.env.trace_event(|| "faults end".into());
+    // A cheating primary and one that has not recovered are two faults, under which only safety is promised.
+    if adversary_index.is_some() && !faulty_providers.is_empty() {
+        cluster.run_for(RECOVERY_US);
+        faulty_providers = injector.list_faulty_providers(cluster);
+    }
+    let has_two_faults = |members: [usize; 3]| {
+        members.iter().any(|index| faulty_providers.contains(index))
+            && adversary_index.is_some_and(|index| members.contains(&index))
+    };
     let layouts = topology.buckets.iter().filter(|layout| !has_two_faults(layout.members));
     let buckets: Vec<BucketId> = layouts.map(|layout| layout.id).collect();
-    cluster.env.trace_event(|| "faults end".into());
-    cluster.run_for(if buckets.len() < topology.buckets.len() { 5_000_000 } else { 0 });
     cluster.check_progress(&buckets);
     if adversary_index.is_none() && !is_provider_lost {
         cluster.check_quiescence();

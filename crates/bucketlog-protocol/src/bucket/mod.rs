@@ -111,6 +111,7 @@ impl Bucket {
                 .filter(|candidate| candidate.sender_index != self.own_index)
                 .map(|candidate| (candidate.checkpoint.byte_count - self.checkpoint.byte_count) as usize)
                 .sum(),
+            early_offer_bytes: self.early_offers.iter().map(|(_, offer)| offer.count_bytes()).sum(),
             catch_up_count: self.catch_up.iter().count(),
         }
     }

@@ -33,8 +33,7 @@ impl Bucket {
             return Ok(self.send_checkpoint(context, sender_index)?);
         }
         if value.round > self.get_next_round() || !self.can_join_round(context) {
-            self.early_offers.retain(|(index, _)| *index != sender_index);
-            self.early_offers.push((sender_index, offer));
+            self.hold_early_offer(context, sender_index, offer);
             return Ok(());
         }
         let known_index = self.round.as_ref().and_then(|round| round.find_candidate(&value));
@@ -126,6 +125,17 @@ impl Bucket {
         let held_count = round.candidates.iter().filter(|candidate| candidate.sender_index == sender_index).count();
         check_limit("candidates from one peer", held_count + 1, MAX_CANDIDATES_PER_SENDER)?;
         Ok(true)
+    }
+
+    /// Keeps `offer` until this primary can join its round, unless too many bytes wait so. Its sender repeats it.
+    fn hold_early_offer(&mut self, context: &Context<impl Storage>, sender_index: usize, offer: Offer) {
+        // A busy bucket's next offer often precedes this primary's co-signature. A cheat must not crowd that one out.
+        let is_expected = offer.proposal.round == self.get_next_round() + 1
+            && self.round.as_ref().is_some_and(|round| round.decided_index.is_some());
+        self.early_offers.retain(|(index, _)| *index != sender_index);
+        if is_expected || context.usage.early_offer_bytes + offer.count_bytes() <= context.config.max_queued_bytes {
+            self.early_offers.push((sender_index, offer));
+        }
     }
 
     /// Handles the offers that were held back, once their round is this primary's next.

@@ -1,7 +1,7 @@
 //! Schedules in which the primary `X` cheats, and `A` and `B` are honest.
 
 use bucketlog_proof::{Canonical, ProviderStatus, RoundValue, Statement, SupportKind};
-use bucketlog_protocol::Message;
+use bucketlog_protocol::{Message, ShardConfig};
 use bucketlog_sim::PROGRESS_TIMEOUT_US;
 use bucketlog_sim::adversary::Adversary;
 use bucketlog_sim::client::Outcome;
@@ -168,6 +168,22 @@ fn fresh_read_skips_a_cheat_that_claims_a_pending_round_forever() {
     let request_index = script.start_read(0, bucket, true);
     script.run_for(EXCHANGE_US);
     assert_eq!(script.get_outcome(request_index), Some(Outcome::Read { size: 1 }));
+}
+
+#[test]
+fn offers_for_later_rounds_are_held_only_up_to_the_byte_limit() {
+    for (entry_count, is_held) in [(1, true), (20, false)] {
+        let mut script = Script::start_with_config(ShardConfig { max_queued_bytes: 2000, ..ShardConfig::default() });
+        script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Adversary::default() });
+        let entries = (0..entry_count).map(|_| script.create_entry()).collect();
+        let mut early = script.get_cheat().create_candidate(entries);
+        early.proposal.round += 1;
+        script.get_cheat().send_offer(A, &early, SupportKind::Vote);
+        script.run_for(EXCHANGE_US);
+        // A held offer makes the primary look for the rounds before it.
+        let statistics = script.providers[A].process.as_ref().unwrap().shard.get_statistics();
+        assert_eq!(statistics.lagging_bucket_count, usize::from(is_held));
+    }
 }
 
 /// Saves a second entry whose checkpoint `B` lacks, and reads from `B` and a cheat that replays the first checkpoint.
