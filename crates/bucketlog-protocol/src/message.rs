@@ -26,6 +26,8 @@ pub enum Message {
     Recover { bucket: BucketId, incarnation: u32 },
     /// The answer to `Recover`. The sender refuses earlier incarnations from now on.
     Report(Report),
+    /// The ledger decided a value that the sender lacks. The answer is `Propose`, or `Checkpoint` after the round.
+    Request(RoundValue),
 }
 
 /// What a follower needs in order to co-sign without the ledger.
@@ -79,7 +81,7 @@ impl Message {
     pub fn bucket(&self) -> BucketId {
         match self {
             Self::Propose(offer) => offer.proposal.bucket,
-            Self::Support { value, .. } | Self::Commit(Commit { value, .. }) => value.bucket,
+            Self::Support { value, .. } | Self::Commit(Commit { value, .. }) | Self::Request(value) => value.bucket,
             Self::Cosign { checkpoint, .. } => checkpoint.bucket,
             Self::Checkpoint(signed) => signed.checkpoint.bucket,
             Self::Forward { bucket, .. } | Self::Recover { bucket, .. } | Self::Report(Report { bucket, .. }) => {

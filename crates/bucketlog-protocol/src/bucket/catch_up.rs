@@ -1,13 +1,13 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
-use bucketlog_proof::ProviderId;
+use bucketlog_proof::{ProviderId, RoundValue};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
 use crate::ballot::get_third_index;
 use crate::context::{Context, HandlerError};
 use crate::message::Report;
-use crate::{Message, Output, Storage};
+use crate::{Message, Output, Storage, StorageError};
 
 /// A fetch is given up for the other peer after this many retry intervals.
 const FETCH_INTERVAL_COUNT: u64 = 4;
@@ -50,7 +50,26 @@ impl Bucket {
             if let Some(target) = &self.target {
                 context.send_message(peer, Message::Checkpoint((**target).clone()), true);
             }
+            // If a cheat withholds its co-signature, no checkpoint exists until this primary has the entries.
+            if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
+                context.send_message(peer, Message::Request(value), true);
+            }
         }
+    }
+
+    pub(super) fn handle_request(
+        &self,
+        context: &mut Context<impl Storage>,
+        sender_index: usize,
+        value: RoundValue,
+    ) -> Result<(), StorageError> {
+        if value.round < self.get_next_round() {
+            return self.send_checkpoint(context, sender_index);
+        }
+        if let Some(index) = self.round.as_ref().and_then(|round| round.find_candidate(&value)) {
+            self.send_offer(context, index, sender_index);
+        }
+        Ok(())
     }
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) {

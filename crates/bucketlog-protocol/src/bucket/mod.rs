@@ -68,6 +68,7 @@ impl Bucket {
             Message::Checkpoint(signed) => self.handle_checkpoint(context, signed),
             Message::Forward { entries, .. } => Ok(self.handle_forward(context, entries)?),
             Message::Recover { incarnation, .. } => Ok(self.handle_recover(context, sender_index, incarnation)?),
+            Message::Request(value) => Ok(self.handle_request(context, sender_index, value)?),
             Message::Report(report) => self.handle_report(context, sender_index, report),
         }
     }

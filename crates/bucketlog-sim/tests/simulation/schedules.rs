@@ -33,6 +33,16 @@ fn equivocation_across_a_partition_decides_one_value() {
 }
 
 #[test]
+fn equivocation_costs_no_retry_interval_after_the_decision() {
+    let mut script = Script::start_with_cheat();
+    let winner = script.offer_rival(&[A]);
+    script.offer_rival(&[B]);
+    assert!(script.submit_as_cheat(&winner));
+    script.run_for(EXCHANGE_US);
+    assert!([A, B].iter().all(|index| script.providers[*index].disk.0.borrow().current.get_round(&script.bucket) == 1));
+}
+
+#[test]
 fn two_proposers_restart_while_the_cheat_withholds_its_vote() {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_between_honest);
