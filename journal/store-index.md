@@ -41,8 +41,9 @@ proof in it takes 237 µs. Many deep buckets with a cold cache have not been mea
 
 ## Locks
 
-The first version had one lock over all memtables, on the guess that it was held for about 1 µs. Hashing and cache
-misses under it took several times that, and four shards were slower than one. For `--shards 4 --buckets 100000
+The first version had one lock over all memtables, on the guess that it was held for about 1 µs. The profile of four
+shards was dominated by context switches, and they were slower than one.
+For `--shards 4 --buckets 100000
 --writes 400000 --pipelined`, alternating runs:
 
 | Variant | Writes/s | µs per write |

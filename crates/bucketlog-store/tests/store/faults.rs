@@ -37,10 +37,10 @@ fn index_is_never_durable_ahead_of_the_journal() {
     // The backpressure shows that a flush has started, and that it cannot complete.
     wait_until(|| {
         bucket.save(&mut store, &[10; 20]);
+        assert_eq!(store.get_statistics().index_bytes, 0);
         !store.has_capacity()
     });
     bucket.verify(&store).unwrap();
-    assert_eq!(store.get_statistics().index_bytes, 0);
     disk.lock_faults().remaining_sync_count = Some(0);
     disk.lock_faults().is_sync_blocked = false;
     store.close();
