@@ -30,6 +30,7 @@ static RELAY: OnceLock<Relay> = OnceLock::new();
 struct Relay {
     runtime: Handle,
     public_port: u16,
+    public_listener: OnceLock<SocketAddrV4>,
     /// The local listener that stands in for each peer.
     peer_listeners: Mutex<BTreeMap<SocketAddrV4, SocketAddrV4>>,
 }
@@ -43,7 +44,12 @@ enum Direction {
 /// Starts relaying the connections to `public_port` and all connections that this process opens.
 pub fn start_relay(public_port: u16) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    RELAY.get_or_init(|| Relay { runtime: runtime.handle().clone(), public_port, peer_listeners: Mutex::default() });
+    RELAY.get_or_init(|| Relay {
+        runtime: runtime.handle().clone(),
+        public_port,
+        public_listener: OnceLock::new(),
+        peer_listeners: Mutex::default(),
+    });
     let run_relay = move || run_bypassed(|| runtime.block_on(std::future::pending::<()>()));
     std::thread::Builder::new().name("fault-relay".into()).spawn(run_relay).map(drop)
 }
@@ -53,7 +59,10 @@ pub fn translate_listen_address(address: SocketAddrV4) -> Option<SocketAddrV4> {
     let relay = RELAY.get().filter(|relay| relay.public_port == address.port())?;
     // The same port is free on every other loopback address.
     let private_address = SocketAddrV4::new(Ipv4Addr::new(127, 0, 0, 2), address.port());
-    exit_on_error(relay.start_listener(address, private_address, Direction::Inbound));
+    // A provider binds its address again when it restarts within its process.
+    relay
+        .public_listener
+        .get_or_init(|| exit_on_error(relay.start_listener(address, private_address, Direction::Inbound)));
     Some(private_address)
 }
 

@@ -23,6 +23,11 @@ fn writes_are_saved_through_two_way_and_one_way_partitions() {
 }
 
 #[test]
+fn provider_recovers_from_an_old_disk_behind_a_slow_link() {
+    run_with_faults("500,delay,provider-0,20 1000,snapshot_disk,provider-0 3000,restore_disk,provider-0");
+}
+
+#[test]
 fn delay_on_every_primary_delays_writes() {
     let report = run_with_faults(&list_role_rows(0, "delay", "provider", "50"));
     assert!(report["saved_p50_ms"].as_f64().unwrap() >= 100.0, "{report}");
