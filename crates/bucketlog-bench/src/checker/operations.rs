@@ -27,7 +27,7 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
             Outcome::Ok => {
                 sequence < size
                     && saved_hashes.get(sequence).is_none_or(|hash| **hash == operation.blob_hash)
-                    && (*kind != OperationKind::ReadFresh || sequence + 1 == *size)
+                    && (matches!(kind, OperationKind::Append | OperationKind::ReadRandom) || sequence + 1 == *size)
             }
             Outcome::Empty => *size == 0,
             Outcome::Failed => false,
@@ -80,13 +80,12 @@ fn check_read_order(operations: &[Operation], violations: &mut Violations) {
             *device_size = earlier.size.max(*device_size);
         }
         let Operation { kind, sequence, size, start_us, device, .. } = *operation;
-        let device_size = *device_sizes.get(&device).unwrap_or(&0);
         let (violation, actual, minimum) = match kind {
             OperationKind::Append => (ViolationKind::Fork, sequence, bucket_size),
             OperationKind::ReadFresh => (ViolationKind::StaleRead, size, bucket_size),
-            // The entry was the last when the read chose it, and its checkpoint may be a later one.
-            OperationKind::ReadLatest => (ViolationKind::StaleRead, size.min(sequence + 1), device_size),
-            OperationKind::ReadRandom => (ViolationKind::StaleRead, size, device_size),
+            OperationKind::ReadLatest | OperationKind::ReadRandom => {
+                (ViolationKind::StaleRead, size, *device_sizes.get(&device).unwrap_or(&0))
+            }
         };
         if actual < minimum {
             let description = format!(

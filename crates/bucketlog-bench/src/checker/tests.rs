@@ -195,14 +195,6 @@ fn read_must_reflect_only_its_own_device() {
 }
 
 #[test]
-fn read_of_the_last_entry_must_not_return_one_before_the_last_that_its_device_saw() {
-    assert_eq!(
-        list_violations(|history| history.operations[READ_RANDOM].kind = OperationKind::ReadLatest),
-        [StaleRead]
-    );
-}
-
-#[test]
 fn wrong_blob_or_failed_verification_is_a_wrong_answer() {
     assert_eq!(list_violations(|history| history.operations[READ_RANDOM].blob_hash[0] ^= 1), [WrongAnswer]);
     assert_eq!(list_violations(|history| history.operations[READ_RANDOM].outcome = Outcome::Failed), [WrongAnswer]);
