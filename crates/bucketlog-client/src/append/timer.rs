@@ -13,8 +13,10 @@ use crate::client::Shared;
 use crate::provider::{Fault, Health};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(15);
-/// The pause after a tick is at least this many times its duration, which bounds the timer's share of a core.
-const MIN_IDLE_RATIO: u32 = 10;
+/// The pause after a tick is this many times its duration, which limits the timer's share of a core.
+const IDLE_RATIO: u32 = 10;
+/// Caps that pause, because no retry, failover or deadline fires during it.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The upload rate that is assumed while nothing is known about the other primaries.
 const ASSUMED_UPLOAD_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -28,7 +30,7 @@ pub(super) async fn run_timer(shared: Arc<Shared>) {
             }
             let now = Instant::now();
             handle_tick(&shared, now);
-            sleep(TICK_INTERVAL.max(MIN_IDLE_RATIO * now.elapsed())).await;
+            sleep((IDLE_RATIO * now.elapsed()).clamp(TICK_INTERVAL, MAX_TICK_INTERVAL)).await;
         }
     };
     shared.shutdown.run_until_cancelled(run_ticks).await;
