@@ -45,6 +45,8 @@ pub struct Operation {
     /// The scheduled time, from which latency counts. The client was called no earlier.
     pub start_us: u64,
     pub end_us: u64,
+    /// The time from `start_us` until the generator had signed an append and called the client.
+    pub submit_latency_us: u32,
     /// The time from `start_us` to the first verified receipt.
     pub receipt_latency_us: Option<u32>,
     pub blob_length: u32,
@@ -66,6 +68,7 @@ impl Operation {
             device,
             start_us,
             end_us: start_us,
+            submit_latency_us: 0,
             receipt_latency_us: None,
             blob_length: 0,
             blob_hash: [0; 32],

@@ -51,6 +51,8 @@ pub struct Latencies {
     pub saved_p99_ms: f64,
     pub saved_p999_ms: f64,
     pub saved_max_ms: f64,
+    /// The part of a write's latency that passed in the generator, which is high if the generator is the bottleneck.
+    pub submit_p99_ms: f64,
     pub receipt_count: usize,
     pub receipt_p99_ms: f64,
     pub read_count: usize,
@@ -93,9 +95,10 @@ pub struct TimelineEntry {
 
 impl Latencies {
     pub fn from_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
-        let (mut saved, mut receipts, mut reads) = (Vec::new(), Vec::new(), Vec::new());
+        let [mut saved, mut submits, mut receipts, mut reads] = [const { Vec::new() }; 4];
         let (mut unsaved_count, mut failed_read_count) = (0, 0);
         for operation in operations {
+            submits.extend(operation.is_append().then_some(u64::from(operation.submit_latency_us)));
             receipts.extend(operation.receipt_latency_us.map(u64::from));
             match (operation.is_append(), operation.has_checkpoint()) {
                 (true, true) => saved.push(operation.get_latency_us()),
@@ -111,6 +114,7 @@ impl Latencies {
             saved_p99_ms: get_percentile_ms(&mut saved, 990),
             saved_p999_ms: get_percentile_ms(&mut saved, 999),
             saved_max_ms: get_percentile_ms(&mut saved, 1000),
+            submit_p99_ms: get_percentile_ms(&mut submits, 990),
             receipt_count: receipts.len(),
             receipt_p99_ms: get_percentile_ms(&mut receipts, 990),
             read_count: reads.len(),

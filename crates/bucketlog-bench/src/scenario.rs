@@ -22,7 +22,7 @@ const BLOB_SIZE: std::ops::RangeInclusive<u32> = 64..=4096;
 
 const WINDOW_MS: u64 = 2_000;
 /// A burst starts this long before its boundary, so that its writes are in flight during the hand-off.
-const BURST_LEAD_MS: u64 = 5;
+const BURST_LEAD_MS: u64 = 25;
 /// A fifth more than 5,000, because the first writes of a burst may be saved before the boundary.
 const BURST_WRITE_COUNT: f64 = 6_000.0;
 const HANDOFF_BUCKET_COUNT: f64 = 3_000.0;
@@ -71,7 +71,7 @@ enum Misbehavior {
 #[derive(Debug, Serialize)]
 pub struct HandoffReport {
     pub faulty_boundary_count: u64,
-    /// The fewest writes that were scheduled and not yet saved at any boundary.
+    /// The fewest writes that were submitted and not yet saved at any boundary.
     pub min_in_flight_count: usize,
     /// The slowest write of the bursts at boundaries without faults.
     pub boundary_max_ms: f64,
@@ -154,8 +154,8 @@ impl ScenarioOptions {
         let steps = match fault_index % FAULT_KIND_COUNT {
             // The leader is paused with rounds open, and by its clock the old window still runs when it resumes.
             0 => vec![(-400, Action::ClockOffset { offset_ms: -1_500 }), (10, Action::Pause), (900, Action::Resume)],
-            1 => vec![(-30, Action::Isolate(Isolation::Inbound)), (900, Action::Heal)],
-            2 => vec![(-30, Action::Isolate(Isolation::Outbound)), (900, Action::Heal)],
+            1 => vec![(-50, Action::Isolate(Isolation::Inbound)), (900, Action::Heal)],
+            2 => vec![(-50, Action::Isolate(Isolation::Outbound)), (900, Action::Heal)],
             3 => vec![(10, Action::Kill), (700, Action::Start)],
             _ => vec![(-400, Action::Kill), (700, Action::Start)],
         };
@@ -179,7 +179,11 @@ impl ScenarioOptions {
         differences.sort_by(f64::total_cmp);
         let count_in_flight = |index: u64| {
             let time_us = index * WINDOW_MS * 1000;
-            operations.iter().filter(|operation| (operation.start_us..operation.end_us).contains(&time_us)).count()
+            let get_submit_us = |operation: &Operation| operation.start_us + u64::from(operation.submit_latency_us);
+            operations
+                .iter()
+                .filter(|operation| (get_submit_us(operation)..operation.end_us).contains(&time_us))
+                .count()
         };
         HandoffReport {
             faulty_boundary_count,

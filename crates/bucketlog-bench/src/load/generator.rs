@@ -128,6 +128,7 @@ impl Generator {
         random.fill_bytes(&mut blob);
         let entry = bucket.sign_blob(WriteId(random.random()), blob.into()).expect("the plan validates blob lengths");
         (pending.operation.blob_length, pending.operation.blob_hash) = (blob_length, entry.entry.header.blob_hash.0);
+        pending.operation.submit_latency_us = pending.get_latency_us();
         bucket.try_submit(entry, pending).is_ok()
     }
 }

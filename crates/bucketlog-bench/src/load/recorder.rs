@@ -89,6 +89,11 @@ impl Recorder {
 }
 
 impl PendingOperation {
+    /// Returns the time since the scheduled start.
+    pub fn get_latency_us(&self) -> u32 {
+        self.recorder.get_elapsed_us().saturating_sub(self.operation.start_us).try_into().unwrap_or(u32::MAX)
+    }
+
     pub fn set_success(&mut self, outcome: Outcome, checkpoint: Checkpoint) {
         let operation = &mut self.operation;
         (operation.outcome, operation.epoch) = (outcome, checkpoint.epoch);
@@ -107,8 +112,8 @@ impl PendingOperation {
 
 impl AppendObserver for PendingOperation {
     fn handle_receipt(&mut self, _receipt: &Receipt) {
-        let latency_us = self.recorder.get_elapsed_us().saturating_sub(self.operation.start_us);
-        self.operation.receipt_latency_us.get_or_insert(latency_us.try_into().unwrap_or(u32::MAX));
+        let latency_us = self.get_latency_us();
+        self.operation.receipt_latency_us.get_or_insert(latency_us);
     }
 
     fn handle_result(&mut self, result: Result<Saved, Error>) {
