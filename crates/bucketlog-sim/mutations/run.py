@@ -34,7 +34,7 @@ def run_tests(workspace: Path) -> list[str]:
     return sorted(re.findall(r"^---- (\S+) stdout ----$", result.stdout, re.MULTILINE))
 
 
-def patch_source(mutation: dict, workspace: Path) -> str:
+def patch_source(mutation: dict[str, str], workspace: Path) -> str:
     """Returns the mutated text of the mutation's file."""
     source = (workspace / "crates" / mutation["file"]).read_text()
     if (count := source.count(mutation["old"])) != 1:
@@ -42,7 +42,7 @@ def patch_source(mutation: dict, workspace: Path) -> str:
     return source.replace(mutation["old"], mutation["new"])
 
 
-def check_mutation(mutation: dict, workspaces: queue.Queue) -> bool:
+def check_mutation(mutation: dict[str, str], workspaces: queue.Queue[Path]) -> bool:
     """Returns True if a test fails with the mutation applied."""
     workspace = workspaces.get()
     path = workspace / "crates" / mutation["file"]
@@ -84,7 +84,7 @@ def main() -> int:
         copy_source(paths[0])
         if failed_tests := run_tests(paths[0]):
             sys.exit(f"the unchanged source fails {', '.join(failed_tests)}")
-        workspaces = queue.Queue()
+        workspaces: queue.Queue[Path] = queue.Queue()
         for path in paths:
             if not path.exists():
                 shutil.copytree(paths[0], path)

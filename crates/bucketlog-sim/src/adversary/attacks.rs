@@ -175,9 +175,11 @@ impl Forger<'_> {
         issue_blob_entry(self.bucket, &self.env.topology.owner_key.clone(), self.env)
     }
 
+    /// Returns a proposal for the next round, or a rival for the round that was just co-signed.
     fn create_valid_candidate(&mut self) -> Candidate {
         let entry = self.create_owner_entry();
-        self.create_candidate(vec![entry])
+        let round = self.get_cosigned_round() + u64::from(self.env.random.draw_bool(0.7));
+        self.create_candidate_for_round(round.max(1), vec![entry])
     }
 
     fn create_invalid_entry(&mut self) -> SignedEntry {

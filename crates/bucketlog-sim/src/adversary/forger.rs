@@ -31,13 +31,18 @@ impl<'a> Forger<'a> {
 
     /// Returns a proposal of `entries` for the round after the latest one that an honest primary co-signed.
     pub fn create_candidate(&self, entries: Vec<SignedEntry>) -> Candidate {
-        let latest = self.env.checker.get_history(&self.bucket).checkpoints.values().last();
-        let parent = latest.copied().unwrap_or(Checkpoint::initial(self.bucket));
+        self.create_candidate_for_round(self.get_cosigned_round() + 1, entries)
+    }
+
+    /// Returns a proposal of `entries` for `round`, whose parent round an honest primary has co-signed.
+    pub fn create_candidate_for_round(&self, round: u64, entries: Vec<SignedEntry>) -> Candidate {
+        let parent = self.env.checker.get_history(&self.bucket).checkpoints.get(&(round - 1));
+        let parent = parent.copied().unwrap_or(Checkpoint::initial(self.bucket));
         let tree = build_entry_tree(entries.iter().map(|signed| signed.entry.header.id()));
         let proposal = Proposal {
             bucket: self.bucket,
             epoch: parent.epoch,
-            round: parent.round + 1,
+            round,
             proposer: self.get_own_id(),
             parent: parent.digest(),
             entry_count: tree.size(),
@@ -120,6 +125,11 @@ impl<'a> Forger<'a> {
 
     pub fn send_packet(&mut self, recipient: Node, packet: Packet) {
         self.env.send_envelope(Envelope { sender: Node::Provider(self.index), recipient, packet }, 0);
+    }
+
+    /// Returns the latest round that an honest primary has co-signed, or 0.
+    pub(super) fn get_cosigned_round(&self) -> u64 {
+        self.env.checker.get_history(&self.bucket).checkpoints.len() as u64
     }
 
     pub(super) fn get_own_id(&self) -> ProviderId {

@@ -16,7 +16,7 @@ fn recovered_primary_supports_only_the_reported_value() {
     script.drop_packets(is_honest_round_traffic);
     script.lose_disk(A, Image::default());
     assert!(script.run_recovery(A));
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(1, &[A]);
     assert!(!script.submit_as_cheat(&rival));
     script.check_progress();
     assert_eq!(script.find_candidate(&decided), Some(0));
@@ -28,7 +28,7 @@ fn primary_does_not_vote_before_both_peers_report() {
     script.decide_directly_at(A);
     script.lose_disk(A, Image::default());
     let is_recovered = script.run_recovery(A);
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(1, &[A]);
     assert!(!script.submit_as_cheat(&rival));
     assert!(!is_recovered);
 }
@@ -37,13 +37,13 @@ fn primary_does_not_vote_before_both_peers_report() {
 fn peer_does_not_report_before_its_feed_has_the_incarnation() {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_honest_round_traffic);
-    let forgotten = script.offer_rival(&[A]);
+    let forgotten = script.offer_rival(1, &[A]);
     script.providers[B].conditions.feed_lag_ms = 600_000;
     script.lose_disk(A, Image::default());
     let is_recovered = script.run_recovery(A);
 
     // B still accepts A's forgotten vote.
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(1, &[A]);
     script.get_cheat().send_offer(B, &forgotten, SupportKind::Vote);
     script.run_for(EXCHANGE_US);
     script.get_cheat().send_commit(B, &forgotten);
@@ -81,7 +81,7 @@ fn primary_copies_the_reported_checkpoint_before_it_votes() {
     script.drop_packets(is_honest_round_traffic);
     script.run_for(5 * SECOND_US);
     assert!(script.run_recovery(A));
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(2, &[A]);
     assert!(!script.submit_as_cheat(&rival));
     assert!(!is_recovered_early);
 }
@@ -89,7 +89,7 @@ fn primary_copies_the_reported_checkpoint_before_it_votes() {
 #[test]
 fn primaries_do_not_vote_again_in_a_round_that_a_forgotten_vote_decided() {
     let mut script = Script::start_with_cheat();
-    let decided = script.offer_rival(&[A]);
+    let decided = script.offer_rival(1, &[A]);
     script.cut_power(A);
     assert!(script.submit_as_cheat(&decided));
     script.lose_disk(A, Image::default());
@@ -104,6 +104,22 @@ fn primaries_do_not_vote_again_in_a_round_that_a_forgotten_vote_decided() {
     script.get_cheat().send_commit(A, &rival);
     script.run_for(EXCHANGE_US);
     assert!(!script.has_signed(A, Statement::Vote(rival.proposal.to_value())));
+}
+
+#[test]
+fn follower_refuses_a_commit_of_an_earlier_incarnation() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(is_honest_round_traffic);
+    let candidate = script.offer_rival(1, &[A, B]);
+    script.lose_disk(X, Image::default());
+    script.run_for(EXCHANGE_US);
+    for (incarnation, expected) in [(1, None), (2, Some(0))] {
+        let mut cheat = script.get_cheat();
+        cheat.incarnation = incarnation;
+        cheat.send_commit(A, &candidate);
+        script.run_for(EXCHANGE_US);
+        assert_eq!(script.find_candidate(&candidate), expected);
+    }
 }
 
 #[test]

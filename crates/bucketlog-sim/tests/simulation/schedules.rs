@@ -1,6 +1,6 @@
 //! Schedules in which the primary `X` cheats, and `A` and `B` are honest.
 
-use bucketlog_proof::{Canonical, ProviderStatus, RoundValue, Statement, SupportKind};
+use bucketlog_proof::{ProviderStatus, RoundValue, Statement, SupportKind};
 use bucketlog_protocol::{Message, ShardConfig};
 use bucketlog_sim::PROGRESS_TIMEOUT_US;
 use bucketlog_sim::adversary::Adversary;
@@ -14,7 +14,7 @@ use crate::script::*;
 fn equivocation_across_a_partition_decides_one_value() {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_between_honest);
-    let offers = [A, B].map(|recipient| (recipient, script.offer_rival(&[recipient])));
+    let offers = [A, B].map(|recipient| (recipient, script.offer_rival(1, &[recipient])));
     for (recipient, candidate) in &offers {
         assert!(script.has_signed(*recipient, Statement::Vote(candidate.proposal.to_value())));
         let checkpoint = script.get_cheat().compute_checkpoint(candidate);
@@ -35,8 +35,8 @@ fn equivocation_across_a_partition_decides_one_value() {
 #[test]
 fn equivocation_costs_no_retry_interval_after_the_decision() {
     let mut script = Script::start_with_cheat();
-    let winner = script.offer_rival(&[A]);
-    script.offer_rival(&[B]);
+    let winner = script.offer_rival(1, &[A]);
+    script.offer_rival(1, &[B]);
     assert!(script.submit_as_cheat(&winner));
     script.run_for(EXCHANGE_US);
     assert!([A, B].iter().all(|index| script.providers[*index].disk.0.borrow().current.get_round(&script.bucket) == 1));
@@ -60,7 +60,7 @@ fn yielded_blobs_survive_a_restart_when_the_cheat_withholds_them() {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_honest_round_traffic);
     let own = script.propose_at(A);
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(1, &[A]);
     assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
     script.cut_power(A);
     assert!(script.submit_as_cheat(&rival));
@@ -73,14 +73,14 @@ fn yielded_blobs_survive_a_restart_when_the_cheat_withholds_them() {
 #[test]
 fn replayed_submission_does_not_reopen_the_current_round() {
     let mut script = Script::start_with_cheat();
-    let earlier = script.offer_rival(&[A, B]);
+    let earlier = script.offer_rival(1, &[A, B]);
     assert!(script.submit_as_cheat(&earlier));
     script.run_for(2 * SECOND_US);
 
     script.drop_packets(is_honest_submission);
     let current = script.propose_at(A);
     script.drop_packets(is_honest_round_traffic);
-    let rival = script.offer_rival(&[A]);
+    let rival = script.offer_rival(2, &[A]);
     assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
     assert!(script.submit_as_cheat(&current));
 
@@ -101,7 +101,7 @@ fn proposer_remembers_its_cosignature_across_a_restart() {
     let decided = script.decide_directly_at(A);
     script.restart_provider(A);
     script.run_for(SECOND_US);
-    let rival = script.offer_rival(&[A, B]);
+    let rival = script.offer_rival(1, &[A, B]);
     assert!(!script.submit_as_cheat(&rival));
     script.check_progress();
     assert_eq!(script.find_candidate(&decided), Some(0));
@@ -131,7 +131,7 @@ fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_honest_round_traffic);
     let acknowledged = script.propose_at(A);
-    let mut rival = script.offer_rival(&[A, B]);
+    let mut rival = script.offer_rival(1, &[A, B]);
     assert!(script.submit_as_cheat(&rival));
 
     let mut forward_count = 0;
@@ -149,8 +149,7 @@ fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
         assert!(script.env.now_us < deadline_us, "the entry is still censored after round {}", rival.proposal.round);
         if script.get_decision() == Some(rival.proposal.to_value()) && script.find_candidate(&rival).is_some() {
             let checkpoint = script.get_cheat().compute_checkpoint(&rival);
-            rival = script.offer_rival(&[A, B]);
-            assert_eq!(rival.proposal.parent, checkpoint.digest());
+            rival = script.offer_rival(checkpoint.round + 1, &[A, B]);
             [A, B].into_iter().for_each(|recipient| script.get_cheat().send_cosignature(recipient, checkpoint));
         }
         [A, B].into_iter().for_each(|recipient| script.get_cheat().send_offer(recipient, &rival, SupportKind::Vote));

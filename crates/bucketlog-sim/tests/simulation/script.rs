@@ -129,10 +129,10 @@ impl Script {
         candidates.iter().rfind(|candidate| candidate.proposal.proposer == proposer).expect("it has proposed").clone()
     }
 
-    /// Has the cheat offer a new proposal of its own to `recipients`.
-    pub fn offer_rival(&mut self, recipients: &[usize]) -> Candidate {
+    /// Has the cheat offer a new proposal of its own for `round` to `recipients`.
+    pub fn offer_rival(&mut self, round: u64, recipients: &[usize]) -> Candidate {
         let entry = self.create_entry();
-        let candidate = self.get_cheat().create_candidate(vec![entry]);
+        let candidate = self.get_cheat().create_candidate_for_round(round, vec![entry]);
         recipients.iter().for_each(|index| self.get_cheat().send_offer(*index, &candidate, SupportKind::Vote));
         self.run_for(EXCHANGE_US);
         candidate
