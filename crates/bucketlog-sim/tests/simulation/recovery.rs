@@ -183,11 +183,9 @@ fn two_restored_backups_do_not_block_the_third_primary() {
         script.lose_disk(provider, backup);
     }
     // Each of the two gets the other's report before it can finish.
-    script.drop_packets(|envelope| envelope.sender == Node::Provider(X));
+    script.providers[X].is_paused = true;
     assert!(!script.run_recovery(A));
-    script.drop_packets(|envelope| {
-        envelope.sender == Node::Provider(X) && !matches!(envelope.packet, Packet::Peer(Message::Report(_)))
-    });
+    script.providers[X].is_paused = false;
     assert!(script.run_recovery(A) && script.run_recovery(B));
     script.check_progress();
     assert_eq!(script.find_candidate(&surviving), Some(0));
