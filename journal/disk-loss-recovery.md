@@ -26,6 +26,17 @@ casts no first vote in a round with a reported value. It only yields, and the le
 the value that an absent peer saw. Signatures therefore carry a random boot ID and the durable journal position, and the
 store remembers how far each boot got. A late witness then still reveals the rollback.
 
+**Reports of votes that no longer exist block a bucket.** The simulator found this one. At first a primary that abstained
+passed on the values that had been reported to it, and one that was recovering reported the ballot on its old disk. With
+two disk losses in one round, each of the two then held a report against the third primary's proposal, and neither could
+yield, although all three were honest and up.
+
+- *Replace reports with newer ones while abstaining.* Rejected by argument: it adds a second exchange, and passed-on values
+  would still circulate.
+- *Report only the current incarnation's own first vote.* Chosen. A directly decided value has the vote of the one primary
+  that kept its disk, so nothing is lost. Passing values on had also stopped a third disk loss in the same round from starting
+  a second history. An abstaining primary now marks its report as that of a recovering one, which has the same effect.
+
 ## Rejected: a new incarnation at every start
 
 It needs no detection at all. But a restarted primary could not vote until the ledger and both peers had answered, so one
@@ -35,3 +46,7 @@ dead primary and one ordinary restart would stop the bucket.
 
 If a cheating peer reports a vote that does not exist and then goes silent, the recovered primary cannot tell it from an
 honest report, and the round waits for that peer. This takes two faults in one bucket, and costs progress only.
+
+The same happens if an honest peer reports a real vote and then fails for good: from the recovered primary's view, the other
+peer may be a cheat that helped to decide that value. So a primary counts as its bucket's one fault until the round that was
+open at its recovery has finished, and not only until it votes again.

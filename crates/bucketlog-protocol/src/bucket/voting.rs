@@ -166,13 +166,13 @@ impl Bucket {
         self.verify_peer_statement(context, sender_index, &support.kind.to_statement(value), &support.signature)?;
         context.peers.get_mut(self.get_primary(sender_index)).is_slow = false;
         let Some(round) = &mut self.round else { return Ok(()) };
-        round.needs_ledger |= support.kind == SupportKind::Yield;
-        let is_contested = support.kind == SupportKind::Yield || round.candidates.len() > 1;
+        let is_yield = support.kind == SupportKind::Yield;
+        round.needs_ledger |= is_yield;
         round.candidates[index].supports.insert(sender_index, support);
         if round.first_vote.is_none() && round.get_own_proposal().is_some() {
             round.first_vote = Some((sender_index, context.now_us()));
-            // The time to resolve a contest says nothing about load.
-            if !is_contested {
+            // Support in a contested round, or after the decision, is late for other reasons than load.
+            if !is_yield && round.candidates.len() == 1 && round.decided_index.is_none() {
                 context.record_vote_latency(context.now_us() - round.attempt_us);
             }
         }

@@ -1,0 +1,64 @@
+# Checking the protocol by simulation and by a model
+
+## Problem
+
+The protocol had been reviewed on paper only, and a fork needs a cheat, a crash and a partition within the same few
+milliseconds. Real processes reach such schedules too rarely, and cannot replay them.
+
+## Choices
+
+**The cheat is a real shard plus a forger.** A shard alone follows the rules, and a forger alone never gets far into a
+round. The forger reads all traffic, delivered or not, and signs anything. Each seed enables a random subset of faults and
+attacks, because some hide others: a cheat that withholds everything never gets to lie.
+
+**Real signatures, one shared cache.** Fake signatures would need a switch in the product, and would not test forged paths.
+A verification costs about four times a signature, so all nodes share one `CachingVerifier` and a signer inserts its own
+batch. 100,000 seeds then took 126 s with 10 threads. The cost without the cache was not measured.
+
+**The checker reads the synced disk when a signature first leaves a provider.** A missing fsync is then caught at once, not
+only when a crash and a rival happen to follow.
+
+**"Never blocked" is checked as freedom from deadlock.** Searching for a path to the end from every state multiplies the
+cost. Protocol steps cannot repeat, and their results are explored anyway, so one enabled step in every state is enough.
+
+**Keeping the model small.** One round with a cheat had 163,810 states, and two rounds or a disk loss did not finish in
+20 s. Three reductions together gave 20,520: dropping yields that the ledger can no longer accept, ordering the cheat's two
+interchangeable values, and storing only the relayed votes that an honest peer can use. They were not measured separately.
+Two rounds with a cheat and a disk loss still need a limit of two competing values (66,567,816 states).
+
+## What it found
+
+No run and no model state had a fork, a lost write or a stale read. All findings concern progress. A seed number refers to
+the source of that time.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Seed 1866 | Two honest primaries lost their disks in one round. Each held a report of a vote that no longer existed, so neither could yield, and the bucket was blocked for good with all three up. | A report carries only the first vote of the sender's current incarnation. See [disk-loss-recovery.md](disk-loss-recovery.md). |
+| Seed 1801 | A recovered primary abstained on a peer's report, and that peer then failed for good. | None is possible; the fault model was too strong. See [disk-loss-recovery.md](disk-loss-recovery.md). |
+| Seed 69240 | A write was still unsaved after 30 s. Two honest primaries with overdue entries refused each other until a retry, and the cheat won rounds meanwhile. | Precedence that rotates with the round; see below. |
+| Seed 69240 | One vote from a lagging peer, in a round that the cheat had already had decided, counted as latency and stretched the whole shard's retry interval from 0.4 s to 1.27 s. | Votes in decided or contested rounds are not sampled. The first fix blamed only contested rounds. |
+| Seed 64644 | A cheat kept an honest primary one round behind, and it refused all writes and forwarded entries meanwhile. | It queues entries while at most 8 rounds behind. |
+| Seed 19171 | After an equivocation the losing follower got the decided entries only with the winner's retry, so each round took 400 ms. | It sends `Request`. The scripted round now ends within 40 ms of the submission. |
+| Reading those traces | An overdue entry was forwarded once. If that message was lost, the other honest primary followed a censor forever. | The oldest entry is forwarded again every 1.2 s. |
+| Reading the code | Unverified offers for later rounds counted against no memory limit. | They have a byte limit per shard. |
+
+### Censorship
+
+- *Refuse proposals that omit the oldest overdue entry, until the first retry.* This was the first design. The refusal had
+  to be short, because two honest primaries may refuse each other, and the cheat only had to wait for its end.
+- *Refuse proposals that omit any overdue entry.* Rejected by argument: honest primaries then refuse each other more often.
+- *Let the round number decide who insists.* Chosen. Two honest primaries never both insist, so the refusal can last 4 s,
+  which is longer than a cheat can delay the other's catch-up. It needs no look at the entries.
+
+## Wrong guesses
+
+- The `gap` check failed on 8 of 12,000 seeds because the checker saw only signatures in packets. A primary whose links are
+  down can store a checkpoint whose own signature it has never sent. The checker now sees stored checkpoints too.
+- The first mutation run caught 35 of 38. The cheat always proposed for the round *after* the latest co-signature, so it never
+  contested a round that one primary had just decided, and several scripted tests passed without testing their rule. 100,000
+  passing seeds had not shown that. Another test let one recovering primary finish before the other had its report.
+- The third uncaught mutation accepts a proposer's co-signature of an earlier incarnation. The model finds no fork without
+  that rule: such a co-signature implies that the follower had voted before it reported. The rule stays, for a process of the
+  old incarnation that is still running, and has a direct test.
+- Random seeds do not replace the other two methods. In that run the 400 seeds of the test suite missed `follower_yields`,
+  which the model caught, and most recovery rules, which scripted tests caught.
