@@ -2,7 +2,6 @@
 
 use bucketlog_proof::{ProviderStatus, RoundValue, Statement, SupportKind};
 use bucketlog_protocol::{Message, ShardConfig};
-use bucketlog_sim::PROGRESS_TIMEOUT_US;
 use bucketlog_sim::adversary::Adversary;
 use bucketlog_sim::client::Outcome;
 use bucketlog_sim::disk::Image;
@@ -144,7 +143,8 @@ fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
         }
         _ => false,
     });
-    let deadline_us = script.env.now_us + PROGRESS_TIMEOUT_US / 2;
+    // The entry becomes overdue at A, is forwarded again and becomes overdue at B, after 1.2 s each. Six rounds follow.
+    let deadline_us = script.env.now_us + 6 * SECOND_US;
     while script.find_candidate(&acknowledged).is_none() {
         assert!(script.env.now_us < deadline_us, "the entry is still censored after round {}", rival.proposal.round);
         if script.get_decision() == Some(rival.proposal.to_value()) && script.find_candidate(&rival).is_some() {
