@@ -54,9 +54,13 @@ the source of that time.
 
 - The `gap` check failed on 8 of 12,000 seeds because the checker saw only signatures in packets. A primary whose links are
   down can store a checkpoint whose own signature it has never sent. The checker now sees stored checkpoints too.
+- Seed 132073 failed for lack of progress after all three primaries had lost their disks within one round. The protocol
+  stops there on purpose, since that round may have been saved. Such runs now check safety only.
 - The first mutation run caught 35 of 38. The cheat always proposed for the round *after* the latest co-signature, so it never
   contested a round that one primary had just decided, and several scripted tests passed without testing their rule. 100,000
   passing seeds had not shown that. Another test let one recovering primary finish before the other had its report.
+- In the second run the censorship test passed without the repeated forward, because the entry got through by chance after
+  14 s of the 15 s allowed. It now allows 6 s.
 - The third uncaught mutation accepts a proposer's co-signature of an earlier incarnation. The model finds no fork without
   that rule: such a co-signature implies that the follower had voted before it reported. The rule stays, for a process of the
   old incarnation that is still running, and has a direct test.

@@ -1,5 +1,6 @@
 //! One seeded run: random requests and faults, and then the progress checks.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use bucketlog_proof::{BucketId, WindowConfig};
@@ -11,10 +12,10 @@ use crate::cluster::Cluster;
 use crate::environment::Event;
 use crate::faults::{Fault, FaultInjector};
 use crate::random::Random;
-use crate::topology::Topology;
+use crate::topology::{BucketLayout, Topology};
 
 pub(crate) const CLIENT_COUNT: usize = 3;
-/// The time that a provider gets to recover its disk while a peer cheats.
+/// The time that a provider gets to recover its disk while its bucket has other faults.
 const RECOVERY_US: u64 = 5_000_000;
 
 /// What happened in a run that passed. Equal seeds give equal summaries.
@@ -159,26 +160,30 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     injector.repair_all_faults(cluster);
     let topology = cluster.env.topology.clone();
     let adversary_index = cluster.adversary.as_ref().map(|adversary| adversary.index);
-    let mut faulty_providers = injector.list_faulty_providers(cluster);
+    let faulty_providers = injector.list_faulty_providers(cluster);
     let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4) && faulty_providers.len() < 2;
     if is_provider_lost {
         let any_provider = cluster.env.random.draw_index(cluster.providers.len());
         cluster.cut_power(faulty_providers.first().copied().unwrap_or(any_provider));
     }
     cluster.env.trace_event(|| "faults end".into());
-    // A cheating primary and one that has not recovered are two faults, under which only safety is promised.
-    if adversary_index.is_some() && !faulty_providers.is_empty() {
-        cluster.run_for(RECOVERY_US);
-        faulty_providers = injector.list_faulty_providers(cluster);
-    }
-    let has_two_faults = |members: [usize; 3]| {
-        members.iter().any(|index| faulty_providers.contains(index))
-            && adversary_index.is_some_and(|index| members.contains(&index))
+    // Only safety is promised for a bucket with a cheat and a primary that has not recovered, or with three of the latter.
+    let get_max_faulty_count =
+        |members: &[usize; 3]| if members.iter().any(|index| Some(*index) == adversary_index) { 0 } else { 2 };
+    let list_live_buckets = |faulty_providers: &BTreeSet<usize>| -> Vec<BucketId> {
+        let is_live = |layout: &&BucketLayout| {
+            layout.members.iter().filter(|index| faulty_providers.contains(index)).count()
+                <= get_max_faulty_count(&layout.members)
+        };
+        topology.buckets.iter().filter(is_live).map(|layout| layout.id).collect()
     };
-    let layouts = topology.buckets.iter().filter(|layout| !has_two_faults(layout.members));
-    let buckets: Vec<BucketId> = layouts.map(|layout| layout.id).collect();
+    let mut buckets = list_live_buckets(&faulty_providers);
+    if buckets.len() < topology.buckets.len() {
+        cluster.run_for(RECOVERY_US);
+        buckets = list_live_buckets(&injector.list_faulty_providers(cluster));
+    }
     cluster.check_progress(&buckets);
-    if adversary_index.is_none() && !is_provider_lost {
+    if adversary_index.is_none() && !is_provider_lost && buckets.len() == topology.buckets.len() {
         cluster.check_quiescence();
     }
 }
