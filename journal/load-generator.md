@@ -26,6 +26,7 @@ that the generator is not the limit.
 |---|---|
 | `--providers 60 --buckets 3000000 --rate 10000` | Buckets created in 83 s. Generator: 114 µs per write; nodes: 1,083 µs. |
 | `scenario handoff` (bursts of 6,000) | Generator: 70 µs per write; nodes: 648 µs. |
+| `--providers 3 --concurrency 6000 --blob-size 64` | 69,000 writes/s. Generator: 53 µs per write; nodes: 196 µs. |
 | `--providers 3 --rate 150000 --blob-size 64` | The generator kept the schedule on 4.5 to 6 cores, retries of refused writes included. |
 
 ## Bugs that the first runs exposed

@@ -101,8 +101,9 @@ impl TestCluster {
 fn get_fault_setup(node: &Node, name: NodeName, faults: &[Fault]) -> FaultSetup {
     let has_action =
         |is_match: fn(Action) -> bool| faults.iter().any(|fault| fault.may_affect(name) && is_match(fault.action));
-    let is_tracked =
-        has_action(|action| matches!(action, Action::PowerLoss { .. } | Action::FillDisk | Action::FailSync));
+    let is_tracked = has_action(|action| {
+        matches!(action, Action::PowerLoss { .. } | Action::FillDisk | Action::FailSync | Action::SkipSync)
+    });
     let is_relayed = has_action(|action| matches!(action, Action::Isolate(_) | Action::Delay { .. }));
     FaultSetup {
         tracked_directory: is_tracked.then(|| node.data_directory()),

@@ -230,6 +230,7 @@ impl<'a> Injector<'a> {
             }
             Action::FillDisk => (state.is_disk_full, condition.may_exit) = (true, true),
             Action::FailSync => (state.is_sync_failing, condition.may_exit) = (true, true),
+            Action::SkipSync => state.is_sync_skipped = true,
             Action::Isolate(isolation) => {
                 state.is_inbound_blocked = isolation != Isolation::Outbound;
                 state.is_outbound_blocked = isolation != Isolation::Inbound;

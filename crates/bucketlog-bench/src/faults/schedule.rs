@@ -54,11 +54,13 @@ pub enum Action {
     FillDisk,
     /// Makes every sync fail with `EIO`.
     FailSync,
+    /// Makes every sync succeed without making anything durable, which is outside the fault model.
+    SkipSync,
     Isolate(Isolation),
     Delay {
         delay_ms: u64,
     },
-    /// Ends `Isolate`, `Delay`, `FillDisk` and `FailSync`.
+    /// Ends `Isolate`, `Delay`, `FillDisk`, `FailSync` and `SkipSync`.
     Heal,
     ClockOffset {
         offset_ms: i64,
@@ -153,6 +155,7 @@ fn parse_action(row: &Row) -> Result<Action> {
         }
         "fill_disk" => Action::FillDisk,
         "fail_sync" => Action::FailSync,
+        "skip_sync" => Action::SkipSync,
         "isolate" => Action::Isolate(match argument.as_str() {
             "" | "both" => Isolation::Both,
             "inbound" => Isolation::Inbound,
@@ -178,8 +181,8 @@ fn parse_action(row: &Row) -> Result<Action> {
         "drop_blobs" | "outsource" => bail!("action {name} needs storage challenges, which this version does not have"),
         _ => bail!(
             "unknown action {name:?}: expected kill, start, pause, resume, power_loss, wipe_disk, snapshot_disk, \
-             restore_disk, flip_bits, fill_disk, fail_sync, isolate, delay, heal, clock_offset, withhold, \
-             equivocate, corrupt or behave"
+             restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, heal, clock_offset, \
+             withhold, equivocate, corrupt or behave"
         ),
     })
 }

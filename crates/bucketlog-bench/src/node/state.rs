@@ -32,6 +32,7 @@ pub struct FaultState {
     pub is_outbound_blocked: bool,
     pub is_disk_full: bool,
     pub is_sync_failing: bool,
+    pub is_sync_skipped: bool,
 }
 
 impl FaultState {
@@ -43,6 +44,7 @@ impl FaultState {
         is_outbound_blocked: false,
         is_disk_full: false,
         is_sync_failing: false,
+        is_sync_skipped: false,
     };
 }
 

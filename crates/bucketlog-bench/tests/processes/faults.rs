@@ -87,15 +87,26 @@ fn scenario_faulty_primary_passes_with_a_withholding_provider() {
     assert_eq!(run_faulty_primary("withhold"), 0);
 }
 
-/// Three lost disks are beyond the fault model, so this shows that the harness detects real data loss.
-#[test]
-fn loss_of_all_three_disks_is_reported_as_a_violation() {
+/// Runs one write at 1 s under a `schedule` beyond the fault model, and requires that the checker reports its loss.
+fn expect_lost_write(schedule: &str) {
     let fixture = Fixture::new();
-    fixture.write_file("faults.csv", &list_role_rows(3000, "wipe_disk", "provider", "").replace(' ', "\n"));
-    fixture.write_file("trace.csv", "0,append,0,0,10\n");
+    fixture.write_file("faults.csv", &schedule.replace(' ', "\n"));
+    fixture.write_file("trace.csv", "1000000,append,0,0,10\n");
     let arguments = "run --providers 3 --ledger-nodes 1 --trace trace.csv --faults faults.csv --timeout 5s";
     let output = fixture.build_command(arguments).output().unwrap();
     assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stderr));
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violations"]["counts"]["lost_write"], 3, "{report}");
+}
+
+#[test]
+fn loss_of_all_three_disks_is_reported_as_a_violation() {
+    expect_lost_write(&list_role_rows(4000, "wipe_disk", "provider", ""));
+}
+
+#[test]
+fn skipped_sync_is_reported_as_a_violation() {
+    expect_lost_write(
+        &(list_role_rows(0, "skip_sync", "provider", "") + &list_role_rows(4000, "power_loss", "provider", "")),
+    );
 }
