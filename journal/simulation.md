@@ -56,6 +56,8 @@ the source of that time.
   down can store a checkpoint whose own signature it has never sent. The checker now sees stored checkpoints too.
 - Seed 132073 failed for lack of progress after all three primaries had lost their disks within one round. The protocol
   stops there on purpose, since that round may have been saved. Such runs now check safety only.
+- Seed 189782 had one primary recovering and another down for good. The fault injector had counted the first as recovered
+  while it was waiting for the ledger to register one more incarnation. It now counts it as faulty.
 - The first mutation run caught 35 of 38. The cheat always proposed for the round *after* the latest co-signature, so it never
   contested a round that one primary had just decided, and several scripted tests passed without testing their rule. 100,000
   passing seeds had not shown that. Another test let one recovering primary finish before the other had its report.

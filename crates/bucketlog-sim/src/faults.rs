@@ -138,7 +138,10 @@ impl FaultInjector {
             Fault::LagFeed => provider.conditions.feed_lag_ms = 0,
             Fault::LoseDisk => {
                 if let Some(loss) = self.disk_loss.as_mut().filter(|loss| !loss.is_detected) {
-                    loss.is_detected = true;
+                    // The provider may have recovered once already, after its feed showed a later incarnation.
+                    let incarnation =
+                        cluster.ledger.get_incarnation(&cluster.env.topology.get_provider_id(loss.provider));
+                    *loss = DiskLoss { provider: loss.provider, incarnation, is_detected: true, decided_rounds: None };
                     cluster.detect_rollback(loss.provider);
                     cluster.power_on(loss.provider);
                 }
