@@ -23,6 +23,8 @@ pub struct Proposal {
     pub entry_count: u32,
     /// The root of [`crate::entry::build_entry_tree`] over the entries.
     pub entries_root: Digest,
+    /// True if the round ends the epoch. Such a round, and no other, has no entries.
+    pub is_seal: bool,
     /// The proposer's clock, in milliseconds since the Unix epoch. It never affects order.
     pub time_ms: u64,
 }

@@ -34,6 +34,8 @@ pub enum Refusal {
     NoQuorum,
     #[error("the provider is catching up on this bucket; retry at another primary")]
     CatchingUp,
+    #[error("the bucket has moved to other primaries; get its current epoch from the ledger")]
+    Moved,
 }
 
 /// A primary's request for the entries that it lacks.

@@ -1,6 +1,9 @@
 //! A shard's inputs and outputs.
 
-use bucketlog_proof::{BucketId, BucketRecord, ProviderId, ProviderRecord, RoundValue, SignedEntry, Submission};
+use bucketlog_proof::{
+    BucketId, BucketRecord, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue, SignedEntry,
+    Submission,
+};
 
 use crate::Message;
 use crate::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
@@ -23,7 +26,6 @@ pub struct RequestToken {
 
 /// An input that names a bucket goes to the shard that owns the bucket. Other inputs go to every shard.
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Input {
     /// A client's write, not yet verified. `is_takeover` means that the client got no answer from the leader.
     Append { token: RequestToken, entry: SignedEntry, is_takeover: bool },
@@ -43,6 +45,8 @@ pub enum Input {
     Provider(ProviderRecord),
     /// A bucket record from the ledger's feed. A repeated record has no effect.
     Bucket(BucketRecord),
+    /// A migration record from the ledger's feed. A repeated record has no effect.
+    Migration(MigrationRecord),
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
     /// Names a bucket that, at startup, has pending state or needs recovery.
@@ -72,6 +76,8 @@ pub enum Output {
     },
     /// Submits a round to the ledger. The driver may drop it; the shard repeats it.
     Submit(Box<Submission>),
+    /// Posts a migration step to the ledger. The driver may drop it; the shard repeats it.
+    Migrate(MigrationStep),
     /// A new checkpoint of `bucket` is readable.
     Committed {
         bucket: BucketId,

@@ -5,6 +5,7 @@ use bucketlog_proof::{Digest, SignedEntry};
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, prove_entry};
 use crate::context::Context;
+use crate::storage::Role;
 use crate::{RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
@@ -83,6 +84,9 @@ impl Bucket {
         entry: SignedEntry,
         is_takeover: bool,
     ) -> Result<Admission, StorageError> {
+        if self.info.role == Role::Retired {
+            return Ok(Admission::Refused(Refusal::Moved));
+        }
         if self.queue.get(&id).is_none() {
             if let Some(sequence) = self.find_in_log(context, &id)? {
                 return Ok(Admission::Duplicate { sequence });

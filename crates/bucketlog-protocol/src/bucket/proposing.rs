@@ -39,6 +39,18 @@ impl Leadership {
     }
 }
 
+pub(super) enum OverdueWork {
+    Seal,
+    Entry(Digest),
+}
+
+impl OverdueWork {
+    /// Returns true if a round of `list` does the work. A seal passes queued entries on to the next epoch.
+    pub fn is_done_by(&self, list: &EntryList) -> bool {
+        list.ids.is_empty() || matches!(self, Self::Entry(id) if list.ids.contains(id))
+    }
+}
+
 fn get_recent_index(event: Option<(usize, u64)>, now_us: u64) -> Option<usize> {
     event.filter(|(_, time_us)| now_us < time_us + LEADER_MEMORY_US).map(|(index, _)| index)
 }
@@ -48,11 +60,11 @@ impl Bucket {
     pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.leadership.last_visit_us = context.now_us();
         self.expire_entries(context);
-        if self.queue.is_empty() {
+        if !self.has_unproposed_work() || !self.is_active() || self.is_sealed() {
             return Ok(());
         }
         let leader_index = self.select_leader(context);
-        let is_overdue = self.find_overdue_entry(context).is_some();
+        let is_overdue = self.find_overdue_work(context).is_some();
         if is_overdue {
             // Both peers then refuse proposals that omit the entry, so a cheating leader cannot censor it.
             self.list_peer_indexes().into_iter().for_each(|index| self.forward_entries(context, index));
@@ -76,11 +88,17 @@ impl Bucket {
         Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
     }
 
-    /// Returns the oldest queued entry if rounds keep omitting it.
-    pub(super) fn find_overdue_entry(&self, context: &Context<impl Storage>) -> Option<&Digest> {
+    /// Returns the seal or the oldest queued entry, if rounds keep omitting it.
+    pub(super) fn find_overdue_work(&self, context: &Context<impl Storage>) -> Option<OverdueWork> {
+        let is_overdue = |(start_us, start_round): (u64, u64)| {
+            context.now_us() >= start_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us()
+                && self.checkpoint.round >= start_round + 2
+        };
+        if self.get_seal_request().is_some_and(is_overdue) {
+            return Some(OverdueWork::Seal);
+        }
         let (id, oldest) = self.queue.get_oldest()?;
-        let overdue_us = oldest.arrival_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us();
-        (context.now_us() >= overdue_us && self.checkpoint.round >= oldest.arrival_round + 2).then_some(id)
+        is_overdue((oldest.arrival_us, oldest.arrival_round)).then_some(OverdueWork::Entry(*id))
     }
 
     pub(super) fn can_propose(&self, context: &Context<impl Storage>) -> bool {
@@ -91,11 +109,12 @@ impl Bucket {
             && context.storage.has_capacity()
     }
 
-    /// Starts a round with the oldest queued entries.
+    /// Starts a seal round if one is due, or else a round with the oldest queued entries.
     pub(super) fn propose_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let mut budget = RoundBudget::default();
+        let is_seal = self.get_seal_request().is_some();
         let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
-        for queued in self.queue.values_mut().take_while(|queued| budget.try_add(&queued.entry)) {
+        for queued in self.queue.values_mut().take_while(|queued| !is_seal && budget.try_add(&queued.entry)) {
             queued.is_promised = true;
             entries.push(queued.entry.clone());
             if queued.entry.entry.header.kind == EntryKind::Policy {
@@ -111,6 +130,7 @@ impl Bucket {
             parent: self.checkpoint.digest(),
             entry_count: list.tree.size(),
             entries_root: list.tree.root(),
+            is_seal,
             time_ms: context.now.unix_ms,
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
@@ -150,7 +170,9 @@ impl Bucket {
     /// Returns the time since which an entry has been queued and no round has finished.
     fn get_waiting_start_us(&self) -> Option<u64> {
         let last_round_us = self.leadership.last_round.map_or(0, |(_, time_us)| time_us);
-        Some(self.queue.get_oldest()?.1.arrival_us.max(last_round_us))
+        let arrival_us = self.queue.get_oldest().map(|(_, oldest)| oldest.arrival_us);
+        let seal_us = self.get_seal_request().map(|(time_us, _)| time_us);
+        Some(arrival_us.into_iter().chain(seal_us).min()?.max(last_round_us))
     }
 
     /// Sends primary `index` the queued entries that it has not been sent. They stay queued here.

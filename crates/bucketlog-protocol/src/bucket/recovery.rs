@@ -29,6 +29,7 @@ impl Bucket {
         let proposals = self.round.iter().flat_map(|round| round.ballot.list_reported_values());
         let report = Report {
             bucket,
+            epoch,
             incarnation,
             checkpoint: self.get_highest_checkpoint(context)?,
             values: proposals.map(|proposal| RoundValue { bucket, epoch, round, proposal }).collect(),
@@ -44,7 +45,9 @@ impl Bucket {
         sender_index: usize,
         mut report: Report,
     ) -> Result<(), HandlerError> {
-        if !self.is_recovering(context) || report.incarnation != context.identity.incarnation {
+        if !self.is_recovering(context)
+            || (report.epoch, report.incarnation) != (self.info.record.epoch, context.identity.incarnation)
+        {
             return Ok(());
         }
         check_limit("reported value count", report.values.len(), 2)?;

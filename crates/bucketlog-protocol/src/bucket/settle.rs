@@ -3,6 +3,7 @@
 use super::Bucket;
 use crate::api::Refusal;
 use crate::context::Context;
+use crate::storage::Role;
 use crate::{Output, RequestToken, Storage};
 
 const MAX_READ_WAITERS: usize = 1024;
@@ -36,13 +37,17 @@ impl Bucket {
         if self.read_waiters.is_empty() {
             return;
         }
-        let is_recovering = self.is_recovering(context);
+        // A joining primary has not voted in the active epoch, so it cannot vouch for freshness either.
+        let is_recovering = self.is_recovering(context) || !self.is_active();
+        let is_retired = self.info.role == Role::Retired;
         let (stored_round, fresh_round) = (self.checkpoint.round, self.get_fresh_round());
         self.read_waiters.retain_mut(|waiter| {
             if !is_recovering && std::mem::take(&mut waiter.needs_fresh_round) {
                 waiter.min_round = waiter.min_round.max(fresh_round);
             }
-            let result = if !is_recovering && stored_round >= waiter.min_round {
+            let result = if is_retired {
+                Err(Refusal::Moved)
+            } else if !is_recovering && stored_round >= waiter.min_round {
                 Ok(())
             } else if waiter.expiry_us <= context.now_us() {
                 Err(Refusal::CatchingUp)

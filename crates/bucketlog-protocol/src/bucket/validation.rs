@@ -11,6 +11,7 @@ use bucketlog_proof::{
 use super::Bucket;
 use crate::candidate::EntryList;
 use crate::context::{Context, HandlerError};
+use crate::storage::Role;
 use crate::{Storage, StorageError};
 
 impl Bucket {
@@ -69,8 +70,10 @@ impl Bucket {
         check_limit("entry count", list.entries.len(), MAX_ROUND_ENTRIES)?;
         check_limit("round bytes", list.count_blob_bytes(), MAX_ROUND_BYTES)?;
         check_root(&proposal.entries_root, list.tree.root())?;
+        check_field("is_seal", list.entries.is_empty(), proposal.is_seal)?;
         let Some((_, leading_entries)) = list.entries.split_last() else {
-            return Err(reject_proposal("it has no entries"));
+            let may_seal = matches!(self.info.role, Role::Active { may_seal: true, .. });
+            return if may_seal { Ok(()) } else { Err(reject_proposal("it seals an epoch that has no migration")) };
         };
         if leading_entries.iter().any(|signed| signed.entry.header.kind == EntryKind::Policy) {
             return Err(reject_proposal("a policy entry is not the last entry"));
