@@ -28,6 +28,8 @@ pub struct Bucket {
     pub(crate) state: Arc<BucketState>,
     /// The index, in the bucket record, of the only primary that serves this handle's reads.
     pub(crate) pinned_index: Option<u8>,
+    /// Selects which of the available primaries a read tries first, so that pages spread over all of them.
+    pub(crate) read_rotation: u8,
 }
 
 impl Bucket {

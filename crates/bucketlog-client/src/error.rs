@@ -41,6 +41,12 @@ pub enum Error {
     /// A fresh checkpoint ends before `sequence`.
     #[error("entry {sequence} does not exist: the bucket has {size} entries")]
     EntryNotFound { sequence: u64, size: u64 },
+    /// The reachable primaries end before entries that this client has seen saved.
+    #[error("entries {first_sequence} to {} are saved, but no reachable primary has them", size - 1)]
+    MissingEntries { first_sequence: u64, size: u64 },
+    /// An archive file cannot be read or written.
+    #[error("cannot access {reason}")]
+    File { reason: String },
     /// An argument or setting is invalid.
     #[error("{0}")]
     InvalidInput(String),
@@ -56,7 +62,7 @@ impl Error {
     /// Returns the class of the error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unavailable { .. } => ErrorKind::Unavailable,
+            Self::Unavailable { .. } | Self::MissingEntries { .. } => ErrorKind::Unavailable,
             Self::Verification { .. } | Self::Fork { .. } => ErrorKind::Verification,
             _ => ErrorKind::Other,
         }
@@ -69,6 +75,14 @@ impl Error {
             ErrorKind::Verification => 3,
             ErrorKind::Unavailable => 4,
         }
+    }
+
+    /// Names `subject` in the reason of a failed request.
+    pub(crate) fn with_context(mut self, subject: &str) -> Self {
+        if let Self::Unavailable { reason } | Self::Verification { reason } = &mut self {
+            *reason = format!("{subject}: {reason}");
+        }
+        self
     }
 
     pub(crate) fn from_input(error: VerifyError) -> Self {

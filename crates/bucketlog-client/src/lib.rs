@@ -28,6 +28,7 @@
 #![warn(missing_docs)]
 
 mod append;
+mod archive;
 mod bucket;
 mod client;
 mod config;
@@ -40,6 +41,7 @@ mod read;
 mod state;
 
 pub use append::{AppendObserver, PendingAppend, Saved};
+pub use archive::{Archive, CopyProgress, ExportOptions, Imported};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_protocol::api::Refusal;
 pub use client::{Client, ClientStatistics};

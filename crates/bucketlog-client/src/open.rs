@@ -140,6 +140,6 @@ impl Client {
     }
 
     fn build_handle(&self, state: Arc<BucketState>, key: SigningKey) -> Bucket {
-        Bucket { client: self.clone(), key, state, pinned_index: None }
+        Bucket { client: self.clone(), key, state, pinned_index: None, read_rotation: 0 }
     }
 }

@@ -7,7 +7,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::{BucketId, Digest};
 
-use crate::keys::derive_key;
+use crate::keys::{derive_first_bucket, derive_key};
 use crate::{BucketAccess, DataKey};
 
 /// The largest plaintext of one blob.
@@ -22,7 +22,7 @@ const TAG_BYTES: usize = 16;
 
 const _: () = assert!(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES <= MAX_BLOB_BYTES);
 
-/// Encrypts and decrypts the blobs of one bucket.
+/// Encrypts and decrypts the blobs of one owner. They decrypt in each of its buckets, so an import copies them as is.
 #[derive(Clone, Debug)]
 pub struct BlobCipher {
     bucket: BucketId,
@@ -43,7 +43,7 @@ pub enum CipherError {
 
 impl BlobCipher {
     pub fn new(access: &BucketAccess) -> Self {
-        Self::from_key(access.bucket(), access.data_key.clone())
+        Self::from_key(derive_first_bucket(&access.owner), access.data_key.clone())
     }
 
     pub(crate) fn from_key(bucket: BucketId, data_key: DataKey) -> Self {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::RecoveryPhrase;
 
-/// The index of the bucket that a recovery phrase owns.
-const BUCKET_INDEX: u32 = 0;
+/// The index of the bucket that `init` creates. Each import creates the next one.
+const FIRST_BUCKET_INDEX: u32 = 0;
 
 /// The keys of one profile.
 pub struct Keys {
@@ -40,12 +40,12 @@ impl Keys {
         &self.signing_key
     }
 
-    /// Returns the access to the bucket that these keys own.
+    /// Returns the access to the first bucket of these keys.
     pub fn derive_owner_access(&self) -> BucketAccess {
         let owner = self.signing_key.public_key();
-        let bucket = BucketId::derive(&owner, BUCKET_INDEX);
+        let bucket = derive_first_bucket(&owner);
         let data_key = DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/data-key/1", &bucket.0]));
-        BucketAccess { owner, bucket_index: BUCKET_INDEX, data_key }
+        BucketAccess { owner, bucket_index: FIRST_BUCKET_INDEX, data_key }
     }
 
     pub(crate) fn derive_signing_seed(&self) -> [u8; 32] {
@@ -63,6 +63,11 @@ impl fmt::Debug for DataKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("DataKey(<redacted>)")
     }
+}
+
+/// Returns the bucket ID that the encryption keys of all of `owner`'s buckets are bound to.
+pub(crate) fn derive_first_bucket(owner: &PublicKey) -> BucketId {
+    BucketId::derive(owner, FIRST_BUCKET_INDEX)
 }
 
 fn derive_signing_seed(entropy: &[u8]) -> [u8; 32] {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! recovery-phrase                    written once
-//! networks/NETWORK_ID/bucket.json    written once, when the bucket is created, recovered or joined
+//! networks/NETWORK_ID/bucket.json    the bucket in use; only its index ever changes
 //! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
@@ -77,10 +77,18 @@ impl Profile {
         load_value(&self.get_access_path(network), parse_access)
     }
 
-    /// Makes `access` the profile's bucket on `network`. Storing the same value again has no effect.
+    /// Makes `access` the profile's bucket on `network`. It replaces only another bucket of the same keys.
     pub fn save_access(&self, network: &NetworkId, access: &BucketAccess) -> Result<(), ProfileError> {
         let text = serde_json::to_string_pretty(access).expect("every field serializes to JSON");
-        save_value(&self.get_access_path(network), access, text, parse_access)
+        let path = self.get_access_path(network);
+        let is_other_index = |stored: BucketAccess| {
+            stored != *access && BucketAccess { bucket_index: access.bucket_index, ..stored } == *access
+        };
+        if self.load_access(network)?.is_some_and(is_other_index) {
+            let result = replace_file(&path, (text + "\n").as_bytes(), PRIVATE_MODE);
+            return result.map_err(|source| ProfileError::Io { path, source });
+        }
+        save_value(&path, access, text, parse_access)
     }
 
     /// Creates and returns the directory for the SDK's state on `network`.

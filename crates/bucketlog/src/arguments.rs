@@ -55,6 +55,9 @@ pub enum Command {
         /// Read a recovery phrase from stdin and find its bucket
         #[arg(long)]
         recover: bool,
+        /// Recover this bucket of the phrase; each import adds one [default: the last complete one]
+        #[arg(long, value_name = "N", requires = "recover")]
+        bucket_index: Option<u32>,
     },
     /// Encrypt one blob of up to 1 MiB and return when it is saved
     Append {
@@ -79,10 +82,26 @@ pub enum Command {
         /// The entry's sequence number, from 0
         sequence: u64,
     },
-    /// Check a proof or receipt file offline, with the genesis file alone
+    /// Check a proof, receipt or archive offline, with the genesis file alone
     Verify {
         /// The file to check; `-` is stdin
         file: PathBuf,
+    },
+    /// Write the whole bucket, as ciphertext with its proof, to one archive; resumes when repeated
+    Export {
+        /// The archive to create, or an earlier archive of this bucket to replace
+        file: PathBuf,
+        /// Succeed even if the reachable primaries lack the last entries that this profile saw saved
+        #[arg(long)]
+        allow_missing: bool,
+    },
+    /// Copy an archive into a new bucket and switch the profile to it; resumes when repeated
+    Import {
+        /// The archive; a profile without keys reads its recovery phrase from stdin
+        file: PathBuf,
+        /// The new bucket's three primaries [default: active providers of three operators]
+        #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries)]
+        providers: Option<Primaries>,
     },
     /// List the registered providers and measure their latency
     Providers,

@@ -31,6 +31,9 @@ pub struct Context {
     /// How long a request may take before the command exits 4 [default: 15s for an append, otherwise 10s]
     #[arg(long, global = true, env = "BUCKETLOG_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
+    /// Read from this export archive, with no network; a profile without keys reads its recovery phrase from stdin
+    #[arg(long, global = true, value_name = "FILE")]
+    pub archive: Option<PathBuf>,
 }
 
 /// A profile's open bucket.
@@ -73,6 +76,7 @@ impl Context {
 
     /// Opens the bucket that the profile has on the network.
     pub async fn open_session(&self) -> Result<Session> {
+        ensure!(self.archive.is_none(), "this command needs the network and cannot use --archive");
         let (genesis, profile) = (self.load_genesis()?, self.get_profile()?);
         let network = genesis.network_id();
         let (phrase, access) = profile.load_phrase()?.zip(profile.load_access(&network)?).with_context(|| {

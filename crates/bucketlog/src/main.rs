@@ -4,11 +4,13 @@ mod arguments;
 mod commands;
 mod context;
 mod output;
+mod progress;
 
 use std::process::ExitCode;
 
 use bucketlog_client::Error as ClientError;
 use bucketlog_proof::VerifyError;
+use bucketlog_proof::file::archive::ArchiveError;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_vault::CipherError;
 use clap::Parser;
@@ -39,7 +41,10 @@ fn main() -> ExitCode {
 fn get_exit_code(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref::<ClientError>() {
         error.exit_code()
-    } else if error.is::<VerifyError>() || error.downcast_ref() == Some(&CipherError::Authentication) {
+    } else if error.is::<VerifyError>()
+        || matches!(error.downcast_ref(), Some(ArchiveError::Invalid { .. }))
+        || error.downcast_ref() == Some(&CipherError::Authentication)
+    {
         EXIT_VERIFICATION_FAILED
     } else {
         EXIT_OTHER_ERROR
@@ -54,6 +59,9 @@ fn get_hint(error: &ClientError) -> Option<&'static str> {
         }
         ClientError::Refused { refusal: Refusal::Unauthorized, .. } => {
             Some("ask the bucket's owner to run `bucketlog grant` with the output of `bucketlog key`")
+        }
+        ClientError::MissingEntries { .. } => {
+            Some("retry when another primary is up, or pass --allow-missing to export the entries before them")
         }
         ClientError::EntryNotFound { .. } => Some("sequence numbers start at 0; `bucketlog head` shows the size"),
         ClientError::LedgerRejected(_) => Some("`bucketlog providers` lists the registered providers and operators"),

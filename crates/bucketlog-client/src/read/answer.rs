@@ -105,7 +105,7 @@ impl Bucket {
     }
 
     /// Adds a verified checkpoint to the bucket's state, and returns once that is durable.
-    pub(super) async fn record_checkpoint(&self, checkpoint: Checkpoint, prefixes: Vec<Prefix>) -> Result<(), Error> {
+    pub(crate) async fn record_checkpoint(&self, checkpoint: Checkpoint, prefixes: Vec<Prefix>) -> Result<(), Error> {
         let is_changed = self.state.known.lock().insert_checkpoint(checkpoint, &prefixes)?;
         if is_changed && self.state.is_stored {
             let changes = vec![Change::InsertCheckpoint(checkpoint, prefixes)];

@@ -103,7 +103,7 @@ impl Bucket {
             .filter(|anchor| anchor.verify(checkpoint, self.client.genesis()).is_ok())
     }
 
-    async fn get_record_proof(&self) -> Result<RecordProof, Error> {
+    pub(crate) async fn get_record_proof(&self) -> Result<RecordProof, Error> {
         if self.state.is_stored
             && let Some(stored) = self.shared().persistence.load_bucket(self.id()).await?
         {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 
 use self::answer::{Answer, Query};
+pub(crate) use self::range::{flatten_pages, resolve_bounds};
 use crate::{Bucket, Error};
 
 /// Consecutive verified entries. The stream ends at its first error.
@@ -54,6 +55,11 @@ impl Bucket {
                 return Ok(head);
             }
         }
+        self.read_any_head().await
+    }
+
+    /// Returns one primary's checkpoint, even if the handle has seen none.
+    pub(crate) async fn read_any_head(&self) -> Result<VerifiedHead, Error> {
         Ok(self.read_answer(Query::default()).await?.head)
     }
 

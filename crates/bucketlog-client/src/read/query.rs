@@ -22,6 +22,10 @@ impl Bucket {
         }
         let mut providers = self.shared().rank_providers(self.record()).to_vec();
         providers.sort_by_cached_key(|provider| !provider.get_health().is_available());
+        if self.read_rotation > 0 {
+            let available_count = providers.iter().take_while(|provider| provider.get_health().is_available()).count();
+            providers[..available_count].rotate_left(usize::from(self.read_rotation) % available_count.max(1));
+        }
         providers
     }
 

@@ -2,18 +2,25 @@
 
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
+use std::time::{Duration, Instant};
 
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{EntryStream, LogEntry};
 use crate::{Bucket, Error};
 
-/// The number of pages in flight, apart from the remainder of a page that arrived short.
-const PIPELINE_DEPTH: usize = 4;
+/// The most pages in flight, apart from the remainder of a page that arrived short.
+const MAX_PIPELINE_DEPTH: usize = 12;
+const INITIAL_PIPELINE_DEPTH: usize = 2;
+/// The pipeline deepens while a page takes less than this fraction of `read_timeout`, so a slow link causes no timeout.
+const MAX_PAGE_TIME_FRACTION: f64 = 0.02;
+/// A multiple of every possible number of available primaries.
+const ROTATION_PERIOD: u8 = 6;
 
-type PageTask = AbortOnDropHandle<Result<Vec<LogEntry>, Error>>;
+/// A page's entries, and the time that it took.
+type PageTask = AbortOnDropHandle<(Result<Vec<LogEntry>, Error>, Duration)>;
 
 impl Bucket {
     /// Returns the verified entries of `range` in order, policy entries included. The stream ends at its first error.
@@ -21,23 +28,36 @@ impl Bucket {
     /// An unbounded range ends at a fresh [`Self::head`]. A bounded one that exceeds it yields
     /// [`Error::EntryNotFound`] and no entries.
     pub fn read_range(&self, range: impl RangeBounds<u64>) -> EntryStream {
-        let start = match range.start_bound() {
-            Bound::Included(start) => *start,
-            Bound::Excluded(start) => start.saturating_add(1),
-            Bound::Unbounded => 0,
-        };
-        let end = match range.end_bound() {
-            Bound::Included(end) => Some(end.saturating_add(1)),
-            Bound::Excluded(end) => Some(*end),
-            Bound::Unbounded => None,
-        };
+        flatten_pages(self.read_pages(range))
+    }
+
+    /// Like [`Self::read_range`], but returns each response's entries together.
+    pub(crate) fn read_pages(&self, range: impl RangeBounds<u64>) -> BoxStream<'static, Result<Vec<LogEntry>, Error>> {
+        let (start, end) = resolve_bounds(range);
         let reader = RangeReader::start(self.clone(), start, end);
-        let pages = stream::once(reader).map_ok(|reader| stream::try_unfold(reader, RangeReader::read_next_page));
-        flatten_pages(pages.try_flatten())
+        stream::once(reader)
+            .map_ok(|reader| stream::try_unfold(reader, RangeReader::read_next_page))
+            .try_flatten()
+            .boxed()
     }
 }
 
-pub(super) fn flatten_pages(
+/// Returns the inclusive start and the exclusive end of `range`.
+pub(crate) fn resolve_bounds(range: impl RangeBounds<u64>) -> (u64, Option<u64>) {
+    let start = match range.start_bound() {
+        Bound::Included(start) => *start,
+        Bound::Excluded(start) => start.saturating_add(1),
+        Bound::Unbounded => 0,
+    };
+    let end = match range.end_bound() {
+        Bound::Included(end) => Some(end.saturating_add(1)),
+        Bound::Excluded(end) => Some(*end),
+        Bound::Unbounded => None,
+    };
+    (start, end)
+}
+
+pub(crate) fn flatten_pages(
     pages: impl stream::Stream<Item = Result<Vec<LogEntry>, Error>> + Send + 'static,
 ) -> EntryStream {
     pages.map_ok(|entries| stream::iter(entries).map(Ok)).try_flatten().boxed()
@@ -47,6 +67,7 @@ struct RangeReader {
     bucket: Bucket,
     unrequested: Range<u64>,
     page_length: u64,
+    depth: usize,
     pages: VecDeque<(Range<u64>, PageTask)>,
 }
 
@@ -61,28 +82,39 @@ impl RangeReader {
         // Half of a provider's limit at the average blob length, so that most pages arrive complete.
         let average_blob_length = known.byte_count.checked_div(known.size).unwrap_or(0).max(1);
         let page_length = (MAX_RANGE_BYTES as u64 / 2 / average_blob_length).clamp(1, MAX_RANGE_ENTRIES);
-        Ok(Self { bucket, unrequested: start..end, page_length, pages: VecDeque::new() })
+        Ok(Self { bucket, unrequested: start..end, page_length, depth: INITIAL_PIPELINE_DEPTH, pages: VecDeque::new() })
     }
 
     async fn read_next_page(mut self) -> Result<Option<(Vec<LogEntry>, Self)>, Error> {
-        while self.pages.len() < PIPELINE_DEPTH && !self.unrequested.is_empty() {
+        while self.pages.len() < self.depth && !self.unrequested.is_empty() {
             let Range { start, end } = self.unrequested;
             self.unrequested.start = start.saturating_add(self.page_length).min(end);
-            self.pages.push_back(self.request_page(start..self.unrequested.start));
+            let page = self.request_page(start..self.unrequested.start);
+            self.pages.push_back(page);
         }
         let Some((range, task)) = self.pages.pop_front() else { return Ok(None) };
-        let entries = task.await.map_err(|_| Error::from_shutdown())??;
+        let (entries, duration) = task.await.map_err(|_| Error::from_shutdown())?;
+        let entries = entries?;
+        let is_fast = duration < self.bucket.shared().config.read_timeout.mul_f64(MAX_PAGE_TIME_FRACTION);
+        self.depth =
+            if is_fast { self.depth + 1 } else { self.depth - 1 }.clamp(INITIAL_PIPELINE_DEPTH, MAX_PIPELINE_DEPTH);
         let remainder = range.start + entries.len() as u64..range.end;
         if !remainder.is_empty() {
-            self.pages.push_front(self.request_page(remainder));
+            let page = self.request_page(remainder);
+            self.pages.push_front(page);
         }
         Ok(Some((entries, self)))
     }
 
     /// Spawns the request, so that pages are verified in parallel and arrive while the consumer is busy.
-    fn request_page(&self, range: Range<u64>) -> (Range<u64>, PageTask) {
+    fn request_page(&mut self, range: Range<u64>) -> (Range<u64>, PageTask) {
         let (bucket, page) = (self.bucket.clone(), range.clone());
-        let task = tokio::spawn(async move { bucket.read_page(page.start, page.end - page.start).await });
+        self.bucket.read_rotation = (self.bucket.read_rotation + 1) % ROTATION_PERIOD;
+        let started_at = Instant::now();
+        let task =
+            tokio::spawn(
+                async move { (bucket.read_page(page.start, page.end - page.start).await, started_at.elapsed()) },
+            );
         (range, AbortOnDropHandle::new(task))
     }
 }

@@ -1,5 +1,6 @@
 //! Self-contained JSON files that anyone can verify offline with the genesis file. See `docs/formats.md`.
 
+pub mod archive;
 mod proof;
 mod receipt;
 

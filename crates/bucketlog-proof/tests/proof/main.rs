@@ -1,5 +1,6 @@
 //! Tests of the crate's public API.
 
+mod archive;
 mod files;
 mod fixture;
 mod formats;

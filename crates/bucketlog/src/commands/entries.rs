@@ -8,10 +8,11 @@ use bucketlog_proof::{EntryKind, ProviderId};
 use bucketlog_vault::{BlobCipher, CipherError, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use serde_json::json;
 
+use super::archive::open_archive;
 use super::evidence::write_receipt_file;
 use super::init::describe_bucket;
 use super::{SignalGuard, read_input};
-use crate::context::Context;
+use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_data};
 
 /// After a timeout or a signal the entry may still be saved. The profile keeps it, and the next append of the same plaintext
@@ -64,16 +65,22 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
 }
 
 pub async fn read_entry(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {
-    let session = context.open_session().await?;
-    let entry = match provider {
-        Some(provider) => session.bucket.pin_provider(provider)?.read(sequence).await?,
-        None => session.bucket.read(sequence).await?,
+    let (entry, access) = match (&context.archive, provider) {
+        (Some(path), None) => {
+            let session = open_archive(context, path)?;
+            (session.archive.read(sequence).await?, session.access)
+        }
+        _ => {
+            let Session { bucket, access, .. } = context.open_session().await?;
+            let bucket = provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?;
+            (bucket.read(sequence).await?, access)
+        }
     };
     ensure!(
         entry.header.kind == EntryKind::Blob,
         "entry {sequence} is a change of access and has no plaintext; `bucketlog grants` shows the current access"
     );
-    let plaintext = BlobCipher::new(&session.access).decrypt_blob(&entry.blob);
+    let plaintext = BlobCipher::new(&access).decrypt_blob(&entry.blob);
     write_data(&plaintext.with_context(|| format!("cannot decrypt entry {sequence} of key {}", entry.header.writer))?)
 }
 

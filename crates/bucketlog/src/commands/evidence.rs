@@ -1,15 +1,21 @@
 //! `prove`, `verify` and `receipts`.
 
+use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
+use bucketlog::files::read_bounded;
 use bucketlog_client::{Bucket, KeptReceipt};
+use bucketlog_proof::file::archive::{is_archive, verify_archive};
 use bucketlog_proof::limits::MAX_FILE_BYTES;
 use serde_json::json;
 
-use super::read_input;
+use super::open_input;
 use crate::context::Context;
 use crate::output::{format_table, print_diagnostic, write_stdout};
+use crate::progress::create_byte_bar;
+
+const ARCHIVE_BUFFER_BYTES: usize = 128 << 10;
 
 pub async fn prove_entry(context: &Context, sequence: u64) -> Result<()> {
     let session = context.open_session().await?;
@@ -18,11 +24,24 @@ pub async fn prove_entry(context: &Context, sequence: u64) -> Result<()> {
 
 pub fn verify_file(context: &Context, path: &Path) -> Result<()> {
     let genesis = context.load_genesis()?;
-    let summary = bucketlog_proof::file::verify_file(&read_input(path, MAX_FILE_BYTES)?, &genesis)
-        .with_context(|| format!("{} is not valid on network {:.12}", path.display(), genesis.network_id()))?;
-    let mut json = serde_json::to_value(&summary)?;
+    let mut input = open_input(path)?;
+    let bytes = read_bounded(&mut input, MAX_FILE_BYTES).with_context(|| format!("cannot read {}", path.display()))?;
+    let verify = || -> Result<_> {
+        if !is_archive(&bytes) {
+            let summary = bucketlog_proof::file::verify_file(&bytes, &genesis)?;
+            return Ok((serde_json::to_value(&summary)?, summary.to_string()));
+        }
+        let input = create_byte_bar("verifying", path.metadata().ok().map(|metadata| metadata.len()))
+            .wrap_read(bytes.as_slice().chain(input));
+        let summary = verify_archive(BufReader::with_capacity(ARCHIVE_BUFFER_BYTES, input), &genesis)?;
+        let mut json = serde_json::to_value(summary)?;
+        json["type"] = "archive".into();
+        Ok((json, summary.to_string()))
+    };
+    let (mut json, text) =
+        verify().with_context(|| format!("{} is not valid on network {:.12}", path.display(), genesis.network_id()))?;
     json["valid"] = true.into();
-    context.print_result(json, &format!("Valid.\n{summary}"))
+    context.print_result(json, &format!("Valid.\n{text}"))
 }
 
 /// Lists the receipts even if the providers are unavailable, which is when they matter.

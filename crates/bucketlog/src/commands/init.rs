@@ -4,9 +4,9 @@ use std::io::{self, BufRead, IsTerminal};
 use std::path::Path;
 
 use anyhow::{Context as _, Result, bail};
-use bucketlog_client::{Bucket, Error};
+use bucketlog_client::Bucket;
 use bucketlog_proof::Primaries;
-use bucketlog_vault::{Keys, PhraseError, RecoveryPhrase};
+use bucketlog_vault::{BucketAccess, Keys, PhraseError, RecoveryPhrase};
 use serde_json::{Value, json};
 
 use super::read_input;
@@ -48,17 +48,17 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> R
 }
 
 /// Stores nothing unless the ledger knows the phrase's bucket.
-pub async fn recover_bucket(context: &Context) -> Result<()> {
+pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let phrase = read_phrase()?;
     let keys = Keys::derive(&phrase);
-    let access = keys.derive_owner_access();
-    match client.open_bucket(access.bucket(), keys.signing_key()).await {
-        Err(Error::BucketNotFound { .. }) => {
-            bail!("the phrase is valid but owns no bucket on network {:.12}; check --network", client.network_id())
-        }
-        result => result?,
+    let bucket_index = match bucket_index {
+        Some(index) => client.open_owned_bucket(keys.signing_key(), index).await.map(|_| index)?,
+        None => client.find_current_bucket_index(keys.signing_key()).await?.with_context(|| {
+            format!("the phrase is valid but owns no bucket on network {:.12}; check --network", client.network_id())
+        })?,
     };
+    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
     profile.save_phrase(&phrase)?;
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     profile.save_access(client.network_id(), &access)?;
@@ -73,7 +73,7 @@ pub fn describe_bucket(bucket: &Bucket) -> (Value, String) {
     (json!({ "bucket": bucket.id(), "providers": providers }), text)
 }
 
-fn read_phrase() -> Result<RecoveryPhrase> {
+pub fn read_phrase() -> Result<RecoveryPhrase> {
     if !io::stdin().is_terminal() {
         let bytes = read_input(Path::new("-"), MAX_PHRASE_BYTES)?;
         return Ok(str::from_utf8(&bytes).context("the recovery phrase is not UTF-8 text")?.parse()?);

@@ -1,6 +1,7 @@
 //! One function per command.
 
 mod access;
+mod archive;
 mod cluster;
 mod demo;
 mod entries;
@@ -10,14 +11,18 @@ mod node;
 mod providers;
 
 use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::arguments::{Command, LedgerCommand, ProviderCommand};
 use crate::context::Context;
+
+const MAX_WORKER_THREADS: usize = 8;
 
 pub fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
@@ -30,13 +35,17 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Ledger(LedgerCommand::Init(node)) => node::init_ledger_node(context, &node),
         Command::Ledger(LedgerCommand::Genesis { nodes, window }) => node::print_genesis(nodes, window),
         Command::Ledger(LedgerCommand::Run { config }) => bucketlog::node::run_ledger_node(&config),
-        Command::Init { providers, recover: false } => block_on(init::create_bucket(context, providers)),
-        Command::Init { recover: true, .. } => block_on(init::recover_bucket(context)),
+        Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
+        Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),
         Command::Append { file, receipt } => block_on(entries::append_file(context, &file, receipt.as_deref())),
         Command::Read { sequence, provider } => block_on(entries::read_entry(context, sequence, provider)),
         Command::Head => block_on(entries::print_head(context)),
         Command::Prove { sequence } => block_on(evidence::prove_entry(context, sequence)),
         Command::Verify { file } => evidence::verify_file(context, &file),
+        Command::Export { file, allow_missing } => {
+            block_on_threads(archive::export_bucket(context, &file, allow_missing))
+        }
+        Command::Import { file, providers } => block_on_threads(archive::import_archive(context, &file, providers)),
         Command::Providers => block_on(providers::list_providers(context)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Key => access::print_key(context),
@@ -48,7 +57,18 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    run_on_runtime(Builder::new_current_thread(), command)
+}
+
+/// Like [`block_on`], for a command that decrypts, hashes or transfers bulk data on several cores.
+fn block_on_threads(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS));
+    run_on_runtime(builder, command)
+}
+
+fn run_on_runtime(mut builder: Builder, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for a name lookup that has already timed out.
     runtime.shutdown_background();
@@ -57,11 +77,15 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 
 /// Reads up to `max_bytes + 1` bytes of `path`, or of stdin if `path` is `-`.
 fn read_input(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+    read_bounded(open_input(path)?, max_bytes).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Opens `path`, or stdin if `path` is `-`.
+fn open_input(path: &Path) -> Result<Box<dyn Read>> {
     if path == Path::new("-") {
-        return read_bounded(std::io::stdin().lock(), max_bytes).context("cannot read stdin");
+        return Ok(Box::new(std::io::stdin().lock()));
     }
-    let bytes = File::open(path).and_then(|file| read_bounded(file, max_bytes));
-    bytes.with_context(|| format!("cannot read {}", path.display()))
+    Ok(Box::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
 /// Catches SIGINT, SIGTERM and SIGHUP from its creation on, so that a command can clean up before it exits.

@@ -1,6 +1,7 @@
 //! Tests that run the real `bucketlog` binary against real node processes.
 
 mod access;
+mod archive;
 mod commands;
 mod deployment;
 mod evidence;

@@ -1,0 +1,122 @@
+//! Streams a bucket into an archive file.
+
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bucketlog_proof::Checkpoint;
+use bucketlog_proof::file::archive::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
+use futures::TryStreamExt;
+use futures::future::join_all;
+
+use super::partial::{PartialArchive, check_replaceable};
+use super::{CopyProgress, run_blocking};
+use crate::{Bucket, Error, VerifiedHead};
+
+/// The options of [`Bucket::export_archive`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExportOptions {
+    /// Accepts an archive that ends before the known checkpoint if no reachable primary has more. It is for restoring
+    /// from a last, lagging primary. [`ArchiveSummary::missing_count`] reports the loss.
+    pub allows_missing_tail: bool,
+}
+
+/// The checkpoint at which an export aims, and a handle whose reads can reach it.
+struct Source {
+    bucket: Bucket,
+    head: VerifiedHead,
+    is_fresh: bool,
+}
+
+impl Bucket {
+    /// Writes the whole log and its checkpoint to the archive `path`, in bounded memory.
+    ///
+    /// It writes to `PATH.partial`, where a later call resumes, and renames that file once the recomputed root equals
+    /// the checkpoint's. It replaces only an empty file or an earlier archive of this bucket. If no fresh
+    /// [`Self::head`] is available, it exports what any primary has, and [`ArchiveSummary::is_fresh`] is false.
+    pub async fn export_archive(
+        &self,
+        path: &Path,
+        options: ExportOptions,
+        mut report_progress: impl FnMut(CopyProgress),
+    ) -> Result<ArchiveSummary, Error> {
+        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let known_size = self.get_known_checkpoint().size;
+        let Source { bucket, mut head, is_fresh } = self.select_source(options).await?;
+        let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());
+        let max_size = (!is_fresh).then_some(head.checkpoint.size);
+        let mut partial = run_blocking(move || {
+            check_replaceable(&path, &genesis, id, max_size)?;
+            PartialArchive::open(&path, genesis, id)
+        })
+        .await?;
+        loop {
+            partial = bucket.copy_entries(partial, &head.checkpoint, &mut report_progress).await?;
+            let (size, uncovered) = (partial.writer.log().size(), partial.writer.log().find_uncovered_entry());
+            if size == head.checkpoint.size && uncovered.is_none() {
+                break;
+            }
+            // A blob was deleted during the export, so the archive must extend to the entry that deleted it.
+            let previous = std::mem::replace(&mut head, bucket.read_any_head().await?);
+            if head.checkpoint.size == previous.checkpoint.size {
+                let required = uncovered.map_or(format!("the {size} entries of the partial archive"), |sequence| {
+                    format!("the entry that deletes entry {sequence}")
+                });
+                return Err(Error::Unavailable { reason: format!("no reachable primary has {required}") });
+            }
+        }
+        let claims = ArchiveClaims {
+            bucket_record: self.get_record_proof().await?,
+            checkpoint: head.signed,
+            is_fresh,
+            unavailable_size: if known_size > head.checkpoint.size { known_size } else { 0 },
+            time_ms,
+        };
+        let trailer = ArchiveTrailer::sign(claims, &self.key, self.client.network_id());
+        run_blocking(move || partial.finish(trailer)).await
+    }
+
+    async fn select_source(&self, options: ExportOptions) -> Result<Source, Error> {
+        let head_error = match self.head().await {
+            Ok(head) => return Ok(Source { bucket: self.clone(), head, is_fresh: true }),
+            Err(error @ Error::Fork { .. }) => return Err(error),
+            Err(error) => error,
+        };
+        // A primary that is behind the known checkpoint refuses this handle, so a handle without state asks each one.
+        let stateless = self.client.attach_bucket(*self.record(), self.key.clone(), None);
+        let read_head = |provider| {
+            let pinned = stateless.pin_provider(provider);
+            async move { pinned?.read_any_head().await }
+        };
+        let heads = join_all(self.record().primaries.0.map(read_head)).await;
+        let highest = heads.into_iter().flatten().max_by_key(|head| head.checkpoint.round);
+        // An empty provider is never taken for an empty bucket.
+        let head = highest.filter(|head| head.signed.is_some()).ok_or(head_error)?;
+        let (size, known) = (head.checkpoint.size, self.get_known_checkpoint());
+        if head.checkpoint.round >= known.round {
+            self.record_checkpoint(head.checkpoint, Vec::new()).await?;
+            return Ok(Source { bucket: self.clone(), head, is_fresh: false });
+        }
+        if size < known.size && !options.allows_missing_tail {
+            return Err(Error::MissingEntries { first_sequence: size, size: known.size });
+        }
+        Ok(Source { bucket: stateless, head, is_fresh: false })
+    }
+
+    /// Appends the entries below `checkpoint` that `partial` lacks.
+    async fn copy_entries(
+        &self,
+        mut partial: PartialArchive,
+        checkpoint: &Checkpoint,
+        report_progress: &mut impl FnMut(CopyProgress),
+    ) -> Result<PartialArchive, Error> {
+        let mut pages = self.read_pages(partial.writer.log().size()..checkpoint.size);
+        loop {
+            let (size, byte_count) = (partial.writer.log().size(), partial.writer.log().byte_count());
+            let (total_size, total_byte_count) = (checkpoint.size, checkpoint.byte_count);
+            report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
+            let page = pages.try_next().await.map_err(|error| error.with_context(&format!("entry {size}")))?;
+            let Some(entries) = page else { return Ok(partial) };
+            partial = run_blocking(move || partial.write_entries(entries).map(|()| partial)).await?;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Copies an archive into a new bucket, with every entry at its original sequence number.
+
+use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
+use bucketlog_proof::{BucketId, Checkpoint, Entry, Primaries, PublicKey, SignedEntry, SigningKey, WriteId};
+use futures::TryStreamExt;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Archive, CopyProgress, run_blocking};
+use crate::{Bucket, Client, EntryStream, Error, ErrorKind, LogEntry};
+
+/// The first bytes of an imported entry's write ID. The rest is 6 bytes of the archive's root, and the number of
+/// entries that follow in the archive, so a repeated import is idempotent and an unfinished one is recognizable.
+const WRITE_ID_TAG: [u8; 4] = *b"impt";
+const REMAINING_COUNT_BYTES: usize = 6;
+
+/// The result of [`Client::import_archive`].
+#[derive(Clone, Debug)]
+pub struct Imported {
+    /// The new bucket.
+    pub bucket: Bucket,
+    /// Its index among the owner's buckets.
+    pub bucket_index: u32,
+    /// The number of entries that an earlier attempt had copied.
+    pub resumed_count: u64,
+}
+
+impl Client {
+    /// Copies every entry of `archive` to the same sequence number of a new bucket of `owner`.
+    ///
+    /// Kinds and blobs are unchanged, `owner` becomes the writer, and a deleted entry gets an empty blob. It continues
+    /// in `owner`'s last bucket if that is empty or holds the start of this import, and otherwise creates the next one
+    /// as [`Self::create_bucket`] does.
+    pub async fn import_archive(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        primaries: Option<Primaries>,
+        mut report_progress: impl FnMut(CopyProgress),
+    ) -> Result<Imported, Error> {
+        let imported = self.select_destination(archive, owner, primaries).await?;
+        let (bucket, source) = (&imported.bucket, archive.checkpoint());
+        let mut size = imported.resumed_count;
+        let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
+        let mut signing = spawn_signing(archive.read_range(size..));
+        while size < source.size {
+            let byte_count = bucket.get_known_checkpoint().byte_count;
+            report_progress(CopyProgress {
+                size,
+                byte_count,
+                total_size: source.size,
+                total_byte_count: source.byte_count,
+            });
+            let (group, remaining) = signing.await.map_err(|_| Error::from_shutdown())??;
+            signing = spawn_signing(remaining);
+            for saved in bucket.submit_batch(group).await? {
+                if saved.sequence != size {
+                    return Err(Error::Unavailable {
+                        reason: format!(
+                            "entry {size} was saved as entry {} of bucket {:.12}, because a primary reordered writes \
+                             or another device wrote; a retry starts over in a new bucket",
+                            saved.sequence,
+                            bucket.id()
+                        ),
+                    });
+                }
+                size += 1;
+            }
+        }
+        Ok(imported)
+    }
+
+    /// Returns the index of `owner`'s last bucket that is not an unfinished import, or `None` if it has no bucket.
+    pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
+        let bucket_count = self.count_buckets(&owner.public_key()).await?;
+        for bucket_index in (1..bucket_count).rev() {
+            let bucket = self.open_owned_bucket(owner, bucket_index).await?;
+            let size = bucket.head().await?.checkpoint.size;
+            if size > 0 && get_remaining_count(bucket.read(0).await?.header.write_id).is_none_or(|count| count < size) {
+                return Ok(Some(bucket_index));
+            }
+        }
+        Ok((bucket_count > 0).then_some(0))
+    }
+
+    /// Returns the first bucket index that `owner` has not used.
+    async fn count_buckets(&self, owner: &PublicKey) -> Result<u32, Error> {
+        let mut bucket_count = 0;
+        while bucket_count < u32::MAX
+            && self.ledger().get_bucket(BucketId::derive(owner, bucket_count)).await?.is_some()
+        {
+            bucket_count += 1;
+        }
+        Ok(bucket_count)
+    }
+
+    async fn select_destination(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        primaries: Option<Primaries>,
+    ) -> Result<Imported, Error> {
+        let bucket_count = self.count_buckets(&owner.public_key()).await?;
+        if let Some(bucket_index) = bucket_count.checked_sub(1) {
+            let bucket = self.open_owned_bucket(owner, bucket_index).await?;
+            let is_source = (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network);
+            let is_member = |provider| bucket.record().primaries.0.contains(provider);
+            if !is_source && primaries.as_ref().is_none_or(|primaries| primaries.0.iter().all(is_member)) {
+                match count_imported_entries(&bucket, archive).await {
+                    Ok(Some(resumed_count)) => return Ok(Imported { bucket, bucket_index, resumed_count }),
+                    // The bucket may be the one that is lost.
+                    Err(error) if error.kind() != ErrorKind::Unavailable => return Err(error),
+                    Ok(None) | Err(_) => {}
+                }
+            }
+        }
+        let bucket = self.create_bucket(owner, bucket_count, primaries).await?;
+        Ok(Imported { bucket, bucket_index: bucket_count, resumed_count: 0 })
+    }
+}
+
+/// Returns how many entries of `archive` an earlier import copied to `bucket`, or `None` if it holds anything else.
+async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Option<u64>, Error> {
+    let source = archive.checkpoint();
+    let size = bucket.head().await?.checkpoint.size;
+    if size > source.size {
+        return Ok(None);
+    }
+    // An import checks the order of each group before it sends the next, so only the last can be out of order.
+    let mut entries = bucket.read_range(size.saturating_sub(MAX_ENTRIES_PER_SIGNATURE as u64)..size);
+    while let Some(LogEntry { sequence, header, .. }) = entries.try_next().await? {
+        if (header.write_id, header.writer) != (derive_write_id(&source, sequence), bucket.key.public_key()) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(size))
+}
+
+/// Signs as many of `entries` as fit in one round, and returns the rest.
+async fn sign_group(bucket: Bucket, mut entries: EntryStream) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
+    let (mut group, mut byte_count) = (Vec::new(), 0);
+    while group.len() < MAX_ENTRIES_PER_SIGNATURE
+        && byte_count + MAX_BLOB_BYTES <= MAX_ROUND_BYTES
+        && let Some(LogEntry { sequence, header, blob, checkpoint, .. }) = entries.try_next().await?
+    {
+        byte_count += blob.len();
+        let write_id = derive_write_id(&checkpoint, sequence);
+        group.push(
+            Entry::new(bucket.id(), header.kind, write_id, bucket.key.public_key(), blob).map_err(Error::from_input)?,
+        );
+    }
+    let sign = move || Ok(SignedEntry::sign_entries(group, &bucket.key, bucket.client.network_id()));
+    Ok((run_blocking(sign).await?, entries))
+}
+
+/// Requires `sequence < source.size`.
+fn derive_write_id(source: &Checkpoint, sequence: u64) -> WriteId {
+    let remaining_count = (source.size - 1 - sequence).to_le_bytes();
+    let bytes = [&WRITE_ID_TAG, &source.root.0[..6], &remaining_count[..REMAINING_COUNT_BYTES]].concat();
+    WriteId(bytes.try_into().expect("the parts have 16 bytes"))
+}
+
+/// Returns the number of entries that follow an imported entry, or `None` if it was not imported.
+fn get_remaining_count(write_id: WriteId) -> Option<u64> {
+    let count = u128::from_le_bytes(write_id.0) >> (8 * (write_id.0.len() - REMAINING_COUNT_BYTES));
+    write_id.0.starts_with(&WRITE_ID_TAG).then_some(count as u64)
+}

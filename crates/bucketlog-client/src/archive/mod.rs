@@ -1,0 +1,50 @@
+//! Export archives: writing one from a bucket, reading one offline, and copying one into a new bucket.
+
+mod export;
+mod import;
+mod partial;
+mod reader;
+
+use std::io;
+use std::path::Path;
+
+use bucketlog_proof::file::archive::ArchiveError;
+
+pub use self::export::ExportOptions;
+pub use self::import::Imported;
+pub use self::reader::Archive;
+use crate::Error;
+
+/// The buffer of sequential reads and writes. Longer blobs bypass it.
+const BUFFER_BYTES: usize = 128 << 10;
+
+/// How much of a bucket an export, import or migration has copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopyProgress {
+    /// The number of entries copied, including those of an earlier attempt.
+    pub size: u64,
+    /// The total length of their blobs.
+    pub byte_count: u64,
+    /// The number of entries to copy, which can grow.
+    pub total_size: u64,
+    /// The total length of their blobs.
+    pub total_byte_count: u64,
+}
+
+/// Runs file I/O on a thread that may block.
+async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(function).await.map_err(|_| Error::from_shutdown())?
+}
+
+fn to_file_error(path: &Path, error: io::Error) -> Error {
+    Error::File { reason: format!("{}: {error}", path.display()) }
+}
+
+fn to_archive_error(path: &Path, error: ArchiveError) -> Error {
+    match error {
+        ArchiveError::Io(error) => to_file_error(path, error),
+        error => Error::Verification { reason: format!("{}: {error}", path.display()) },
+    }
+}

@@ -1,0 +1,145 @@
+//! The file that an export writes, which gets its final name only when it is complete and durable.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+
+use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter};
+use bucketlog_proof::{BucketId, Genesis};
+
+use super::{Archive, BUFFER_BYTES, to_archive_error, to_file_error};
+use crate::{Error, LogEntry};
+
+/// A background sync starts after this many bytes, so that the disk works while the next entries arrive.
+const SYNC_INTERVAL_BYTES: usize = 32 << 20;
+
+pub(super) struct PartialArchive {
+    pub writer: ArchiveWriter<BufWriter<SyncingFile>>,
+    partial_path: PathBuf,
+    final_path: PathBuf,
+}
+
+impl PartialArchive {
+    /// Opens and locks `PATH.partial`, and keeps the entries that an earlier export of `bucket` left intact in it.
+    pub fn open(path: &Path, genesis: Genesis, bucket: BucketId) -> Result<Self, Error> {
+        let partial_path = path.with_added_extension("partial");
+        let convert_error = |error| to_file_error(&partial_path, error);
+        let options = File::options().read(true).write(true).create(true).truncate(false).clone();
+        let mut file = options.open(&partial_path).map_err(convert_error)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => convert_error(io::Error::other("another export is writing to it")),
+            TryLockError::Error(error) => convert_error(error),
+        })?;
+        let prefix = match ArchiveScanner::new(BufReader::with_capacity(BUFFER_BYTES, &file)) {
+            Ok(mut scanner) => {
+                check_same_bucket(&partial_path, &scanner, &genesis, bucket)?;
+                let mut offset = scanner.offset();
+                while let Ok(None) = scanner.verify_next() {
+                    offset = scanner.offset();
+                }
+                Some((scanner.log().clone(), offset))
+            }
+            Err(ArchiveError::Invalid { .. }) => None,
+            Err(ArchiveError::Io(error)) => return Err(convert_error(error)),
+        };
+        let offset = prefix.as_ref().map_or(0, |(_, offset)| *offset);
+        file.set_len(offset).and_then(|()| file.seek(SeekFrom::Start(offset))).map_err(convert_error)?;
+        let output = BufWriter::with_capacity(BUFFER_BYTES, SyncingFile { file, unsynced_bytes: 0, sync: None });
+        let writer = match prefix {
+            Some((log, offset)) => ArchiveWriter::resume(output, genesis, log, offset),
+            None => ArchiveWriter::new(output, genesis, bucket).map_err(convert_error)?,
+        };
+        Ok(Self { writer, partial_path, final_path: path.to_owned() })
+    }
+
+    pub fn write_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), Error> {
+        let write_entry = |entry: LogEntry| self.writer.write_entry(entry.header, Some(&entry.blob));
+        entries.into_iter().try_for_each(write_entry).map_err(|error| to_archive_error(&self.partial_path, error))
+    }
+
+    /// Recomputes the root, syncs the file and renames it.
+    pub fn finish(self, trailer: ArchiveTrailer) -> Result<ArchiveSummary, Error> {
+        let Self { writer, partial_path, final_path } = self;
+        let (mut output, summary) = writer.finish(trailer).map_err(|error| match error {
+            ArchiveError::Io(error) => to_file_error(&partial_path, error),
+            error => Error::Verification { reason: format!("{error}; remove {} to restart", partial_path.display()) },
+        })?;
+        output.get_mut().sync_all().map_err(|error| to_file_error(&partial_path, error))?;
+        let directory = final_path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let result = fs::rename(&partial_path, &final_path).and_then(|()| File::open(directory)?.sync_all());
+        result.map(|()| summary).map_err(|error| to_file_error(&final_path, error))
+    }
+}
+
+/// Checks that replacing `path` loses nothing: it is absent, empty, or an archive of `bucket`. If `max_size` is given,
+/// that archive must also have no more entries.
+pub(super) fn check_replaceable(
+    path: &Path,
+    genesis: &Genesis,
+    bucket: BucketId,
+    max_size: Option<u64>,
+) -> Result<(), Error> {
+    let refuse = |reason: &str| Error::InvalidInput(format!("{} {reason}; choose another file name", path.display()));
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) => return Err(to_file_error(path, error)),
+        Ok(metadata) if !metadata.is_file() => return Err(refuse("is not a regular file")),
+        Ok(metadata) if metadata.len() == 0 => return Ok(()),
+        Ok(_) => {}
+    }
+    let file = File::open(path).map_err(|error| to_file_error(path, error))?;
+    let scanner = ArchiveScanner::new(file).map_err(|_| refuse("exists and is not an archive"))?;
+    check_same_bucket(path, &scanner, genesis, bucket)?;
+    if max_size.is_some_and(|size| !Archive::open(path).is_ok_and(|archive| archive.checkpoint().size <= size)) {
+        return Err(refuse("may hold entries that the reachable primaries lack"));
+    }
+    Ok(())
+}
+
+fn check_same_bucket(
+    path: &Path,
+    scanner: &ArchiveScanner<impl io::Read>,
+    genesis: &Genesis,
+    bucket: BucketId,
+) -> Result<(), Error> {
+    let (other_bucket, other_network) = (scanner.log().bucket(), scanner.genesis().network_id());
+    if (other_bucket, other_network) == (bucket, genesis.network_id()) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "{} holds bucket {other_bucket:.12} of network {other_network:.12}; choose another file name",
+        path.display()
+    )))
+}
+
+pub(super) struct SyncingFile {
+    file: File,
+    unsynced_bytes: usize,
+    sync: Option<JoinHandle<io::Result<()>>>,
+}
+
+impl SyncingFile {
+    fn sync_all(&mut self) -> io::Result<()> {
+        self.wait_for_sync().and_then(|()| self.file.sync_all())
+    }
+
+    fn wait_for_sync(&mut self) -> io::Result<()> {
+        self.sync.take().map_or(Ok(()), |sync| sync.join().expect("a sync does not panic"))
+    }
+}
+
+impl Write for SyncingFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES && self.sync.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.wait_for_sync()?;
+            let file = self.file.try_clone()?;
+            (self.sync, self.unsynced_bytes) = (Some(std::thread::Builder::new().spawn(move || file.sync_data())?), 0);
+        }
+        self.file.write(bytes).inspect(|length| self.unsynced_bytes += length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}

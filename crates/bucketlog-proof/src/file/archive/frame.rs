@@ -1,0 +1,168 @@
+//! The archive's framing: `length || Frame || CRC-32`, and after an entry's frame its blob.
+
+use std::io::{self, ErrorKind, Read, Seek, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::{ArchiveError, ArchiveTrailer, to_malformed};
+use crate::error::{check_field, check_limit};
+use crate::limits::MAX_BLOB_BYTES;
+use crate::{BucketId, Entry, EntryHeader, Genesis, VerifyError, decode};
+
+/// The first bytes of an archive.
+pub(super) const MAGIC: &[u8] = b"bucketlog/archive/1\n";
+/// The largest frame. An entry's has 127 bytes, and a header or trailer a few thousand.
+const MAX_FRAME_BYTES: usize = 64 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Frame {
+    Header(ArchiveHeader),
+    Entry(EntryFrame),
+    Trailer(Box<ArchiveTrailer>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ArchiveHeader {
+    pub bucket: BucketId,
+    pub genesis_json: String,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct EntryFrame {
+    pub sequence: u64,
+    pub header: EntryHeader,
+    /// False if the blob is deleted.
+    pub has_blob: bool,
+}
+
+/// Returns the number of bytes written.
+pub(super) fn write_frame(output: &mut impl Write, frame: &Frame) -> io::Result<u64> {
+    let mut bytes = Vec::with_capacity(256);
+    (0u32, frame).serialize(&mut bytes)?;
+    let length = bytes.len() as u32 - 4;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    output.write_all(&bytes).map(|()| bytes.len() as u64)
+}
+
+/// Decodes frames and blobs, and checks their checksums, hashes and order. It does not check the root.
+pub struct FrameReader<R> {
+    source: R,
+    offset: u64,
+    /// The entry that is being read, or is next.
+    sequence: u64,
+    buffer: Vec<u8>,
+}
+
+impl<R: Read> FrameReader<R> {
+    /// `source` must be positioned at `offset`, where the frame of entry `sequence` starts.
+    pub fn new(source: R, offset: u64, sequence: u64) -> Self {
+        Self { source, offset, sequence, buffer: Vec::new() }
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// Reads an entry's frame. [`Self::read_blob`] or [`Self::skip_blob`] must follow.
+    pub fn read_entry_frame(&mut self) -> Result<EntryFrame, ArchiveError> {
+        let locate = self.get_locator();
+        match self.read_frame()? {
+            Frame::Entry(frame) => Ok(frame),
+            _ => Err(locate(to_malformed("the frame is not an entry"))),
+        }
+    }
+
+    /// Reads and rehashes the blob that follows `frame`, unless it is deleted.
+    pub fn read_blob(&mut self, frame: &EntryFrame) -> Result<Option<Bytes>, ArchiveError> {
+        let mut blob = None;
+        if frame.has_blob {
+            let locate = self.get_locator();
+            let mut bytes = vec![0; frame.header.blob_length as usize];
+            self.source.read_exact(&mut bytes).map_err(|error| convert_read_error(error, &locate))?;
+            self.offset += bytes.len() as u64;
+            let entry = Entry { header: frame.header.clone(), blob: bytes.into() };
+            entry.verify_blob().map_err(locate)?;
+            blob = Some(entry.blob);
+        }
+        self.sequence += 1;
+        Ok(blob)
+    }
+
+    pub(super) fn read_header(&mut self) -> Result<(Genesis, BucketId), ArchiveError> {
+        let locate = self.get_locator();
+        self.buffer.clear();
+        self.extend_buffer(MAGIC.len()).map_err(|error| convert_read_error(error, &locate))?;
+        if self.buffer != MAGIC {
+            return Err(locate(to_malformed(format!("it does not start with \"{}\"", MAGIC.escape_ascii()))));
+        }
+        let locate = self.get_locator();
+        let Frame::Header(header) = self.read_frame()? else { return Err(locate(to_malformed("it has no header"))) };
+        let to_error = |_| locate(to_malformed("genesis_json is not a genesis file"));
+        Ok((serde_json::from_str(&header.genesis_json).map_err(to_error)?, header.bucket))
+    }
+
+    pub(super) fn read_frame(&mut self) -> Result<Frame, ArchiveError> {
+        let locate = self.get_locator();
+        self.buffer.clear();
+        self.extend_buffer(4).map_err(|error| convert_read_error(error, &locate))?;
+        let length = decode::<u32>(&self.buffer).map_err(&locate)? as usize;
+        check_limit("frame length", length, MAX_FRAME_BYTES).map_err(&locate)?;
+        self.extend_buffer(length + 4).map_err(|error| convert_read_error(error, &locate))?;
+        self.decode_frame().map_err(locate)
+    }
+
+    pub(super) fn check_end(&mut self) -> Result<(), ArchiveError> {
+        let locate = self.get_locator();
+        match self.extend_buffer(1) {
+            Ok(()) => Err(locate(to_malformed("bytes follow the trailer"))),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn decode_frame(&self) -> Result<Frame, VerifyError> {
+        let (bytes, checksum) = self.buffer.split_at(self.buffer.len() - 4);
+        check_field("frame checksum", decode::<u32>(checksum)?, crc32fast::hash(bytes))?;
+        let frame = decode(&bytes[4..])?;
+        if let Frame::Entry(EntryFrame { sequence, header, .. }) = &frame {
+            check_field("sequence", self.sequence, *sequence)?;
+            check_limit("blob length", header.blob_length as usize, MAX_BLOB_BYTES)?;
+        }
+        Ok(frame)
+    }
+
+    fn extend_buffer(&mut self, length: usize) -> io::Result<()> {
+        let start = self.buffer.len();
+        self.buffer.resize(start + length, 0);
+        self.source.read_exact(&mut self.buffer[start..])?;
+        self.offset += length as u64;
+        Ok(())
+    }
+
+    /// Returns a function that attributes an error to the current position.
+    fn get_locator(&self) -> impl Fn(VerifyError) -> ArchiveError + use<R> {
+        let (offset, sequence) = (self.offset, self.sequence);
+        move |cause| ArchiveError::Invalid { offset, sequence, cause }
+    }
+}
+
+impl<R: Read + Seek> FrameReader<R> {
+    /// Moves past the blob that follows `frame`.
+    pub fn skip_blob(&mut self, frame: &EntryFrame) -> Result<(), ArchiveError> {
+        if frame.has_blob {
+            self.source.seek_relative(frame.header.blob_length.into())?;
+            self.offset += u64::from(frame.header.blob_length);
+        }
+        self.sequence += 1;
+        Ok(())
+    }
+}
+
+fn convert_read_error(error: io::Error, locate: impl Fn(VerifyError) -> ArchiveError) -> ArchiveError {
+    match error.kind() {
+        ErrorKind::UnexpectedEof => locate(to_malformed("it is truncated")),
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,73 @@
+//! What a writer or verifier remembers of an archive's entries: the tree's peaks and one bit per omitted blob.
+
+use roaring::RoaringTreemap;
+
+use super::{EntryFrame, to_malformed};
+use crate::error::check_field;
+use crate::mmr::check_root;
+use crate::{BucketId, Checkpoint, EntryKind, LogPosition, VerifyError};
+
+#[derive(Clone, Debug)]
+pub struct ArchivedLog {
+    bucket: BucketId,
+    end: LogPosition,
+    deleted_count: u64,
+    /// The entries without a blob that no delete entry covers yet.
+    uncovered: RoaringTreemap,
+}
+
+impl ArchivedLog {
+    pub(super) fn new(bucket: BucketId) -> Self {
+        Self { bucket, end: LogPosition::default(), deleted_count: 0, uncovered: RoaringTreemap::new() }
+    }
+
+    pub fn bucket(&self) -> BucketId {
+        self.bucket
+    }
+
+    pub fn size(&self) -> u64 {
+        self.end.frontier.size()
+    }
+
+    /// Returns the total length of the entries' blobs, deleted ones included.
+    pub fn byte_count(&self) -> u64 {
+        self.end.byte_count
+    }
+
+    pub fn deleted_count(&self) -> u64 {
+        self.deleted_count
+    }
+
+    /// Returns the first entry whose blob is omitted although no entry so far deletes it.
+    pub fn find_uncovered_entry(&self) -> Option<u64> {
+        self.uncovered.min()
+    }
+
+    /// `blob` is required unless the entry is ciphertext. After an error the log is unchanged.
+    pub(super) fn append_entry(&mut self, frame: &EntryFrame, blob: Option<&[u8]>) -> Result<(), VerifyError> {
+        let EntryFrame { sequence, header, has_blob } = frame;
+        check_field("bucket", self.bucket, header.bucket)?;
+        match (header.kind, blob) {
+            (EntryKind::Blob, _) => {}
+            (kind, None) => return Err(to_malformed(format!("the blob of a {kind:?} entry is omitted"))),
+            //DELETE
+            _ => {}
+        }
+        if !has_blob {
+            self.uncovered.insert(*sequence);
+            self.deleted_count += 1;
+        }
+        self.end.append_entry(self.bucket, header.id(), header.blob_length, |_, _| ());
+        Ok(())
+    }
+
+    /// Checks that the entries are exactly those of `checkpoint`, and that only deleted blobs are omitted.
+    pub(super) fn check_complete(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
+        check_field("entry count", checkpoint.size, self.size())?;
+        check_root(&checkpoint.root, self.end.frontier.root())?;
+        match self.find_uncovered_entry() {
+            Some(sequence) => Err(to_malformed(format!("the blob of entry {sequence} is omitted but not deleted"))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The export archive: a whole log and the checkpoint that proves it, as one stream. See `docs/export.md`.
+//!
+//! Checksums locate accidental damage. Authenticity rests on the root, which is recomputed from every entry.
+
+mod frame;
+mod log;
+mod trailer;
+
+use std::io::{self, Read, Seek, Write};
+
+use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
+pub use self::frame::{EntryFrame, FrameReader};
+pub use self::log::ArchivedLog;
+pub use self::trailer::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
+use crate::error::check_field;
+use crate::{BucketId, EntryHeader, EntryKind, Genesis, VerifyError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// `offset` is the start of the frame or blob that is invalid, and `sequence` is the entry that is expected there.
+    #[error("invalid archive at offset {offset}, entry {sequence}: {cause}")]
+    Invalid { offset: u64, sequence: u64, cause: VerifyError },
+}
+
+/// Returns true if a file that starts with `bytes` is meant to be an archive, even one whose magic is damaged or cut.
+pub fn is_archive(bytes: &[u8]) -> bool {
+    let difference_count = bytes.iter().zip(MAGIC).filter(|(actual, expected)| actual != expected).count();
+    difference_count <= bytes.len().min(MAGIC.len()) / 4 && !bytes.is_empty()
+}
+
+/// Verifies every byte of an archive in one pass. `genesis` is the only trusted input.
+pub fn verify_archive(source: impl Read, genesis: &Genesis) -> Result<ArchiveSummary, ArchiveError> {
+    let mut scanner = ArchiveScanner::new(source)?;
+    check_field("network", genesis.network_id(), scanner.genesis().network_id())
+        .map_err(|cause| ArchiveError::Invalid { offset: MAGIC.len() as u64, sequence: 0, cause })?;
+    loop {
+        if let Some(summary) = scanner.verify_next()? {
+            return Ok(summary);
+        }
+    }
+}
+
+/// Reads an archive from its start, and checks it against the genesis parameters that it contains.
+pub struct ArchiveScanner<R> {
+    frames: FrameReader<R>,
+    genesis: Genesis,
+    log: ArchivedLog,
+}
+
+impl<R: Read> ArchiveScanner<R> {
+    pub fn new(source: R) -> Result<Self, ArchiveError> {
+        let mut frames = FrameReader::new(source, 0, 0);
+        let (genesis, bucket) = frames.read_header()?;
+        Ok(Self { frames, genesis, log: ArchivedLog::new(bucket) })
+    }
+
+    /// Returns the archive's own, untrusted genesis parameters.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the entries so far. An entry that failed a check is not among them.
+    pub fn log(&self) -> &ArchivedLog {
+        &self.log
+    }
+
+    /// Returns the number of bytes that have been consumed.
+    pub fn offset(&self) -> u64 {
+        self.frames.offset()
+    }
+
+    /// Checks the next entry, or else the trailer and the end of the archive, after which it returns the summary.
+    pub fn verify_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
+        self.scan_frame(|frames, frame| frames.read_blob(frame).map(drop))
+    }
+
+    fn scan_frame(
+        &mut self,
+        pass_blob: impl FnOnce(&mut FrameReader<R>, &EntryFrame) -> Result<(), ArchiveError>,
+    ) -> Result<Option<ArchiveSummary>, ArchiveError> {
+        let (offset, sequence) = (self.offset(), self.log.size());
+        let locate = |cause| ArchiveError::Invalid { offset, sequence, cause };
+        match self.frames.read_frame()? {
+            Frame::Entry(frame) => {
+                let blob = match frame.header.kind {
+                    EntryKind::Blob => pass_blob(&mut self.frames, &frame).map(|()| None)?,
+                    _ => self.frames.read_blob(&frame)?,
+                };
+                self.log.append_entry(&frame, blob.as_deref()).map(|()| None).map_err(locate)
+            }
+            Frame::Trailer(trailer) => {
+                let summary = trailer.verify(&self.genesis, &self.log).map_err(locate)?;
+                self.frames.check_end().map(|()| Some(summary))
+            }
+            Frame::Header(_) => Err(locate(to_malformed("it has a second header"))),
+        }
+    }
+}
+
+impl<R: Read + Seek> ArchiveScanner<R> {
+    /// Like [`Self::verify_next`], but skips ciphertext. Its hash is still authenticated.
+    pub fn skip_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
+        self.scan_frame(FrameReader::skip_blob)
+    }
+}
+
+/// Writes an archive. It writes a trailer only if the result passes [`verify_archive`], given valid blobs.
+pub struct ArchiveWriter<W> {
+    output: W,
+    genesis: Genesis,
+    log: ArchivedLog,
+    offset: u64,
+}
+
+impl<W: Write> ArchiveWriter<W> {
+    pub fn new(mut output: W, genesis: Genesis, bucket: BucketId) -> io::Result<Self> {
+        output.write_all(MAGIC)?;
+        let header = ArchiveHeader { bucket, genesis_json: serde_json::to_string(&genesis)? };
+        let offset = MAGIC.len() as u64 + write_frame(&mut output, &Frame::Header(header))?;
+        Ok(Self { output, genesis, log: ArchivedLog::new(bucket), offset })
+    }
+
+    /// Continues after the first `offset` bytes of an archive, which hold exactly the entries of `log`.
+    pub fn resume(output: W, genesis: Genesis, log: ArchivedLog, offset: u64) -> Self {
+        Self { output, genesis, log, offset }
+    }
+
+    pub fn log(&self) -> &ArchivedLog {
+        &self.log
+    }
+
+    /// Appends the next entry. `blob` is `None` if it is deleted; otherwise the caller has verified its hash.
+    pub fn write_entry(&mut self, header: EntryHeader, blob: Option<&[u8]>) -> Result<(), ArchiveError> {
+        let frame = EntryFrame { sequence: self.log.size(), header, has_blob: blob.is_some() };
+        self.log.append_entry(&frame, blob).map_err(|cause| self.locate_error(cause))?;
+        let blob = blob.unwrap_or_default();
+        self.offset += write_frame(&mut self.output, &Frame::Entry(frame))? + blob.len() as u64;
+        Ok(self.output.write_all(blob)?)
+    }
+
+    /// Ends the archive, and returns its flushed output.
+    pub fn finish(mut self, trailer: ArchiveTrailer) -> Result<(W, ArchiveSummary), ArchiveError> {
+        let summary = trailer.verify(&self.genesis, &self.log).map_err(|cause| self.locate_error(cause))?;
+        write_frame(&mut self.output, &Frame::Trailer(Box::new(trailer)))?;
+        self.output.flush()?;
+        Ok((self.output, summary))
+    }
+
+    fn locate_error(&self, cause: VerifyError) -> ArchiveError {
+        ArchiveError::Invalid { offset: self.offset, sequence: self.log.size(), cause }
+    }
+}
+
+fn to_malformed(reason: impl ToString) -> VerifyError {
+    VerifyError::Malformed { format: "archive", reason: reason.to_string() }
+}

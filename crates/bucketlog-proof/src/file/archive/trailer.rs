@@ -1,0 +1,111 @@
+//! The archive's last frame, which authenticates all entries before it.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::ArchivedLog;
+use crate::file::{format_time, verify_bucket_record};
+use crate::{
+    Canonical, Checkpoint, DirectVerifier, Genesis, NetworkId, PublicKey, RecordProof, Signature, SignatureVerifier,
+    SignedCheckpoint, SignedDigest, SigningKey, VerifyError,
+};
+
+/// What the exporter states. The signatures inside prove the checkpoint; the other fields are the exporter's word.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveClaims {
+    /// `None` for a bucket before its first round.
+    pub checkpoint: Option<SignedCheckpoint>,
+    /// The ledger's record of the bucket's primaries in the checkpoint's epoch.
+    pub bucket_record: RecordProof,
+    /// True if the checkpoint includes every write that was saved before the export started.
+    pub is_fresh: bool,
+    /// The size of the highest checkpoint that the exporter knew and could not obtain, or 0.
+    pub unavailable_size: u64,
+    /// The exporter's clock when the export started, in milliseconds since the Unix epoch.
+    pub time_ms: u64,
+}
+
+impl Canonical for ArchiveClaims {
+    const DOMAIN: &'static str = "bucketlog/archive/1";
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveTrailer {
+    pub claims: ArchiveClaims,
+    pub exporter: PublicKey,
+    pub signature: Signature,
+}
+
+impl ArchiveTrailer {
+    pub fn sign(claims: ArchiveClaims, exporter: &SigningKey, network: &NetworkId) -> Self {
+        let signature = exporter.sign_digest(&claims.signing_digest(network));
+        Self { claims, exporter: exporter.public_key(), signature }
+    }
+
+    pub(super) fn verify(&self, genesis: &Genesis, log: &ArchivedLog) -> Result<ArchiveSummary, VerifyError> {
+        let (Self { claims, exporter, signature }, network, bucket) = (self, genesis.network_id(), log.bucket());
+        let digest = claims.signing_digest(&network);
+        DirectVerifier.verify_signature(&SignedDigest { signer: *exporter, digest, signature: *signature })?;
+        let checkpoint = claims.checkpoint.as_ref().map_or(Checkpoint::initial(bucket), |signed| signed.checkpoint);
+        let record = verify_bucket_record(&claims.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
+        if let Some(signed) = &claims.checkpoint {
+            signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
+        }
+        log.check_complete(&checkpoint)?;
+        Ok(ArchiveSummary {
+            network,
+            owner: record.owner,
+            checkpoint,
+            deleted_count: log.deleted_count(),
+            exporter: *exporter,
+            time_ms: claims.time_ms,
+            is_fresh: claims.is_fresh,
+            missing_count: claims.unavailable_size.saturating_sub(checkpoint.size),
+        })
+    }
+}
+
+/// What a valid archive contains. `Display` states it in sentences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ArchiveSummary {
+    pub network: NetworkId,
+    pub owner: PublicKey,
+    /// The archive holds exactly this checkpoint's entries.
+    #[serde(flatten)]
+    pub checkpoint: Checkpoint,
+    /// The number of entries whose blobs a later entry deletes, and which the archive omits.
+    pub deleted_count: u64,
+    /// The key that states `time_ms`, `is_fresh` and `missing_count`.
+    pub exporter: PublicKey,
+    pub time_ms: u64,
+    pub is_fresh: bool,
+    /// The number of entries after `checkpoint` that are known to be saved, and that no primary returned.
+    pub missing_count: u64,
+}
+
+impl fmt::Display for ArchiveSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Checkpoint { bucket, epoch, size, root, .. } = self.checkpoint;
+        match size.checked_sub(1) {
+            Some(last) => writeln!(formatter, "Entries 0 to {last} of bucket {bucket} are present, with no gap.")?,
+            None => writeln!(formatter, "The archive holds no entries of bucket {bucket}.")?,
+        }
+        if self.deleted_count > 0 {
+            writeln!(formatter, "The blobs of {} of them are deleted by later entries.", self.deleted_count)?;
+        }
+        writeln!(formatter, "Checkpoint: epoch {epoch}, size {size}, root {root}")?;
+        let role = if self.exporter == self.owner { "the owner" } else { "not the owner" };
+        writeln!(formatter, "Key {:.12} ({role}) exported it at {}.", self.exporter, format_time(self.time_ms))?;
+        if self.missing_count > 0 {
+            let last = size + (self.missing_count - 1);
+            writeln!(formatter, "Entries {size} to {last} were saved and ARE MISSING: no primary returned them.")?;
+        }
+        if self.is_fresh {
+            return write!(formatter, "It confirmed that the archive includes every write saved before then.");
+        }
+        let first = size + self.missing_count;
+        write!(formatter, "Freshness is NOT confirmed: entries from {first} on may have been saved and are missing.")
+    }
+}

@@ -1,0 +1,24 @@
+//! Progress bars on stderr. They are drawn only on a terminal, and erased when dropped.
+
+use bucketlog_client::CopyProgress;
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
+
+/// Returns a bar that counts bytes. `total_byte_count` may be set later.
+pub fn create_byte_bar(action: &'static str, total_byte_count: Option<u64>) -> ProgressBar {
+    let template = "{prefix} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} {msg}";
+    ProgressBar::with_draw_target(total_byte_count, ProgressDrawTarget::stderr())
+        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_prefix(action)
+        .with_finish(ProgressFinish::AndClear)
+}
+
+pub fn set_copy_progress(bar: &ProgressBar, progress: CopyProgress) {
+    let is_first = bar.length().is_none();
+    bar.set_length(progress.total_byte_count);
+    bar.set_position(progress.byte_count);
+    bar.set_message(format!("entry {} of {}", progress.size, progress.total_size));
+    // What an earlier attempt copied does not count toward the rate.
+    if is_first {
+        bar.reset_eta();
+    }
+}
