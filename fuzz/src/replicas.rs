@@ -121,7 +121,7 @@ impl<S: Storage> Replicas<S> {
                     payload: payload.clone(),
                 }));
             }
-            Output::Reply { .. } | Output::Settled { .. } | Output::Committed { .. } => {}
+            Output::Reply { .. } | Output::Settled { .. } | Output::Migrate(_) | Output::Committed { .. } => {}
         }
         Ok(())
     }

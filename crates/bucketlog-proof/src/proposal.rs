@@ -32,6 +32,11 @@ impl Canonical for Proposal {
 }
 
 impl Proposal {
+    /// Returns true if the round ends the epoch. No other round is empty, so one proposal cannot pass for both kinds.
+    pub fn is_seal(&self) -> bool {
+        self.entry_count == 0
+    }
+
     pub fn to_value(&self) -> RoundValue {
         RoundValue { bucket: self.bucket, epoch: self.epoch, round: self.round, proposal: self.digest() }
     }

@@ -34,6 +34,10 @@ pub enum Refusal {
     NoQuorum,
     #[error("the provider is catching up on this bucket; retry at another primary")]
     CatchingUp,
+    #[error("the bucket has moved to other primaries; get its current epoch from the ledger")]
+    Moved,
+    #[error("the provider is still copying this bucket for a migration, and has {size} entries of {byte_count} bytes")]
+    Copying { size: u64, byte_count: u64 },
 }
 
 /// A primary's request for the entries that it lacks.

@@ -127,7 +127,7 @@ impl Candidate {
             size: end.frontier.size(),
             byte_count: end.byte_count,
             root: end.frontier.root(),
-            is_sealed: false,
+            is_sealed: proposal.is_seal(),
         };
         let (value, supports) = (proposal.to_value(), Supports::default());
         Self { proposal, value, proposer_index, sender_index, list, staged, checkpoint, own_kind: None, supports }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{CachingVerifier, ProviderId, Statement, StatementSignature, VerifyError};
+use bucketlog_proof::{CachingVerifier, MigrationStep, ProviderId, Statement, StatementSignature, VerifyError};
 
 use crate::api::{AppendReply, Refusal};
 use crate::peers::PeerTable;
 use crate::storage::JournalSequence;
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
 
+/// Storage that lacks capacity for this long is full, and not merely busy.
+const OUT_OF_SPACE_US: u64 = 5_000_000;
 const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
 
 /// Why a handler stopped.
@@ -55,6 +57,10 @@ pub(crate) struct Context<S> {
     pub outputs: Vec<Output>,
     /// Statements to sign, each once the journal is durable up to its sequence number.
     pub unsigned: Vec<(JournalSequence, Statement)>,
+    /// Migration steps to post, each once the journal is durable up to its sequence number.
+    pub unsent_steps: Vec<(JournalSequence, MigrationStep)>,
+    /// The latest time at which storage had capacity.
+    capacity_us: u64,
     pub usage: Usage,
     pub statistics: ShardStatistics,
     /// A moving average of the time until a proposal's first vote. One slow peer does not affect it.
@@ -73,10 +79,23 @@ impl<S: Storage> Context<S> {
             now: Now { monotonic_us: 0, unix_ms: 0 },
             outputs: Vec::new(),
             unsigned: Vec::new(),
+            unsent_steps: Vec::new(),
+            capacity_us: 0,
             usage: Usage::default(),
             statistics: ShardStatistics::default(),
             vote_latency_us: 0,
         }
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        if self.now.monotonic_us == 0 || self.storage.has_capacity() {
+            self.capacity_us = now.monotonic_us;
+        }
+        self.now = now;
+    }
+
+    pub fn is_out_of_space(&self) -> bool {
+        self.now_us() > self.capacity_us + OUT_OF_SPACE_US
     }
 
     pub fn now_us(&self) -> u64 {

@@ -1,6 +1,9 @@
 //! A shard's inputs and outputs.
 
-use bucketlog_proof::{BucketId, BucketRecord, ProviderId, ProviderRecord, RoundValue, SignedEntry, Submission};
+use bucketlog_proof::{
+    BucketId, BucketRecord, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue, SignedEntry,
+    Submission,
+};
 
 use crate::Message;
 use crate::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
@@ -43,6 +46,8 @@ pub enum Input {
     Provider(ProviderRecord),
     /// A bucket record from the ledger's feed. A repeated record has no effect.
     Bucket(BucketRecord),
+    /// A migration record from the ledger's feed. A repeated record has no effect.
+    Migration(MigrationRecord),
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
     /// Names a bucket that, at startup, has pending state or needs recovery.
@@ -72,6 +77,8 @@ pub enum Output {
     },
     /// Submits a round to the ledger. The driver may drop it; the shard repeats it.
     Submit(Box<Submission>),
+    /// Posts a migration step to the ledger. The driver may drop it; the shard repeats it.
+    Migrate(MigrationStep),
     /// A new checkpoint of `bucket` is readable.
     Committed {
         bucket: BucketId,

@@ -28,6 +28,8 @@ pub enum Message {
     Report(Report),
     /// The ledger decided a value that the sender lacks. The answer is `Propose`, or `Checkpoint` after the round.
     Request(RoundValue),
+    /// The sender, a joining primary of `epoch`, has copied the log up to a recent checkpoint.
+    Ready { bucket: BucketId, epoch: u32 },
 }
 
 /// What a follower needs in order to co-sign without the ledger.
@@ -47,6 +49,8 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub bucket: BucketId,
+    /// The sender's active epoch.
+    pub epoch: u32,
     /// The recipient's incarnation that this report answers.
     pub incarnation: u32,
     /// The highest checkpoint that the sender knows.
@@ -84,9 +88,10 @@ impl Message {
             Self::Support { value, .. } | Self::Commit(Commit { value, .. }) | Self::Request(value) => value.bucket,
             Self::Cosign { checkpoint, .. } => checkpoint.bucket,
             Self::Checkpoint(signed) => signed.checkpoint.bucket,
-            Self::Forward { bucket, .. } | Self::Recover { bucket, .. } | Self::Report(Report { bucket, .. }) => {
-                *bucket
-            }
+            Self::Ready { bucket, .. }
+            | Self::Forward { bucket, .. }
+            | Self::Recover { bucket, .. }
+            | Self::Report(Report { bucket, .. }) => *bucket,
         }
     }
 }

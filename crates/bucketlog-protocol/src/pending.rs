@@ -18,6 +18,8 @@ pub struct Pending {
     pub(crate) decision: Option<RoundValue>,
     /// A verified checkpoint that the log has not reached.
     pub(crate) target: Option<Box<SignedCheckpoint>>,
+    /// True while a migration needs work from this provider, so that a restart resumes it.
+    pub(crate) is_migrating: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

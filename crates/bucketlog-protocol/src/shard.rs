@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::vec::Drain;
 
 use bucketlog_proof::{
-    BatchPosition, BucketId, BucketRecord, CachingVerifier, SignedDigest, Statement, StatementSignature,
+    BatchPosition, BucketId, BucketRecord, CachingVerifier, MigrationRecord, SignedDigest, Statement,
+    StatementSignature,
 };
 
 use crate::api::Refusal;
 use crate::bucket::Bucket;
 use crate::context::Context;
 use crate::preload::SignatureCollector;
+use crate::storage::Role;
 use crate::table::BucketTable;
 use crate::{Identity, Input, Message, Now, Output, ShardConfig, Storage, StorageError};
 
@@ -57,7 +59,7 @@ impl<S: Storage> Shard<S> {
     /// Call it when there is input, when the durable sequence number has advanced, and at `get_deadline_us`.
     /// After an error the shard must be dropped.
     pub fn step(&mut self, inputs: &mut Vec<Input>, now: Now) -> Result<(), StorageError> {
-        self.context.now = now;
+        self.context.set_time(now);
         let mut remaining = inputs.drain(..);
         while !remaining.as_slice().is_empty() {
             let group_length = self.preload_signatures(remaining.as_slice());
@@ -71,7 +73,11 @@ impl<S: Storage> Shard<S> {
                 break;
             }
         }
-        if let Some(sequence) = self.context.unsigned.iter().map(|(sequence, _)| *sequence).max() {
+        let Context { unsigned, unsent_steps, outputs, storage, .. } = &mut self.context;
+        let durable_steps = unsent_steps.extract_if(.., |(sequence, _)| *sequence <= storage.get_durable_sequence());
+        outputs.extend(durable_steps.map(|(_, step)| Output::Migrate(step)));
+        let sequences = unsigned.iter().map(|item| item.0).chain(unsent_steps.iter().map(|item| item.0));
+        if let Some(sequence) = sequences.max() {
             self.context.storage.request_sync(sequence);
         }
         Ok(())
@@ -88,7 +94,7 @@ impl<S: Storage> Shard<S> {
 
     /// Returns true if a statement waits for the durable sequence number to advance.
     pub fn is_waiting_for_sync(&self) -> bool {
-        !self.context.unsigned.is_empty()
+        !self.context.unsigned.is_empty() || !self.context.unsent_steps.is_empty()
     }
 
     pub fn get_statistics(&self) -> ShardStatistics {
@@ -157,7 +163,10 @@ impl<S: Storage> Shard<S> {
             Input::PeerLink { peer, is_connected } => context.peers.get_mut(peer).is_connected = is_connected,
             Input::LedgerLink { is_connected } => context.is_ledger_connected = is_connected,
             Input::Provider(record) => context.peers.apply_record(&record),
-            Input::Bucket(record) => self.create_bucket(record)?,
+            Input::Bucket(record) if record.epoch == 0 => self.create_bucket(record, Role::FOUNDING)?,
+            // A later epoch starts with its migration record.
+            Input::Bucket(_) => {}
+            Input::Migration(record) => self.handle_migration_record(record)?,
             Input::Decision(value) => {
                 table.visit(context, value.bucket, |bucket, context| bucket.handle_decision(context, value))?;
             }
@@ -174,12 +183,22 @@ impl<S: Storage> Shard<S> {
         Ok(())
     }
 
-    fn create_bucket(&mut self, record: BucketRecord) -> Result<(), StorageError> {
+    fn handle_migration_record(&mut self, record: MigrationRecord) -> Result<(), StorageError> {
+        if let MigrationRecord::Opened { source, target } = record {
+            self.create_bucket(target, Role::Joining { source })?;
+        }
+        self.table.visit(&mut self.context, record.bucket(), |bucket, context| {
+            bucket.handle_migration_record(context, record)
+        })?;
+        Ok(())
+    }
+
+    fn create_bucket(&mut self, record: BucketRecord, role: Role) -> Result<(), StorageError> {
         let context = &mut self.context;
         let is_primary = record.primaries.0.contains(&context.identity.key.public_key());
         if is_primary
             && context.storage.load_bucket(&record.bucket)?.is_none()
-            && Bucket::create(context, record)?.is_lagging(context)
+            && Bucket::create(context, record, role)?.needs_catch_up(context)
         {
             self.table.schedule_catch_up(record.bucket, context.now_us());
         }
@@ -207,8 +226,8 @@ impl<S: Storage> Shard<S> {
         }
         for (statement, signature) in statements.into_iter().zip(signatures) {
             self.table.visit(context, get_bucket(&statement), |bucket, context| {
-                bucket.handle_signed(context, statement, signature);
-                Ok(())
+                let result = bucket.handle_signed(context, statement, signature);
+                context.discard_invalid(result)
             })?;
         }
         Ok(true)

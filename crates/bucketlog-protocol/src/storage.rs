@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, Entry, LogPosition, NodeId, Policy, SignedCheckpoint, SignedEntry,
+    BucketId, BucketRecord, Checkpoint, Digest, Entry, LogPosition, NodeId, Policy, ProviderId, SignedCheckpoint,
+    SignedEntry,
 };
 
 use crate::Pending;
@@ -31,12 +32,63 @@ pub enum StorageError {
 /// The part of a bucket's state that rarely changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BucketInfo {
+    /// The latest epoch in which this provider is, was or will be a primary.
     pub record: BucketRecord,
+    pub role: Role,
+    /// The highest epoch of any migration that this provider has seen opened.
+    pub latest_epoch: u32,
     /// The policy in force at the end of the log.
     pub policy: Policy,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
     /// The bucket needs recovery while this is below the current incarnation.
     pub incarnation: u32,
+}
+
+impl BucketInfo {
+    /// Returns the state of a bucket that was created on this provider, in `incarnation`.
+    pub fn new(record: BucketRecord, incarnation: u32) -> Self {
+        Self { record, role: Role::FOUNDING, latest_epoch: record.epoch, policy: Policy::default(), incarnation }
+    }
+
+    /// Returns the target of the open migration.
+    pub fn get_successor(&self) -> Option<&BucketRecord> {
+        match &self.role {
+            Role::Active { successor, .. } => successor.as_ref(),
+            Role::Joining { .. } => Some(&self.record),
+            Role::Retired => None,
+        }
+    }
+
+    /// Returns true if `provider` is a primary of `record` or of the open migration's target.
+    pub fn is_member(&self, provider: &ProviderId) -> bool {
+        [Some(&self.record), self.get_successor()]
+            .into_iter()
+            .flatten()
+            .any(|record| record.primaries.0.contains(provider))
+    }
+}
+
+/// The provider's relation to [`BucketInfo::record`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// The epoch is active.
+    Active {
+        /// The target of the open migration.
+        successor: Option<BucketRecord>,
+        /// True once any migration has been opened in this epoch.
+        may_seal: bool,
+        /// True once the ledger has recorded that this provider holds the log.
+        is_confirmed: bool,
+    },
+    /// The epoch is the target of an open migration, and the provider is not a primary of `source`.
+    Joining { source: BucketRecord },
+    /// The epoch has ended or was aborted. The log is empty once the ledger has released the provider.
+    Retired,
+}
+
+impl Role {
+    /// The role of a primary of a new bucket.
+    pub const FOUNDING: Self = Self::Active { successor: None, may_seal: false, is_confirmed: true };
 }
 
 /// Everything that the protocol needs in order to take part in a bucket's next round.
@@ -124,6 +176,9 @@ pub trait Storage: LogReader {
 
     /// Journals `update`, and returns the sequence number at which it becomes durable.
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError>;
+
+    /// Atomically replaces the bucket with `info`, an empty log and no pending state. A later migration may fill it again.
+    fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError>;
 
     /// Starts making all records up to `sequence` durable. Other records become durable within a second.
     fn request_sync(&mut self, sequence: JournalSequence);

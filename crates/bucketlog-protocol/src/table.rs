@@ -68,14 +68,14 @@ impl BucketTable {
             }
             self.timers.extend(deadline_us.map(|deadline_us| (deadline_us, id)));
         }
-        if slot.bucket.has_queued_entries() && !std::mem::replace(&mut slot.is_queue_changed, true) {
+        if slot.bucket.has_unproposed_work() && !std::mem::replace(&mut slot.is_queue_changed, true) {
             self.changed_queues.push(id);
         }
         if slot.bucket.is_idle() {
             if !std::mem::replace(&mut slot.is_in_eviction_order, true) {
                 self.eviction_order.push_back(id);
             }
-            if slot.bucket.is_lagging(context) {
+            if slot.bucket.needs_catch_up(context) {
                 // The missing round is usually still on its way.
                 self.schedule_catch_up(id, context.now_us() + context.get_vote_timeout_us());
             }
@@ -111,10 +111,7 @@ impl BucketTable {
             let Some((_, id)) = self.catch_up_order.pop_front() else { break };
             self.scheduled_catch_ups.remove(&id);
             self.visit(context, id, |bucket, context| {
-                if bucket.is_lagging(context) {
-                    bucket.start_catch_up(context);
-                }
-                Ok(())
+                if bucket.needs_catch_up(context) { bucket.start_catch_up(context) } else { Ok(()) }
             })?;
         }
         Ok(())

@@ -103,7 +103,7 @@ impl ReadThreads {
     }
 }
 
-/// Returns an encoded `FetchResponse` for `caller`, which must be a primary of the bucket.
+/// Returns an encoded `FetchResponse` for `caller`, which must be a primary of the bucket or be joining it.
 pub(crate) async fn read_for_peer(
     session: &Arc<Session>,
     caller: ProviderId,
@@ -112,7 +112,9 @@ pub(crate) async fn read_for_peer(
     may_repair: bool,
 ) -> Result<Bytes, Refusal> {
     let read = move |session: &Session, state: BucketState| {
-        state.info.record.primaries.get_index(&caller).map_err(|_| Refusal::Unauthorized)?;
+        if !state.info.is_member(&caller) {
+            return Err(Refusal::Unauthorized.into());
+        }
         Ok(encode_bytes(&read_range(&session.store, &request.bucket, request.first_sequence, max_count)?))
     };
     let threads = &session.reader.peer_threads;

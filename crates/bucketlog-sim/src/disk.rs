@@ -46,6 +46,7 @@ pub enum JournalRecord {
     },
     Staged(Rc<[SignedEntry]>),
     Update(Rc<Update>),
+    DeleteLog(Rc<BucketInfo>),
 }
 
 #[derive(Debug)]
@@ -80,6 +81,11 @@ impl Image {
             }
             JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
             JournalRecord::Update(update) => self.apply_update(update),
+            JournalRecord::DeleteLog(info) => {
+                self.buckets.remove(&info.record.bucket);
+                let info = BucketInfo::clone(info);
+                self.apply_update(&Update { info, entries: Vec::new(), checkpoint: None, pending: None });
+            }
         }
     }
 
@@ -238,6 +244,11 @@ impl Storage for SharedDisk {
         self.0.borrow_mut().new_checkpoints.extend(checkpoint.clone());
         let update = Update { info: update.info.clone(), entries, checkpoint, pending };
         Ok(self.0.borrow_mut().append_record(JournalRecord::Update(Rc::new(update))))
+    }
+
+    fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {
+        self.0.borrow_mut().append_record(JournalRecord::DeleteLog(Rc::new(info.clone())));
+        Ok(())
     }
 
     fn request_sync(&mut self, sequence: JournalSequence) {

@@ -250,7 +250,7 @@ impl Process {
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0))
             }
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
-            Output::Committed { .. } => None,
+            Output::Migrate(_) | Output::Committed { .. } => None,
         }
     }
 }

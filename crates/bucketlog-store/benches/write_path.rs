@@ -147,7 +147,7 @@ fn create_buckets(store: &mut Store, buckets: &[BucketId]) {
     for &bucket in buckets {
         let record = BucketRecord { bucket, owner: OWNER, epoch: 0, primaries: Primaries([OWNER; 3]) };
         let update = BucketUpdate {
-            info: &BucketInfo { record, policy: Policy::default(), incarnation: 1 },
+            info: &BucketInfo::new(record, 1),
             is_info_changed: true,
             previous_end: &LogPosition::default(),
             previous_checkpoint: &Checkpoint::initial(bucket),

@@ -20,6 +20,8 @@ pub(crate) struct UpdateRecord<'a> {
     /// With `previous_round`, lets replay skip the updates that follow a lost one.
     pub previous_size: u64,
     pub previous_round: u64,
+    /// True if the update starts from an empty log, which discards the previous one.
+    pub is_log_deleted: bool,
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
     pub entries: Vec<EntrySummary>,

@@ -1,7 +1,7 @@
 //! The state of a subset of the buckets, and how an update changes it. Writing and replay share this code.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::BucketId;
+use bucketlog_proof::{BucketId, Checkpoint};
 use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
@@ -53,6 +53,12 @@ impl Stripe {
         mut head: Head<'a>,
     ) -> &[u8] {
         self.apply_pending(record.bucket, record.pending);
+        if record.is_log_deleted {
+            self.summary.entry_count -= head.end.frontier.size();
+            self.summary.blob_bytes -= head.end.byte_count;
+            (head.prefix, head.end) = Default::default();
+            head.checkpoint = Checkpoint::initial(record.bucket);
+        }
         let memtable = &mut self.memtables.active;
         let checkpoint_location = record.checkpoint.is_some().then_some(location);
         for entry in &record.entries {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::{BucketId, Entry, SignedEntry, encode};
-use bucketlog_protocol::storage::{BucketUpdate, JournalSequence, NewEntries, StagedId};
+use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
@@ -30,49 +30,21 @@ impl Storage for Store {
     }
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
-        let shared = &*self.shared;
-        let record = UpdateRecord {
-            bucket: update.info.record.bucket,
-            previous_size: update.previous_end.frontier.size(),
-            previous_round: update.previous_checkpoint.round,
-            info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
-            entries: self.summarize_entries(update.entries)?,
-            checkpoint: update.checkpoint.map(Cow::Borrowed),
-            pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
-        };
-        let bucket_key = shared.hasher.hash_bucket(&record.bucket);
-        if record.is_pending_only() {
-            let mut stripe = shared.state.get_stripe(bucket_key).write();
-            let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
-            stripe.apply_pending(record.bucket, record.pending);
-            shared.schedule_flush(0);
-            return Ok(location.get_end());
-        }
-        let stored_prefix = shared.get_head_prefix(bucket_key)?;
-        let head = Head {
-            prefix: stored_prefix.unwrap_or_default(),
-            info: Cow::Borrowed(update.info),
-            end: update.previous_end.clone(),
-            checkpoint: *update.previous_checkpoint,
-        };
-        let anchor_leaf = update.checkpoint.map(hash_checkpoint);
+        self.journal_update(update, false)
+    }
 
-        let mut stripe = shared.state.get_stripe(bucket_key).write();
-        let location = {
-            // The anchor's leaves must be in journal order.
-            let mut global = shared.state.global.write();
-            let mut appender = shared.journal.start_append()?;
-            let location = appender.append_record(RecordKind::Update, &record);
-            global.summary.anchors.open_leaves.extend(anchor_leaf);
-            global.write_full_chunk(&mut appender);
-            location
+    fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {
+        let Some(state) = self.load_bucket(&info.record.bucket)? else { return Ok(()) };
+        let update = BucketUpdate {
+            info,
+            is_info_changed: true,
+            previous_end: &state.end,
+            previous_checkpoint: &state.checkpoint,
+            entries: NewEntries::None,
+            checkpoint: None,
+            pending: None,
         };
-        stripe.summary.bucket_count += u64::from(stored_prefix.is_none());
-        let previous_byte_count = stripe.memtables.active.get_byte_count();
-        let head_row = stripe.apply_update(bucket_key, record, location, head);
-        shared.state.head_cache.insert(bucket_key, head_row.into());
-        shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
-        Ok(location.get_end())
+        self.journal_update(update, true).map(drop)
     }
 
     fn request_sync(&mut self, sequence: JournalSequence) {
@@ -139,6 +111,53 @@ impl Store {
             })?;
         }
         Ok(())
+    }
+
+    fn journal_update(&self, update: BucketUpdate<'_>, is_log_deleted: bool) -> Result<JournalSequence, StorageError> {
+        let shared = &*self.shared;
+        let record = UpdateRecord {
+            bucket: update.info.record.bucket,
+            previous_size: update.previous_end.frontier.size(),
+            previous_round: update.previous_checkpoint.round,
+            is_log_deleted,
+            info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
+            entries: self.summarize_entries(update.entries)?,
+            checkpoint: update.checkpoint.map(Cow::Borrowed),
+            pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
+        };
+        let bucket_key = shared.hasher.hash_bucket(&record.bucket);
+        if record.is_pending_only() {
+            let mut stripe = shared.state.get_stripe(bucket_key).write();
+            let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
+            stripe.apply_pending(record.bucket, record.pending);
+            shared.schedule_flush(0);
+            return Ok(location.get_end());
+        }
+        let stored_prefix = shared.get_head_prefix(bucket_key)?;
+        let head = Head {
+            prefix: stored_prefix.unwrap_or_default(),
+            info: Cow::Borrowed(update.info),
+            end: update.previous_end.clone(),
+            checkpoint: *update.previous_checkpoint,
+        };
+        let anchor_leaf = update.checkpoint.map(hash_checkpoint);
+
+        let mut stripe = shared.state.get_stripe(bucket_key).write();
+        let location = {
+            // The anchor's leaves must be in journal order.
+            let mut global = shared.state.global.write();
+            let mut appender = shared.journal.start_append()?;
+            let location = appender.append_record(RecordKind::Update, &record);
+            global.summary.anchors.open_leaves.extend(anchor_leaf);
+            global.write_full_chunk(&mut appender);
+            location
+        };
+        stripe.summary.bucket_count += u64::from(stored_prefix.is_none());
+        let previous_byte_count = stripe.memtables.active.get_byte_count();
+        let head_row = stripe.apply_update(bucket_key, record, location, head);
+        shared.state.head_cache.insert(bucket_key, head_row.into());
+        shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
+        Ok(location.get_end())
     }
 
     /// Journals copied entries, and locates staged ones.

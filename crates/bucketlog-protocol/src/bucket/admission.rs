@@ -85,6 +85,9 @@ impl Bucket {
         entry: SignedEntry,
         is_takeover: bool,
     ) -> Result<Admission, StorageError> {
+        if let Some(refusal) = self.get_membership_refusal() {
+            return Ok(Admission::Refused(refusal));
+        }
         if self.queue.get(&id).is_none() {
             if let Some(sequence) = self.find_in_log(context, &id)? {
                 return Ok(Admission::Duplicate { sequence });

@@ -1,47 +1,47 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
+use std::collections::VecDeque;
+
 use bucketlog_proof::{ProviderId, RoundValue};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
-use crate::ballot::get_third_index;
 use crate::context::{Context, HandlerError};
 use crate::message::Report;
+use crate::storage::Role;
 use crate::{Message, Output, Storage, StorageError};
 
-/// A fetch is given up for the other peer after this many retry intervals.
+/// A fetch is given up for the next source after this many retry intervals.
 const FETCH_INTERVAL_COUNT: u64 = 4;
 
-/// One attempt to catch up and, if necessary, to recover.
+/// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
     /// The attempt ends at this time unless it makes progress.
     pub deadline_us: u64,
     /// The peers' answers to `Recover`.
     pub reports: [Option<Report>; 3],
-    next_peer_index: usize,
-    is_fetching: bool,
-    /// Consecutive fetches that brought nothing. After one from each peer, the attempt waits for its deadline.
-    failure_count: u32,
+    /// The peers to ask, next one first. One that brings nothing new is removed for the rest of the attempt.
+    sources: VecDeque<ProviderId>,
+    /// The source of the fetch in flight.
+    active_source: Option<ProviderId>,
+    /// The sources whose checkpoint the log has reached.
+    reached_sources: Vec<ProviderId>,
 }
 
 impl Bucket {
     /// Starts an attempt, unless one is running.
-    pub fn start_catch_up(&mut self, context: &mut Context<impl Storage>) {
+    pub fn start_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         if self.catch_up.is_some() {
-            return;
+            return Ok(());
         }
-        // The choice varies with time, so that a peer that stalls is not asked first in every attempt.
-        let mut peer_indexes = self.list_peer_indexes();
-        peer_indexes.rotate_left((context.now_us() / 1000).count_ones() as usize % 2);
-        peer_indexes.sort_by_key(|index| !self.get_peer(context, *index).is_responsive());
-        self.catch_up = Some(Box::new(CatchUp {
-            deadline_us: context.now_us() + context.get_retry_interval_us(),
-            reports: Default::default(),
-            next_peer_index: peer_indexes[0],
-            is_fetching: false,
-            failure_count: 0,
-        }));
-        for peer in peer_indexes.map(|index| self.get_primary(index)) {
+        let own_id = context.identity.key.public_key();
+        let mut sources: Vec<ProviderId> =
+            self.get_source().primaries.0.into_iter().filter(|peer| *peer != own_id).collect();
+        // The order varies, which spreads the load and keeps a peer that stalls from always being first.
+        let first_index = ((context.now_us() / 1000).count_ones() as usize + self.own_index) % sources.len();
+        sources.rotate_left(first_index);
+        sources.sort_by_key(|peer| !context.peers.get(peer).is_responsive());
+        for &peer in &sources {
             if self.is_recovering(context) {
                 let message = Message::Recover { bucket: self.id(), incarnation: context.identity.incarnation };
                 context.send_message(peer, message, true);
@@ -55,6 +55,14 @@ impl Bucket {
                 context.send_message(peer, Message::Request(value), true);
             }
         }
+        self.catch_up = Some(Box::new(CatchUp {
+            deadline_us: context.now_us() + context.get_retry_interval_us(),
+            reports: Default::default(),
+            sources: sources.into(),
+            active_source: None,
+            reached_sources: Vec::new(),
+        }));
+        self.report_custody(context)
     }
 
     pub(super) fn handle_request(
@@ -72,11 +80,9 @@ impl Bucket {
         Ok(())
     }
 
-    pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) {
+    pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
-            if catch_up.is_fetching && catch_up.failure_count == 0 {
-                catch_up.is_fetching = false;
-                catch_up.failure_count = 1;
+            if catch_up.active_source.take().is_some() {
                 catch_up.deadline_us = context.now_us() + context.get_retry_interval_us();
             } else {
                 self.catch_up = None;
@@ -84,17 +90,19 @@ impl Bucket {
             }
         }
         let needs_entries = self.needs_entries();
-        if !needs_entries && !self.is_recovering(context) {
+        if !needs_entries && !self.is_recovering(context) && !self.needs_confirmation() && self.early_offers.is_empty()
+        {
             self.catch_up = None;
-            return;
+            return Ok(());
         }
         // The shard starts the attempts of other buckets, a few at a time.
-        if self.has_waiting_work() || self.round.is_some() {
-            self.start_catch_up(context);
+        if self.has_waiting_work() || self.round.is_some() || self.is_seal_known() {
+            self.start_catch_up(context)?;
         }
         if needs_entries {
             self.fetch_entries(context);
         }
+        Ok(())
     }
 
     pub fn handle_fetched(
@@ -103,15 +111,28 @@ impl Bucket {
         peer: &ProviderId,
         response: Option<Box<FetchResponse>>,
     ) -> Result<(), HandlerError> {
-        let peer_index = self.get_peer_index(peer)?;
         let before = (self.end.frontier.size(), self.checkpoint.round);
+        let response = response.filter(|_| self.info.role != Role::Retired);
+        let is_answered = response.is_some();
         let result = response.map_or(Ok(()), |response| self.apply_fetched(context, *response));
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
-        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.is_fetching) {
-            catch_up.is_fetching = false;
-            catch_up.next_peer_index = get_third_index(self.own_index, peer_index);
-            catch_up.failure_count = if is_progress { 0 } else { catch_up.failure_count + 1 };
-            catch_up.deadline_us = context.now_us() + context.get_retry_interval_us();
+        let is_reached = is_answered && result.is_ok() && self.target.is_none();
+        let is_copying = self.is_copying();
+        let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.active_source == Some(*peer)) else {
+            return result;
+        };
+        catch_up.active_source = None;
+        catch_up.deadline_us = context.now_us() + context.get_retry_interval_us();
+        if is_progress {
+            catch_up.sources.push_back(*peer);
+        }
+        if is_copying && is_reached && !catch_up.reached_sources.contains(peer) {
+            catch_up.reached_sources.push(*peer);
+            // One source alone could pretend that the log is short.
+            if catch_up.reached_sources.len() == 2 {
+                self.catch_up = None;
+                self.send_ready(context);
+            }
         }
         result
     }
@@ -127,25 +148,27 @@ impl Bucket {
             round.retry_count > 0 && round.candidates.iter().all(|candidate| candidate.own_kind.is_none())
         });
         self.target.is_some()
+            || self.is_copying()
             || is_excluded
             || self.decision.is_some_and(|value| value.round > next_round || !is_finishing)
-            || self.early_offers.iter().any(|(_, offer)| offer.proposal.round > next_round + u64::from(is_finishing))
+            || self.early_offers.iter().any(|(_, offer)| {
+                offer.proposal.epoch == self.get_source().epoch
+                    && offer.proposal.round > next_round + u64::from(is_finishing)
+            })
             || self.read_waiters.iter().any(|waiter| waiter.min_round >= next_round + u64::from(is_joined))
     }
 
     fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
         let request = FetchRequest { bucket: self.id(), first_sequence: self.end.frontier.size() };
-        let primaries = self.info.record.primaries.0;
         let Some(catch_up) = &mut self.catch_up else { return };
-        while !catch_up.is_fetching && catch_up.failure_count < 2 && context.storage.has_capacity() {
-            let peer = primaries[catch_up.next_peer_index];
-            catch_up.next_peer_index = get_third_index(self.own_index, catch_up.next_peer_index);
+        while catch_up.active_source.is_none()
+            && context.storage.has_capacity()
+            && let Some(peer) = catch_up.sources.pop_front()
+        {
             if context.peers.get(&peer).is_connected {
-                catch_up.is_fetching = true;
+                catch_up.active_source = Some(peer);
                 catch_up.deadline_us = context.now_us() + FETCH_INTERVAL_COUNT * context.get_retry_interval_us();
                 context.outputs.push(Output::Fetch { peer, request });
-            } else {
-                catch_up.failure_count += 1;
             }
         }
     }
@@ -155,7 +178,7 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         response: FetchResponse,
     ) -> Result<(), HandlerError> {
-        let Some(signed) = response.checkpoint.filter(|signed| signed.checkpoint.round >= self.get_next_round()) else {
+        let Some(signed) = response.checkpoint.filter(|signed| self.is_later_checkpoint(signed)) else {
             return Ok(());
         };
         let verified = self.verify_checkpoint(context, signed)?;

@@ -23,11 +23,16 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         signed: SignedCheckpoint,
     ) -> Result<(), HandlerError> {
-        if signed.checkpoint.round >= self.get_next_round() {
+        if self.is_later_checkpoint(&signed) {
             let verified = self.verify_checkpoint(context, signed)?;
             self.apply_checkpoint(context, verified.into_signed())?;
         }
         Ok(())
+    }
+
+    /// A checkpoint of another epoch is ignored: the feed brings each epoch's first one.
+    pub(super) fn is_later_checkpoint(&self, signed: &SignedCheckpoint) -> bool {
+        signed.checkpoint.round >= self.get_next_round() && signed.checkpoint.epoch == self.get_source().epoch
     }
 
     pub(super) fn verify_checkpoint(
@@ -35,8 +40,8 @@ impl Bucket {
         context: &Context<impl Storage>,
         signed: SignedCheckpoint,
     ) -> Result<VerifiedCheckpoint, VerifyError> {
-        check_field("epoch", self.info.record.epoch, signed.checkpoint.epoch)?;
-        signed.verify(&context.identity.network, &self.id(), &self.info.record.primaries, &*context.verifier)
+        check_field("epoch", self.get_source().epoch, signed.checkpoint.epoch)?;
+        signed.verify(&context.identity.network, &self.id(), &self.get_source().primaries, &*context.verifier)
     }
 
     /// Returns the highest checkpoint that this primary knows.
@@ -73,6 +78,9 @@ impl Bucket {
         {
             self.leadership.record_round(candidate.proposer_index, round.candidates.len() > 1, context.now_us());
             return self.commit_candidate(context, candidate, &signed);
+        }
+        if (signed.checkpoint.size, signed.checkpoint.root) == (self.end.frontier.size(), self.end.frontier.root()) {
+            return self.commit_copied_entries(context, &[], self.end.clone(), Some(&signed));
         }
         if self.target.as_ref().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
             self.target = Some(Box::new(signed));

@@ -3,11 +3,14 @@
 //! A write passes through `admission` (queue it), `proposing` (propose or forward it), `voting` (decide the round)
 //! and `commit` (store the checkpoint and answer). `completion` finishes stalled rounds, `catch_up` copies missed
 //! ones, `recovery` follows a loss of disk state, and `settle` holds reads until the bucket is current.
+//! `membership` follows the ledger's migration records, and `handover` moves the bucket to its next epoch.
 
 mod admission;
 mod catch_up;
 mod commit;
 mod completion;
+mod handover;
+mod membership;
 mod persistence;
 mod proposing;
 mod recovery;
@@ -15,9 +18,11 @@ mod settle;
 mod validation;
 mod voting;
 
+use bucketlog_proof::error::check_field;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition, ProviderId, RoundValue, SignedCheckpoint, VerifyError};
 
 use self::catch_up::CatchUp;
+use self::handover::Handover;
 use self::proposing::Leadership;
 use self::settle::ReadWaiter;
 use crate::ballot::list_other_indexes;
@@ -26,7 +31,7 @@ use crate::message::Offer;
 use crate::peers::Peer;
 use crate::queue::EntryQueue;
 use crate::round::Round;
-use crate::storage::{BucketInfo, JournalSequence};
+use crate::storage::{BucketInfo, JournalSequence, Role};
 use crate::{Message, Storage, StorageError};
 
 pub(crate) struct Bucket {
@@ -44,10 +49,11 @@ pub(crate) struct Bucket {
     ballot_sequence: JournalSequence,
     queue: EntryQueue,
     leadership: Leadership,
-    /// Offers, by sender index, that arrived before this primary could take part in their round.
-    early_offers: Vec<(usize, Offer)>,
+    /// Offers, by sender, that arrived before this primary could take part in their round.
+    early_offers: Vec<(ProviderId, Offer)>,
     read_waiters: Vec<ReadWaiter>,
     catch_up: Option<Box<CatchUp>>,
+    handover: Option<Box<Handover>>,
 }
 
 impl Bucket {
@@ -57,19 +63,30 @@ impl Bucket {
         sender: &ProviderId,
         message: Message,
     ) -> Result<(), HandlerError> {
-        let sender_index = self.get_peer_index(sender)?;
         match message {
-            Message::Propose(offer) => self.handle_offer(context, sender_index, offer),
-            Message::Support { value, support } => self.handle_support(context, sender_index, value, support),
-            Message::Commit(commit) => self.handle_commit(context, sender_index, commit),
-            Message::Cosign { checkpoint, cosignature, is_retry } => {
-                self.handle_cosignature(context, sender_index, checkpoint, cosignature, is_retry)
-            }
+            _ if self.info.role == Role::Retired => Ok(()),
+            // These carry their own authority, and may come from a primary of another epoch.
             Message::Checkpoint(signed) => self.handle_checkpoint(context, signed),
             Message::Forward { entries, .. } => Ok(self.handle_forward(context, entries)?),
-            Message::Recover { incarnation, .. } => Ok(self.handle_recover(context, sender_index, incarnation)?),
-            Message::Request(value) => Ok(self.handle_request(context, sender_index, value)?),
-            Message::Report(report) => self.handle_report(context, sender_index, report),
+            Message::Cosign { checkpoint, cosignature, .. } if checkpoint.epoch > self.get_source().epoch => {
+                check_field("signer", sender, &cosignature.signer)?;
+                self.handle_first_cosignature(context, checkpoint, cosignature)
+            }
+            Message::Ready { epoch, .. } => self.handle_ready(context, sender, epoch),
+            Message::Propose(offer) => self.handle_offer(context, sender, offer),
+            _ if !self.is_active() => Ok(()),
+            Message::Support { value, support } => {
+                self.handle_support(context, self.get_peer_index(sender)?, value, support)
+            }
+            Message::Commit(commit) => self.handle_commit(context, self.get_peer_index(sender)?, commit),
+            Message::Cosign { checkpoint, cosignature, is_retry } => {
+                self.handle_cosignature(context, self.get_peer_index(sender)?, checkpoint, cosignature, is_retry)
+            }
+            Message::Recover { incarnation, .. } => {
+                Ok(self.handle_recover(context, self.get_peer_index(sender)?, incarnation)?)
+            }
+            Message::Report(report) => self.handle_report(context, self.get_peer_index(sender)?, report),
+            Message::Request(value) => Ok(self.handle_request(context, self.get_peer_index(sender)?, value)?),
         }
     }
 
@@ -78,9 +95,9 @@ impl Bucket {
         self.finish_recovery(context)?;
         self.advance_round(context)?;
         self.handle_early_offers(context)?;
+        self.advance_handover(context)?;
         self.answer_read_waiters(context);
-        self.advance_catch_up(context);
-        Ok(())
+        self.advance_catch_up(context)
     }
 
     /// Returns the time at which `advance` and `advance_queue` have work to do without any input.
@@ -88,6 +105,7 @@ impl Bucket {
         let deadlines = [
             self.get_round_deadline_us(context),
             self.get_queue_deadline_us(context),
+            self.get_handover_deadline_us(),
             self.read_waiters.first().map(|waiter| waiter.expiry_us),
             self.catch_up.as_ref().map(|catch_up| catch_up.deadline_us),
         ];
@@ -96,11 +114,11 @@ impl Bucket {
 
     /// Returns true if the bucket has no state that storage lacks, so it can leave memory.
     pub fn is_idle(&self) -> bool {
-        self.round.is_none() && self.catch_up.is_none() && !self.has_waiting_work()
+        self.round.is_none() && self.catch_up.is_none() && !self.has_waiting_work() && self.handover.is_none()
     }
 
-    pub fn has_queued_entries(&self) -> bool {
-        !self.queue.is_empty()
+    pub fn has_unproposed_work(&self) -> bool {
+        !self.queue.is_empty() || self.get_seal_request().is_some()
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -121,27 +139,39 @@ impl Bucket {
         self.checkpoint.round + 1
     }
 
-    /// Returns true if the bucket needs recovery, or lacks a round that is known to be decided.
-    pub fn is_lagging(&self, context: &Context<impl Storage>) -> bool {
+    /// Returns true if the bucket needs background work even when no client or peer asks for it.
+    pub fn needs_catch_up(&self, context: &Context<impl Storage>) -> bool {
+        self.is_lagging(context) || self.needs_confirmation()
+    }
+
+    /// Returns true if the bucket needs recovery, is still being copied, or lacks a round that is known to be decided.
+    fn is_lagging(&self, context: &Context<impl Storage>) -> bool {
         let is_held = |value| self.round.as_ref().is_some_and(|round| round.find_candidate(value).is_some());
         self.is_recovering(context)
+            || self.is_copying()
             || self.target.is_some()
             || self.decision.as_ref().is_some_and(|value| !is_held(value))
     }
 
     fn is_recovering(&self, context: &Context<impl Storage>) -> bool {
-        self.info.incarnation < context.identity.incarnation
+        self.is_active() && self.info.incarnation < context.identity.incarnation
+    }
+
+    fn is_copying(&self) -> bool {
+        matches!(self.info.role, Role::Joining { .. }) && !self.is_sealed()
     }
 
     /// Returns true if this primary may sign statements for the round after its checkpoint.
     fn can_join_round(&self, context: &Context<impl Storage>) -> bool {
-        !self.is_recovering(context)
+        self.is_active()
+            && !self.checkpoint.is_sealed
+            && !self.is_recovering(context)
             && self.target.is_none()
             && self.decision.is_none_or(|value| value.round == self.get_next_round())
     }
 
     fn has_waiting_work(&self) -> bool {
-        !self.queue.is_empty() || !self.read_waiters.is_empty() || !self.early_offers.is_empty()
+        self.has_unproposed_work() || !self.read_waiters.is_empty() || !self.early_offers.is_empty()
     }
 
     fn id(&self) -> BucketId {

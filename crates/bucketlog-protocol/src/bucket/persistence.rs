@@ -1,7 +1,7 @@
 //! Loads a bucket from storage and writes its changes.
 
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, LogPosition, Policy, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
+    BucketRecord, Checkpoint, LogPosition, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
 };
 
 use super::Bucket;
@@ -10,7 +10,7 @@ use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
 use crate::pending::StoredCandidate;
 use crate::round::Round;
-use crate::storage::{BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries};
+use crate::storage::{BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, Role};
 use crate::{Pending, Storage, StorageError};
 
 /// The parts of an update that the bucket's own fields do not determine.
@@ -27,8 +27,8 @@ impl Change<'_> {
 
 impl Bucket {
     /// Stores a bucket that the ledger's feed announced.
-    pub fn create(context: &mut Context<impl Storage>, record: BucketRecord) -> Result<Self, StorageError> {
-        let info = BucketInfo { record, policy: Policy::default(), incarnation: context.get_feed_incarnation() };
+    pub fn create(context: &mut Context<impl Storage>, record: BucketRecord, role: Role) -> Result<Self, StorageError> {
+        let info = BucketInfo { role, ..BucketInfo::new(record, context.get_feed_incarnation()) };
         let checkpoint = Checkpoint::initial(record.bucket);
         let bucket =
             Self::restore(context, BucketState { info, end: LogPosition::default(), checkpoint, pending: None })?;
@@ -53,6 +53,7 @@ impl Bucket {
             early_offers: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
+            handover: None,
         };
         if pending.ballot != Ballot::Open || !pending.candidates.is_empty() {
             bucket.restore_round(context, pending)?;
@@ -114,12 +115,15 @@ impl Bucket {
             previous_checkpoint: &self.checkpoint,
             entries: change.entries,
             checkpoint: change.checkpoint,
-            pending: self.to_pending().as_ref(),
+            pending: self.to_pending(change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint)).as_ref(),
         })
     }
 
-    fn to_pending(&self) -> Option<Pending> {
-        let mut pending = Pending { decision: self.decision, target: self.target.clone(), ..Pending::default() };
+    fn to_pending(&self, checkpoint: &Checkpoint) -> Option<Pending> {
+        let is_sealed = checkpoint.is_sealed && self.is_active();
+        let is_migrating = is_sealed || self.needs_confirmation() || matches!(self.info.role, Role::Joining { .. });
+        let mut pending =
+            Pending { is_migrating, decision: self.decision, target: self.target.clone(), ..Pending::default() };
         if let Some(round) = &self.round {
             pending.ballot = round.ballot.clone();
             for candidate in &round.candidates {

@@ -50,11 +50,11 @@ impl Bucket {
     pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.leadership.last_visit_us = context.now_us();
         self.expire_entries(context);
-        if self.queue.is_empty() {
+        if !self.has_unproposed_work() || !self.is_active() || self.is_sealed() {
             return Ok(());
         }
         let leader_index = self.select_leader(context);
-        let is_overdue = self.has_overdue_entry(context);
+        let is_overdue = self.has_overdue_work(context);
         if is_overdue {
             self.spread_overdue_entries(context);
         }
@@ -77,11 +77,13 @@ impl Bucket {
         Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
     }
 
-    /// Returns true if rounds keep omitting the oldest queued entry.
-    pub(super) fn has_overdue_entry(&self, context: &Context<impl Storage>) -> bool {
-        let Some(oldest) = self.queue.get_oldest() else { return false };
-        let overdue_us = oldest.arrival_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us();
-        context.now_us() >= overdue_us && self.checkpoint.round >= oldest.arrival_round + 2
+    /// Returns true if rounds keep omitting the seal or the oldest queued entry.
+    pub(super) fn has_overdue_work(&self, context: &Context<impl Storage>) -> bool {
+        let oldest = self.queue.get_oldest().map(|oldest| (oldest.arrival_us, oldest.arrival_round));
+        oldest.into_iter().chain(self.get_seal_request()).any(|(start_us, start_round)| {
+            context.now_us() >= start_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us()
+                && self.checkpoint.round >= start_round + 2
+        })
     }
 
     pub(super) fn can_propose(&self, context: &Context<impl Storage>) -> bool {
@@ -92,11 +94,12 @@ impl Bucket {
             && context.storage.has_capacity()
     }
 
-    /// Starts a round with the oldest queued entries.
+    /// Starts a seal round if one is due, or else a round with the oldest queued entries.
     pub(super) fn propose_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let mut budget = RoundBudget::default();
+        let is_seal = self.get_seal_request().is_some();
         let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
-        for queued in self.queue.values_mut().take_while(|queued| budget.try_add(&queued.entry)) {
+        for queued in self.queue.values_mut().take_while(|queued| !is_seal && budget.try_add(&queued.entry)) {
             queued.is_promised = true;
             entries.push(queued.entry.clone());
             if queued.entry.entry.header.kind == EntryKind::Policy {
@@ -151,7 +154,9 @@ impl Bucket {
     /// Returns the time since which an entry has been queued and no round has finished.
     fn get_waiting_start_us(&self) -> Option<u64> {
         let last_round_us = self.leadership.last_round.map_or(0, |(_, time_us)| time_us);
-        Some(self.queue.get_oldest()?.arrival_us.max(last_round_us))
+        let arrival_us = self.queue.get_oldest().map(|oldest| oldest.arrival_us);
+        let seal_us = self.get_seal_request().map(|(time_us, _)| time_us);
+        Some(arrival_us.into_iter().chain(seal_us).min()?.max(last_round_us))
     }
 
     /// Forwards the queue to both peers. An honest one then stops following a leader that censors the entries.

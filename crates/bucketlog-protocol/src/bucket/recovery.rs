@@ -29,6 +29,7 @@ impl Bucket {
         let ballot = self.round.as_ref().filter(|_| !self.is_recovering(context)).map(|round| &round.ballot);
         let report = Report {
             bucket,
+            epoch,
             incarnation,
             checkpoint: self.get_highest_checkpoint(context)?,
             vote: ballot.and_then(Ballot::get_first_vote).map(|proposal| RoundValue { bucket, epoch, round, proposal }),
@@ -44,7 +45,9 @@ impl Bucket {
         sender_index: usize,
         mut report: Report,
     ) -> Result<(), HandlerError> {
-        if !self.is_recovering(context) || report.incarnation != context.identity.incarnation {
+        if !self.is_recovering(context)
+            || (report.epoch, report.incarnation) != (self.info.record.epoch, context.identity.incarnation)
+        {
             return Ok(());
         }
         if let Some(signed) = report.checkpoint.take() {

@@ -36,13 +36,17 @@ impl Bucket {
         if self.read_waiters.is_empty() {
             return;
         }
-        let is_recovering = self.is_recovering(context);
+        // A joining primary has not voted in the active epoch, so it cannot vouch for freshness either.
+        let is_recovering = self.is_recovering(context) || !self.is_active();
+        let refusal = self.get_membership_refusal();
         let (stored_round, fresh_round) = (self.checkpoint.round, self.get_fresh_round());
         self.read_waiters.retain_mut(|waiter| {
             if !is_recovering && std::mem::take(&mut waiter.needs_fresh_round) {
                 waiter.min_round = waiter.min_round.max(fresh_round);
             }
-            let result = if !is_recovering && stored_round >= waiter.min_round {
+            let result = if let Some(refusal) = refusal.clone() {
+                Err(refusal)
+            } else if !is_recovering && stored_round >= waiter.min_round {
                 Ok(())
             } else if waiter.expiry_us <= context.now_us() {
                 Err(Refusal::CatchingUp)

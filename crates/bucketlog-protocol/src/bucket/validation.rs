@@ -11,6 +11,7 @@ use bucketlog_proof::{
 use super::Bucket;
 use crate::candidate::EntryList;
 use crate::context::{Context, HandlerError};
+use crate::storage::Role;
 use crate::{Storage, StorageError};
 
 impl Bucket {
@@ -41,7 +42,10 @@ impl Bucket {
         context: &Context<impl Storage>,
         id: &Digest,
     ) -> Result<Option<u64>, StorageError> {
-        if self.end.frontier.size() == 0 { Ok(None) } else { context.storage.find_entry(&self.id(), id) }
+        let size = self.end.frontier.size();
+        let sequence = if size == 0 { None } else { context.storage.find_entry(&self.id(), id)? };
+        // The index may still list an entry of a log that was released and is being copied again.
+        Ok(sequence.filter(|sequence| *sequence < size))
     }
 
     /// Checks that primary `signer_index` signed `statement`.
@@ -70,7 +74,8 @@ impl Bucket {
         check_limit("round bytes", list.count_blob_bytes(), MAX_ROUND_BYTES)?;
         check_root(&proposal.entries_root, list.tree.root())?;
         let Some((_, leading_entries)) = list.entries.split_last() else {
-            return Err(reject_proposal("it has no entries"));
+            let may_seal = matches!(self.info.role, Role::Active { may_seal: true, .. });
+            return if may_seal { Ok(()) } else { Err(reject_proposal("it seals an epoch that has no migration")) };
         };
         if leading_entries.iter().any(|signed| signed.entry.header.kind == EntryKind::Policy) {
             return Err(reject_proposal("a policy entry is not the last entry"));

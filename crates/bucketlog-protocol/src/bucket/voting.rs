@@ -1,7 +1,7 @@
 //! Decides a round: handles offers, votes, the proposer's commit, ledger decisions and co-signatures.
 
 use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::{Checkpoint, RoundValue, Statement, StatementSignature, Support, SupportKind};
+use bucketlog_proof::{Checkpoint, ProviderId, RoundValue, Statement, StatementSignature, Support, SupportKind};
 
 use super::Bucket;
 use super::persistence::Change;
@@ -25,17 +25,22 @@ impl Bucket {
     pub(super) fn handle_offer(
         &mut self,
         context: &mut Context<impl Storage>,
-        sender_index: usize,
+        sender: &ProviderId,
         offer: Offer,
     ) -> Result<(), HandlerError> {
         let value = offer.proposal.to_value();
         if value.round < self.get_next_round() {
-            return Ok(self.send_checkpoint(context, sender_index)?);
+            return Ok(self.send_checkpoint(context, self.get_peer_index(sender)?)?);
         }
         if value.round > self.get_next_round() || !self.can_join_round(context) {
-            self.hold_early_offer(context, sender_index, offer);
+            // The sender may have seen the next epoch's activation first.
+            if !self.info.get_successor().is_some_and(|successor| successor.primaries.0.contains(sender)) {
+                self.get_peer_index(sender)?;
+            }
+            self.hold_early_offer(context, *sender, offer);
             return Ok(());
         }
+        let sender_index = self.get_peer_index(sender)?;
         let known_index = self.round.as_ref().and_then(|round| round.find_candidate(&value));
         let known = known_index.zip(self.round.as_ref()).map(|(index, round)| &round.candidates[index]);
         let mut supports = known.map_or_else(Supports::default, |candidate| candidate.supports.clone());
@@ -105,7 +110,7 @@ impl Bucket {
         sender_index: usize,
         has_both_votes: bool,
     ) -> Result<bool, HandlerError> {
-        if self.has_overdue_entry(context) {
+        if self.has_overdue_work(context) {
             if self.can_propose(context) {
                 self.propose_entries(context)?;
             }
@@ -128,13 +133,13 @@ impl Bucket {
     }
 
     /// Keeps `offer` until this primary can join its round, unless too many bytes wait so. Its sender repeats it.
-    fn hold_early_offer(&mut self, context: &Context<impl Storage>, sender_index: usize, offer: Offer) {
+    fn hold_early_offer(&mut self, context: &Context<impl Storage>, sender: ProviderId, offer: Offer) {
         // A busy bucket's next offer often precedes this primary's co-signature. A cheat must not crowd that one out.
         let is_expected = offer.proposal.round == self.get_next_round() + 1
             && self.round.as_ref().is_some_and(|round| round.decided_index.is_some());
-        self.early_offers.retain(|(index, _)| *index != sender_index);
+        self.early_offers.retain(|(other, _)| *other != sender);
         if is_expected || context.usage.early_offer_bytes + offer.count_bytes() <= context.config.max_queued_bytes {
-            self.early_offers.push((sender_index, offer));
+            self.early_offers.push((sender, offer));
         }
     }
 
@@ -144,8 +149,8 @@ impl Bucket {
             offer.proposal.round < self.get_next_round()
                 || (offer.proposal.round == self.get_next_round() && self.can_join_round(context))
         }) {
-            let (sender_index, offer) = self.early_offers.remove(position);
-            let result = self.handle_offer(context, sender_index, offer);
+            let (sender, offer) = self.early_offers.remove(position);
+            let result = self.handle_offer(context, &sender, offer);
             context.discard_invalid(result)?;
             self.advance_round(context)?;
         }
@@ -237,7 +242,8 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         value: RoundValue,
     ) -> Result<(), StorageError> {
-        if value.round > self.decision.map_or(self.checkpoint.round, |known| known.round) {
+        let is_current_epoch = self.is_active() && value.epoch == self.info.record.epoch;
+        if is_current_epoch && value.round > self.decision.map_or(self.checkpoint.round, |known| known.round) {
             self.decision = Some(value);
             self.write_change(context, Change::PENDING_ONLY)?;
         }
@@ -285,8 +291,23 @@ impl Bucket {
         self.sign_when_durable(context, statement);
     }
 
-    /// Sends a statement that the shard has signed. The round may have finished meanwhile.
+    /// Sends a statement that the shard has signed. Its round or epoch may have ended meanwhile.
     pub fn handle_signed(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        statement: Statement,
+        signature: StatementSignature,
+    ) -> Result<(), HandlerError> {
+        match statement {
+            Statement::Checkpoint(checkpoint) if Some(checkpoint) == self.get_first_checkpoint() => {
+                return self.handle_first_cosignature(context, checkpoint, signature);
+            }
+            _ => self.handle_signed_in_round(context, statement, signature),
+        }
+        Ok(())
+    }
+
+    fn handle_signed_in_round(
         &mut self,
         context: &mut Context<impl Storage>,
         statement: Statement,

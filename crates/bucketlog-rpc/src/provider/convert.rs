@@ -23,7 +23,8 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::Unauthorized => Code::PermissionDenied,
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
-        Refusal::NoQuorum | Refusal::CatchingUp => Code::Unavailable,
+        Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
+        Refusal::Moved => Code::FailedPrecondition,
     };
     let mut status = Status::new(code, refusal.to_string());
     status.metadata_mut().insert_bin(REFUSAL_KEY, MetadataValue::from_bytes(&refusal.into_proto().encode_to_vec()));
@@ -51,8 +52,18 @@ impl Wire for Refusal {
             Self::Overloaded => (Reason::Overloaded, String::new()),
             Self::NoQuorum => (Reason::NoQuorum, String::new()),
             Self::CatchingUp => (Reason::CatchingUp, String::new()),
+            Self::Moved => (Reason::Moved, String::new()),
+            Self::Copying { size, byte_count } => {
+                let reason = Reason::Copying.into();
+                return proto::Refusal {
+                    reason,
+                    copied_size: size,
+                    copied_byte_count: byte_count,
+                    ..Default::default()
+                };
+            }
         };
-        proto::Refusal { reason: reason.into(), detail }
+        proto::Refusal { reason: reason.into(), detail, ..Default::default() }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
@@ -63,6 +74,8 @@ impl Wire for Refusal {
             Reason::Overloaded => Self::Overloaded,
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,
+            Reason::Moved => Self::Moved,
+            Reason::Copying => Self::Copying { size: message.copied_size, byte_count: message.copied_byte_count },
         })
     }
 }

@@ -131,6 +131,7 @@ impl Forger<'_> {
             _ => None,
         };
         let report = Report {
+            epoch: 0,
             bucket: self.bucket,
             incarnation: self.ledger.get_incarnation(&self.env.topology.get_provider_id(recipient)),
             checkpoint: self.choose_checkpoint(),

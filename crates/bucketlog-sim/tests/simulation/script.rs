@@ -175,7 +175,8 @@ impl Script {
         let incarnation = self.ledger.get_incarnation(&self.env.topology.get_provider_id(provider));
         (0..5 * SECOND_US / EXCHANGE_US).any(|_| {
             if self.adversary.is_some() {
-                let report = Report { bucket, incarnation, checkpoint: None, vote: None, is_recovering: false };
+                let report =
+                    Report { bucket, epoch: 0, incarnation, checkpoint: None, vote: None, is_recovering: false };
                 self.get_cheat().send_message(provider, Message::Report(report));
             }
             self.run_for(EXCHANGE_US);

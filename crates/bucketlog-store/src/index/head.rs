@@ -9,7 +9,7 @@ use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Digest, LogPosition, Policy, Primaries, ProviderId, PublicKey,
 };
 use bucketlog_protocol::StorageError;
-use bucketlog_protocol::storage::BucketInfo;
+use bucketlog_protocol::storage::{BucketInfo, Role};
 use foldhash::HashMap;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -66,6 +66,8 @@ pub(crate) struct HeadRow<'a> {
     owner: PublicKey,
     epoch: u32,
     primaries: [u32; 3],
+    role: Cow<'a, Role>,
+    latest_epoch: u32,
     policy: Cow<'a, Policy>,
     incarnation: u32,
     end: LogPosition,
@@ -92,7 +94,8 @@ impl ProviderTable {
         end: LogPosition,
         checkpoint: Checkpoint,
     ) -> HeadRow<'a> {
-        let BucketInfo { record: BucketRecord { bucket: _, owner, epoch, primaries }, ref policy, incarnation } = *info;
+        let BucketInfo { record, ref role, latest_epoch, ref policy, incarnation } = *info;
+        let BucketRecord { bucket: _, owner, epoch, primaries } = record;
         let Checkpoint { bucket: _, epoch: checkpoint_epoch, round, size, byte_count, root, is_sealed } = checkpoint;
         let (primaries, policy) = (primaries.0.map(|provider| self.add_provider(provider)), Cow::Borrowed(policy));
         HeadRow {
@@ -100,6 +103,8 @@ impl ProviderTable {
             owner,
             epoch,
             primaries,
+            role: Cow::Borrowed(role),
+            latest_epoch,
             policy,
             incarnation,
             end,
@@ -120,7 +125,8 @@ impl ProviderTable {
         };
         let HeadRow { prefix, owner, epoch, incarnation, end, round, size, byte_count, root, is_sealed, .. } = row;
         let record = BucketRecord { bucket, owner, epoch, primaries: Primaries([*first, *second, *third]) };
-        let info = Cow::Owned(BucketInfo { record, policy: row.policy.into_owned(), incarnation });
+        let (role, policy) = (row.role.into_owned(), row.policy.into_owned());
+        let info = Cow::Owned(BucketInfo { record, role, latest_epoch: row.latest_epoch, policy, incarnation });
         let checkpoint = Checkpoint { bucket, epoch: row.checkpoint_epoch, round, size, byte_count, root, is_sealed };
         Ok(Head { prefix, info, end, checkpoint })
     }

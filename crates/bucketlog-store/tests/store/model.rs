@@ -24,7 +24,7 @@ impl ModelBucket {
         let id = BucketId::derive(&owner, index);
         let primaries = Primaries([2, 3, 4].map(|byte| PublicKey([byte; 32])));
         let record = BucketRecord { bucket: id, owner, epoch: 0, primaries };
-        let info = BucketInfo { record, policy: Policy::default(), incarnation: 1 };
+        let info = BucketInfo::new(record, 1);
         let state =
             BucketState { info, end: LogPosition::default(), checkpoint: Checkpoint::initial(id), pending: None };
         Self { id, state, entries: Vec::new(), checkpoints: Vec::new(), staged: None, is_created: false, sequence: 0 }

@@ -1,0 +1,164 @@
+//! Hands a bucket from one epoch to the next.
+//!
+//! 1. Each joining primary copies the log, and then tells the active primaries that it is ready.
+//! 2. When all are ready, the active primaries decide a seal round.
+//! 3. The next epoch's primaries copy the tail and co-sign the seal's successor.
+//! 4. The ledger activates the epoch on two of those signatures, or opens a later one on the old primaries.
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::{Checkpoint, MigrationStep, ProviderId, SignedCheckpoint, Statement, StatementSignature};
+
+use super::Bucket;
+use crate::context::{Context, HandlerError};
+use crate::storage::Role;
+use crate::{Message, Output, Storage, StorageError};
+
+/// Progress toward the open migration's activation. Repeated messages rebuild it after a restart.
+#[derive(Default)]
+pub(super) struct Handover {
+    /// Whether each next primary has sent `Ready`.
+    is_ready: [bool; 3],
+    /// Since when all next primaries are ready, and the round at that time.
+    all_ready: Option<(u64, u64)>,
+    /// The time of the next retry, once the epoch is sealed.
+    retry_us: Option<u64>,
+    /// The next primaries' co-signatures of the seal's successor.
+    cosignatures: [Option<StatementSignature>; 3],
+    is_submitted: bool,
+}
+
+impl Bucket {
+    /// Tells the active primaries that this joining one has reached their checkpoint.
+    pub(super) fn send_ready(&self, context: &mut Context<impl Storage>) {
+        for peer in self.get_source().primaries.0 {
+            context.send_message(peer, Message::Ready { bucket: self.id(), epoch: self.info.record.epoch }, true);
+        }
+    }
+
+    pub(super) fn handle_ready(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        sender: &ProviderId,
+        epoch: u32,
+    ) -> Result<(), HandlerError> {
+        let Some(successor) = self.info.get_successor().copied().filter(|next| next.epoch == epoch && self.is_active())
+        else {
+            return Ok(());
+        };
+        let sender_index = successor.primaries.get_index(sender)?;
+        let handover = self.handover.get_or_insert_default();
+        handover.is_ready[sender_index] = true;
+        let mut members = successor.primaries.0.iter().zip(handover.is_ready);
+        if members.all(|(next, is_ready)| is_ready || self.info.record.primaries.0.contains(next)) {
+            handover.all_ready.get_or_insert((context.now_us(), self.checkpoint.round));
+        }
+        Ok(())
+    }
+
+    /// Returns the time and round since which this primary should have a seal round decided.
+    pub(super) fn get_seal_request(&self) -> Option<(u64, u64)> {
+        self.handover.as_ref()?.all_ready.filter(|_| !self.checkpoint.is_sealed)
+    }
+
+    pub(super) fn is_sealed(&self) -> bool {
+        self.checkpoint.is_sealed && self.checkpoint.epoch == self.get_source().epoch && self.info.role != Role::Retired
+    }
+
+    /// Returns true if the source epoch is sealed, even if the log has not reached the seal.
+    pub(super) fn is_seal_known(&self) -> bool {
+        self.is_sealed() || self.target.as_ref().is_some_and(|target| target.checkpoint.is_sealed)
+    }
+
+    pub(super) fn get_handover_deadline_us(&self) -> Option<u64> {
+        self.handover.as_ref()?.retry_us
+    }
+
+    /// Drives a sealed epoch to the next one's activation.
+    pub(super) fn advance_handover(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let retry_us = self.get_handover_deadline_us();
+        if !self.is_sealed() || retry_us.is_some_and(|retry_us| retry_us > context.now_us()) {
+            return Ok(());
+        }
+        let handover = self.handover.get_or_insert_default();
+        handover.retry_us = Some(context.now_us() + context.get_retry_interval_us());
+        handover.is_submitted = false;
+        let Some(seal) = context.storage.get_checkpoint(&self.id())? else { return Ok(()) };
+        let own_id = context.identity.key.public_key();
+        let next_primaries = self.info.get_successor().map(|successor| successor.primaries.0);
+        if self.is_active() {
+            for peer in next_primaries.into_iter().flatten().filter(|peer| *peer != own_id) {
+                context.send_message(peer, Message::Checkpoint(seal.clone()), true);
+            }
+        }
+        // Activation carries the seal, so the ledger needs it separately only if that is late or cannot happen.
+        if retry_us.is_some() || next_primaries.is_none() {
+            context.outputs.push(Output::Migrate(MigrationStep::PostSeal(Box::new(seal))));
+        }
+        if let Some(checkpoint) =
+            self.get_first_checkpoint().filter(|_| next_primaries.is_some_and(|next| next.contains(&own_id)))
+        {
+            // The co-signature promises a durable log, and copied entries are written without a sync.
+            self.write_ballot(context)?;
+            self.sign_when_durable(context, Statement::Checkpoint(checkpoint));
+        }
+        Ok(())
+    }
+
+    /// Returns the next epoch's first checkpoint, once this provider holds the sealed log.
+    pub(super) fn get_first_checkpoint(&self) -> Option<Checkpoint> {
+        self.checkpoint.to_successor(self.info.get_successor().filter(|_| self.is_sealed())?.epoch)
+    }
+
+    /// Collects a next primary's co-signature of the first checkpoint, which may be this provider's own.
+    pub(super) fn handle_first_cosignature(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        checkpoint: Checkpoint,
+        cosignature: StatementSignature,
+    ) -> Result<(), HandlerError> {
+        let Some((expected, successor)) = self.get_first_checkpoint().zip(self.info.get_successor().copied()) else {
+            return Ok(());
+        };
+        check_field("first checkpoint", expected, checkpoint)?;
+        let signer_index = successor.primaries.get_index(&cosignature.signer)?;
+        if cosignature.signer == context.identity.key.public_key() {
+            for peer in successor.primaries.0.into_iter().filter(|peer| *peer != cosignature.signer) {
+                context.send_message(
+                    peer,
+                    Message::Cosign { checkpoint, cosignature: cosignature.clone(), is_retry: false },
+                    true,
+                );
+            }
+        }
+        context.verify_statement(&Statement::Checkpoint(checkpoint), &cosignature)?;
+        let handover = self.handover.get_or_insert_default();
+        handover.cosignatures[signer_index] = Some(cosignature);
+        let mut cosignatures = handover.cosignatures.iter().flatten().cloned();
+        if let Some(signatures) = cosignatures.next().zip(cosignatures.next())
+            && !std::mem::replace(&mut handover.is_submitted, true)
+            && let Some(seal) = context.storage.get_checkpoint(&checkpoint.bucket)?
+        {
+            let first_checkpoint = Box::new(SignedCheckpoint { checkpoint, signatures: signatures.into() });
+            context.outputs.push(Output::Migrate(MigrationStep::Activate { seal: Box::new(seal), first_checkpoint }));
+        }
+        Ok(())
+    }
+
+    /// Returns true if the ledger still awaits this primary's confirmation that it holds the log.
+    pub(super) fn needs_confirmation(&self) -> bool {
+        matches!(self.info.role, Role::Active { is_confirmed: false, .. })
+    }
+
+    /// Confirms custody once the copied log is durable, or declines a bucket that does not fit.
+    pub(super) fn report_custody(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let (bucket, epoch) = (self.id(), self.info.record.epoch);
+        if matches!(self.info.role, Role::Joining { .. }) && context.is_out_of_space() {
+            context.outputs.push(Output::Migrate(MigrationStep::Decline { bucket, epoch }));
+        }
+        if self.needs_confirmation() && self.checkpoint.epoch == epoch && !self.is_recovering(context) {
+            self.write_ballot(context)?;
+            context.unsent_steps.push((self.ballot_sequence, MigrationStep::Confirm { bucket, epoch }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Applies the ledger's migration records to a bucket.
+//!
+//! After a restart the feed may repeat records that the stored state already reflects, so each is applied only if its
+//! epoch is new.
+
+use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Policy, SignedCheckpoint};
+
+use super::Bucket;
+use super::persistence::Change;
+use crate::api::Refusal;
+use crate::context::Context;
+use crate::storage::Role;
+use crate::{Message, Storage, StorageError};
+
+impl Bucket {
+    pub fn handle_migration_record(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        record: MigrationRecord,
+    ) -> Result<(), StorageError> {
+        let own_id = context.identity.key.public_key();
+        match record {
+            MigrationRecord::Opened { source, target } if target.epoch > self.info.latest_epoch => {
+                self.info.latest_epoch = target.epoch;
+                if let Role::Active { successor, may_seal, .. } = &mut self.info.role {
+                    (*successor, *may_seal) = (Some(target), true);
+                } else if target.primaries.0.contains(&own_id) {
+                    self.enter_epoch(context, target, Role::Joining { source });
+                }
+            }
+            MigrationRecord::Aborted { epoch, .. }
+                if self.info.get_successor().is_some_and(|target| target.epoch == epoch) =>
+            {
+                match &mut self.info.role {
+                    Role::Active { successor, .. } => *successor = None,
+                    _ => self.retire(context, None),
+                }
+            }
+            MigrationRecord::Activated { target, first_checkpoint, .. }
+                if self.info.get_successor() == Some(&target) =>
+            {
+                if target.primaries.0.contains(&own_id) {
+                    return self.activate(context, target, *first_checkpoint);
+                }
+                self.retire(context, Some(target));
+            }
+            MigrationRecord::Confirmed { epoch, provider, .. }
+                if provider == own_id && epoch == self.info.record.epoch =>
+            {
+                if let Role::Active { is_confirmed, .. } = &mut self.info.role {
+                    *is_confirmed = true;
+                }
+                return self.write_change(context, Change::INFO_AND_PENDING).map(drop);
+            }
+            MigrationRecord::Released { epoch, provider, .. }
+                if provider == own_id && epoch >= self.info.record.epoch && self.info.role == Role::Retired =>
+            {
+                self.info.policy = Policy::default();
+                (self.end, self.checkpoint) = (LogPosition::default(), Checkpoint::initial(self.id()));
+                return context.storage.delete_log(&self.info);
+            }
+            _ => return Ok(()),
+        }
+        self.handover = None;
+        self.write_change(context, Change::INFO_AND_PENDING).map(drop)
+    }
+
+    /// Returns the epoch whose checkpoints extend the log.
+    pub(super) fn get_source(&self) -> &BucketRecord {
+        match &self.info.role {
+            Role::Joining { source } => source,
+            Role::Active { .. } | Role::Retired => &self.info.record,
+        }
+    }
+
+    /// Returns the answer to clients if this provider is not a primary, and not about to become one.
+    pub(super) fn get_membership_refusal(&self) -> Option<Refusal> {
+        match self.info.role {
+            Role::Retired => Some(Refusal::Moved),
+            Role::Joining { .. } if !self.is_seal_known() => {
+                Some(Refusal::Copying { size: self.end.frontier.size(), byte_count: self.end.byte_count })
+            }
+            Role::Joining { .. } | Role::Active { .. } => None,
+        }
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        matches!(self.info.role, Role::Active { .. })
+    }
+
+    fn activate(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        record: BucketRecord,
+        first_checkpoint: SignedCheckpoint,
+    ) -> Result<(), StorageError> {
+        let own_id = context.identity.key.public_key();
+        let is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
+        self.enter_epoch(context, record, Role::Active { successor: None, may_seal: false, is_confirmed });
+        // Incarnations that ended before this record never voted in the new epoch.
+        self.info.incarnation = context.get_feed_incarnation();
+        // The role and its target are one update, so that a restart never votes on the previous epoch's log.
+        self.target = Some(Box::new(first_checkpoint.clone()));
+        self.write_change(context, Change::INFO_AND_PENDING)?;
+        self.apply_checkpoint(context, first_checkpoint)
+    }
+
+    /// Ends the provider's part in the bucket. It keeps its copy until the ledger releases it.
+    fn retire(&mut self, context: &mut Context<impl Storage>, successor: Option<BucketRecord>) {
+        let promised = self.queue.iter().filter(|(_, queued)| queued.is_promised);
+        let entries: Vec<_> = promised.map(|(_, queued)| queued.entry.clone()).collect();
+        for peer in successor.iter().flat_map(|successor| successor.primaries.0).filter(|_| !entries.is_empty()) {
+            context.send_message(peer, Message::Forward { bucket: self.id(), entries: entries.clone() }, true);
+        }
+        self.queue.retain(|_, queued| {
+            queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Moved));
+            false
+        });
+        self.early_offers.clear();
+        self.enter_epoch(context, self.info.record, Role::Retired);
+    }
+
+    /// Drops all state that belongs to the previous epoch or refers to its primaries by index.
+    fn enter_epoch(&mut self, context: &Context<impl Storage>, record: BucketRecord, role: Role) {
+        self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
+        (self.info.record, self.info.role) = (record, role);
+        (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
+        self.leadership = Default::default();
+        self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);
+    }
+}
