@@ -3,6 +3,7 @@
 #![no_main]
 
 use bucketlog_fuzz::{NETWORK, POSITION, PROVIDERS, RECORD, decode_canonical, sign_statement};
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::mmr::{verify_inclusion, verify_prefix};
 use bucketlog_proof::*;
 
@@ -46,7 +47,7 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
         }
         7 => {
             let ledger_nodes = vec![LedgerNode { key: RECORD.owner, address: String::new() }];
-            let genesis = Genesis { ledger_nodes, window: WindowConfig::default() };
+            let genesis = Genesis { ledger_nodes, window: WindowConfig::default(), market: MarketConfig::for_test_network() };
             decode_canonical::<RecordProof>(bytes)?.verify(&genesis, &AcceptingVerifier).ok().map(drop)
         }
         8 => {

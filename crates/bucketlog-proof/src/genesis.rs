@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_tagged;
+use crate::market::MarketConfig;
 use crate::{NetworkId, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ pub struct Genesis {
     pub ledger_nodes: Vec<LedgerNode>,
     #[serde(default)]
     pub window: WindowConfig,
+    /// The ledger stores these parameters with its first transaction, and ignores later edits.
+    pub market: MarketConfig,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Bucketlog's signed formats and their verifiers. This crate performs no I/O.
 
 pub mod checkpoint;
+pub mod credits;
 pub mod encoding;
 pub mod entry;
 pub mod error;
@@ -10,6 +11,7 @@ pub mod ids;
 pub mod keys;
 pub mod limits;
 pub mod migration;
+pub mod market;
 pub mod mmr;
 pub mod policy;
 pub mod proposal;
@@ -19,6 +21,7 @@ pub mod statement;
 pub mod transaction;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
+pub use credits::Credits;
 pub use encoding::{Canonical, decode, encode};
 pub use entry::{Entry, EntryHeader, EntryKind, Leaf, SignedEntry, WriterSignature};
 pub use error::VerifyError;

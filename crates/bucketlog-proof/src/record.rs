@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_encoded_leaf;
+use crate::market::AgreementRecord;
 use crate::mmr::verify_inclusion;
 use crate::{
     BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, ProviderId, PublicKey, RoundValue, Signature,
@@ -44,6 +45,15 @@ pub enum ProviderStatus {
     Active,
     /// The provider has stopped posting anchors. Leader ranking skips it.
     Offline,
+    /// The provider serves its buckets until they have moved, and accepts no others.
+    Exiting,
+}
+
+impl ProviderStatus {
+    /// Returns true if the provider takes its turns as a leader.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Active | Self::Exiting)
+    }
 }
 
 /// A provider's registration. A new record is appended whenever a field changes.
@@ -79,6 +89,7 @@ pub enum Record {
     Anchor(AnchorRecord),
     /// A checkpoint that was posted individually, after the ledger verified its co-signatures.
     Checkpoint(Checkpoint),
+    Agreement(AgreementRecord),
 }
 
 impl Record {

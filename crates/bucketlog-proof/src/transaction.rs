@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::hash_tagged;
+use crate::market::MarketOperation;
 use crate::{
     AnchorRecord, BucketId, Canonical, Digest, NetworkId, Primaries, ProviderId, PublicKey, RoundValue, Signature,
     SignedCheckpoint, SignedDigest, SigningKey, Support,
@@ -19,6 +20,7 @@ pub enum Operation {
     /// Posts the sender's anchor. An anchor of no checkpoints is only a heartbeat and appends no record.
     PostAnchor(AnchorRecord),
     PostCheckpoint(Box<SignedCheckpoint>),
+    Market(MarketOperation),
 }
 
 impl Canonical for Operation {

@@ -1,6 +1,6 @@
 //! What a shard knows about other providers. Health is tracked per peer, not per bucket.
 
-use bucketlog_proof::{Primaries, ProviderId, ProviderRecord, ProviderStatus};
+use bucketlog_proof::{Primaries, ProviderId, ProviderRecord};
 use foldhash::HashMap;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +37,7 @@ impl PeerTable {
     pub fn apply_record(&mut self, record: &ProviderRecord) {
         let peer = self.get_mut(record.provider);
         peer.incarnation = peer.incarnation.max(record.incarnation);
-        peer.is_active = record.status == ProviderStatus::Active;
+        peer.is_active = record.status.is_serving();
     }
 
     pub fn get_incarnations(&self, primaries: &Primaries) -> [u32; 3] {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::{
     BucketId, Digest, Genesis, LedgerNode, ProviderId, ProviderRecord, PublicKey, Record, RecordProof, RoundValue,
     SigningKey, Transaction,
@@ -94,7 +95,11 @@ fn start_nodes(behaviors: &[Behavior]) -> (LedgerClient, Vec<Arc<ScriptedNode>>)
     let listeners: Vec<_> = keys.iter().map(|_| bind_listener(([127, 0, 0, 1], 0).into()).unwrap()).collect();
     let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
     let ledger_nodes = keys.iter().zip(addresses).map(|(key, address)| LedgerNode { key: key.public_key(), address });
-    let genesis = Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default() };
+    let genesis = Genesis {
+        ledger_nodes: ledger_nodes.collect(),
+        window: Default::default(),
+        market: MarketConfig::for_test_network(),
+    };
     let mut nodes = Vec::new();
     for ((&behavior, key), listener) in behaviors.iter().zip(&keys).zip(listeners) {
         let node = Arc::new(ScriptedNode { behavior, call_count: AtomicUsize::new(0) });

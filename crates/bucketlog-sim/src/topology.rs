@@ -1,5 +1,6 @@
 //! The keys, providers and buckets of one simulated network.
 
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::{BucketId, Genesis, LedgerNode, NetworkId, Primaries, ProviderId, SigningKey, WindowConfig};
 
 pub struct Topology {
@@ -25,7 +26,7 @@ impl Topology {
     /// Creates one bucket for each element of `memberships`.
     pub fn new(provider_count: usize, memberships: &[[usize; 3]], window: WindowConfig) -> Self {
         let node = LedgerNode { key: derive_key("ledger", 0).public_key(), address: "ledger:1".into() };
-        let genesis = Genesis { ledger_nodes: vec![node], window };
+        let genesis = Genesis { ledger_nodes: vec![node], window, market: MarketConfig::for_test_network() };
         let provider_keys: Vec<_> = (0..provider_count).map(|index| derive_key("provider", index)).collect();
         let owner_key = derive_key("owner", 0);
         let create_layout = |(members, bucket_index): (&[usize; 3], u32)| BucketLayout {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketlog_proof::{ProviderId, ProviderRecord, ProviderStatus};
+use bucketlog_proof::{ProviderId, ProviderRecord};
 use bucketlog_rpc::{ProviderClient, TlsIdentity, connect};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -115,7 +115,7 @@ impl Provider {
     }
 
     fn apply_record(&self, record: &ProviderRecord, identity: &TlsIdentity) {
-        self.update_health(|health| health.is_offline = record.status != ProviderStatus::Active);
+        self.update_health(|health| health.is_offline = !record.status.is_serving());
         let mut connections = self.connections.lock();
         if connections.as_ref().is_none_or(|connections| *connections.address != record.address) {
             let [append, read] = [(); 2].map(|()| ProviderClient::new(connect(identity, &record.address, self.id)));

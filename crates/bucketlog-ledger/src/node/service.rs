@@ -13,7 +13,7 @@ use super::Node;
 use super::admission::Query;
 use super::feed::stream_feed;
 use super::replica::Replica;
-use crate::state::{BucketEntry, FeedBatch, Outcome, ProviderEntry, StoreError, View};
+use crate::state::{BucketEntry, Command, FeedBatch, Outcome, ProviderEntry, StoreError, View};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
@@ -44,8 +44,17 @@ impl Node {
         if is_eligible(&replica) { Ok(replica) } else { Err(replica.create_redirect()) }
     }
 
+    /// Commits the genesis file's market parameters unless the ledger has some. Only the leader can.
+    async fn configure_market(&self) -> Result<(), LedgerError> {
+        let replica = self.get_leader_replica()?;
+        if !replica.publisher.get_state().summary.market.is_configured {
+            replica.propose_command(Command::ConfigureMarket(Box::new(self.genesis.market.clone()))).await?.1?;
+        }
+        Ok(())
+    }
+
     async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
-        self.get_leader_replica()?;
+        self.configure_market().await?;
         let (command, permits) = self.admission.admit_transaction(transaction, self.network).await?;
         let replica = self.get_leader_replica()?;
         // The task keeps the permits if the client gives up, because the command stays in the log.

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::keys::is_batch_valid;
 use bucketlog_proof::limits::{MAX_BUCKETS_PER_TRANSACTION, MAX_SUBMISSIONS_PER_TRANSACTION};
+use bucketlog_proof::market::{MarketConfig, MarketOperation};
 use bucketlog_proof::transaction::Registration;
 use bucketlog_proof::{
     AnchorRecord, BucketRequest, CachingVerifier, Checkpoint, DirectVerifier, NetworkId, Operation, Primaries,
@@ -34,6 +35,12 @@ pub enum Command {
     PostCheckpoint {
         checkpoint: Checkpoint,
         signers: [ProviderId; 2],
+    },
+    /// Stores the genesis file's parameters. Only the first such command has an effect.
+    ConfigureMarket(Box<MarketConfig>),
+    Market {
+        sender: PublicKey,
+        operation: MarketOperation,
     },
 }
 
@@ -90,6 +97,7 @@ impl Command {
                 Ok(Self::PostAnchor(*anchor))
             }
             Operation::PostCheckpoint(signed) => Ok(verify_checkpoint(signed, network, verifier)?),
+            Operation::Market(operation) => Ok(Self::Market { sender, operation: operation.clone() }),
         }
     }
 }

@@ -8,6 +8,7 @@ mod buckets;
 mod clock;
 mod command;
 mod history;
+mod market;
 mod providers;
 mod rejection;
 mod store;
@@ -22,6 +23,7 @@ pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
 pub use self::history::{AppendedRecord, Audience};
+pub use self::market::{MarketRejection, MarketSummary, Supply};
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
 pub use self::rejection::Rejection;
@@ -50,6 +52,7 @@ pub struct Summary {
     /// The encoded size of all records and their times.
     pub history_bytes: u64,
     pub decision_count: u64,
+    pub market: MarketSummary,
 }
 
 /// The effects of one command.
@@ -79,7 +82,8 @@ impl<S: Store> Ledger<S> {
     /// Loads the ledger in `store`. An empty store holds a new ledger.
     pub fn open(store: S) -> Result<Self, StoreError> {
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
-        let summary = Summary { frontier: history::load_frontier(&store, size)?, clock, history_bytes, decision_count };
+        let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
+        let summary = Summary { frontier, clock, history_bytes, decision_count, market };
         Ok(Self { providers: providers::load_providers(&store)?, summary, store, appended: Vec::new() })
     }
 
@@ -108,16 +112,18 @@ impl<S: Store> Ledger<S> {
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
         match command {
             Command::Tick => Ok(Outcome::Applied),
-            Command::RegisterProvider(registration) => Ok(self.register_provider(registration)?),
+            Command::RegisterProvider(registration) => self.register_provider(registration),
             Command::CreateBuckets(requests) => Ok(self.create_buckets(requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
+            Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
+            Command::Market { sender, operation } => self.execute_market_operation(sender, operation),
         }
     }
 
     fn save_summary(&mut self) {
-        let Summary { frontier, clock, history_bytes, decision_count } = &self.summary;
+        let Summary { frontier, clock, history_bytes, decision_count, market: _ } = &self.summary;
         SUMMARY.put(&mut self.store, &(), &(frontier.size(), *clock, *history_bytes, *decision_count));
     }
 }

@@ -8,7 +8,9 @@ use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
 
 use super::store::{Table, TableId};
-use super::{Audience, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration, View};
+use super::{
+    ApplyError, Audience, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration, View,
+};
 
 /// The ledger uptime without an anchor or heartbeat after which a provider is offline.
 pub const HEARTBEAT_TIMEOUT_MS: u64 = 5_000;
@@ -24,9 +26,16 @@ pub(super) struct ProviderRow {
     /// The highest position in any of the provider's anchors and heartbeats.
     position: Option<BatchPosition>,
     heartbeat_uptime_ms: u64,
+    /// Stays set while the provider has another status.
+    pub is_exiting: bool,
 }
 
 impl ProviderRow {
+    /// Returns the provider's status while it posts heartbeats.
+    fn get_online_status(&self) -> ProviderStatus {
+        if self.is_exiting { ProviderStatus::Exiting } else { ProviderStatus::Active }
+    }
+
     fn into_entry(self) -> ProviderEntry {
         ProviderEntry { record: self.record, record_index: self.record_index, position: self.position }
     }
@@ -43,31 +52,36 @@ impl<S: Store> Ledger<S> {
         if incarnation == current { Ok(()) } else { Err(Rejection::WrongIncarnation { current, actual: incarnation }) }
     }
 
-    pub(super) fn register_provider(&mut self, registration: &VerifiedRegistration) -> Result<Outcome, Rejection> {
+    pub(super) fn register_provider(&mut self, registration: &VerifiedRegistration) -> Result<Outcome, ApplyError> {
         let &VerifiedRegistration { provider, operator, incarnation, previous_record_index, .. } = registration;
         let previous = self.providers.get(&provider);
         if let Some(ProviderRow { record, .. }) = previous {
-            check_field("operator", record.operator, operator)?;
+            check_field("operator", record.operator, operator).map_err(Rejection::from)?;
             if record.incarnation == incarnation && record.address == registration.address {
                 return Ok(Outcome::Applied);
             }
         } else {
-            check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT)?;
+            check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT).map_err(Rejection::from)?;
         }
         let expected = previous.map(|row| row.record_index);
         if previous_record_index != expected {
-            return Err(Rejection::StaleRegistration { expected, actual: previous_record_index });
+            return Err(Rejection::StaleRegistration { expected, actual: previous_record_index }.into());
         }
         let current = previous.map_or(0, |row| row.record.incarnation);
         if !(current.max(1)..=current.saturating_add(1)).contains(&incarnation) {
-            return Err(Rejection::WrongIncarnation { current, actual: incarnation });
+            return Err(Rejection::WrongIncarnation { current, actual: incarnation }.into());
         }
         let position = previous.and_then(|row| row.position);
         let address = registration.address.clone();
-        let record = ProviderRecord { provider, operator, address, incarnation, status: ProviderStatus::Active };
+        let is_exiting = previous.is_some_and(|row| row.is_exiting);
+        let status = previous.map_or(ProviderStatus::Active, ProviderRow::get_online_status);
+        let record = ProviderRecord { provider, operator, address, incarnation, status };
         let record_index = self.append_provider_record(&record);
         let heartbeat_uptime_ms = self.summary.clock.uptime_ms;
-        self.save_provider_row(ProviderRow { record, record_index, position, heartbeat_uptime_ms });
+        self.save_provider_row(ProviderRow { record, record_index, position, heartbeat_uptime_ms, is_exiting });
+        if current == 0 {
+            self.open_listing(&operator, &provider)?;
+        }
         Ok(Outcome::Applied)
     }
 
@@ -79,15 +93,22 @@ impl<S: Store> Ledger<S> {
             row.position = Some(position);
         }
         row.heartbeat_uptime_ms = self.summary.clock.uptime_ms;
-        self.set_status(row, ProviderStatus::Active);
+        let status = row.get_online_status();
+        self.set_status(row, status);
+        Ok(())
+    }
+
+    pub(super) fn mark_exiting(&mut self, provider: &ProviderId) -> Result<(), Rejection> {
+        let row = ProviderRow { is_exiting: true, ..self.get_provider_row(provider)?.clone() };
+        let status = if row.record.status.is_serving() { ProviderStatus::Exiting } else { row.record.status };
+        self.set_status(row, status);
         Ok(())
     }
 
     /// Marks as offline each provider whose last heartbeat is older than [`HEARTBEAT_TIMEOUT_MS`].
     pub(super) fn expire_heartbeats(&mut self) {
         let Some(cutoff_ms) = self.summary.clock.uptime_ms.checked_sub(HEARTBEAT_TIMEOUT_MS) else { return };
-        let is_expired =
-            |row: &&ProviderRow| row.record.status == ProviderStatus::Active && row.heartbeat_uptime_ms < cutoff_ms;
+        let is_expired = |row: &&ProviderRow| row.record.status.is_serving() && row.heartbeat_uptime_ms < cutoff_ms;
         let expired_rows: Vec<ProviderRow> = self.providers.values().filter(is_expired).cloned().collect();
         for row in expired_rows {
             self.set_status(row, ProviderStatus::Offline);

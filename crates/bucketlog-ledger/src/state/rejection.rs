@@ -3,11 +3,15 @@
 use bucketlog_proof::{BucketId, ProviderId, PublicKey, VerifyError};
 use bucketlog_rpc::LedgerError;
 
+use super::MarketRejection;
+
 /// Why the ledger refused a transaction or one of its items. The refused part changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error(transparent)]
     Invalid(#[from] VerifyError),
+    #[error(transparent)]
+    Market(#[from] MarketRejection),
     #[error("address {address:?} is not of the form host:port")]
     InvalidAddress { address: String },
     #[error("provider {provider} is not registered")]

@@ -66,6 +66,10 @@ pub(crate) enum TableId {
     Feeds = 6,
     HistoryNodes = 7,
     History = 8,
+    MarketConfig = 200,
+    Accounts = 201,
+    Supply = 202,
+    Listings = 203,
 }
 
 /// An integer key whose encoding sorts in numeric order.

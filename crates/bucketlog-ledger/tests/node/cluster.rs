@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use bucketlog_ledger::{LedgerConfig, run_ledger};
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::{Genesis, LedgerNode, SigningKey};
 use bucketlog_rpc::{LedgerClient, TlsIdentity};
 use tempfile::TempDir;
@@ -69,7 +70,7 @@ impl Cluster {
             address: config.listen_address.to_string(),
         };
         let ledger_nodes = seeds.iter().zip(&configs).map(describe_node).collect();
-        let genesis = Genesis { ledger_nodes, window: Default::default() };
+        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
         let client = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis).with_timeout(TIMEOUT);
         let parties = Parties::new(genesis.network_id(), provider_count);
         let children = configs.iter().map(|_| None).collect();

@@ -1,6 +1,7 @@
 //! A deterministic network with one bucket of seven entries.
 
 use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::mmr::{hash_leaf, prove_consistency};
 use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::*;
@@ -30,7 +31,11 @@ impl Fixture {
     pub fn new() -> Self {
         let create_node =
             |seed| LedgerNode { key: derive_key(seed).public_key(), address: format!("ledger-{seed}:7000") };
-        let genesis = Genesis { ledger_nodes: (0..5).map(create_node).collect(), window: WindowConfig::default() };
+        let genesis = Genesis {
+            ledger_nodes: (0..5).map(create_node).collect(),
+            window: WindowConfig::default(),
+            market: MarketConfig::for_test_network(),
+        };
         let (owner, providers) = (derive_key(20), [10, 11, 12].map(derive_key));
         let bucket = BucketId::derive(&owner.public_key(), 0);
         let primaries = Primaries(providers.each_ref().map(SigningKey::public_key));

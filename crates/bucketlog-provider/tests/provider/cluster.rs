@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bucketlog_ledger::{LedgerConfig, run_ledger};
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::{OperatorCertificate, Registration};
 use bucketlog_proof::{Genesis, LedgerNode, Operation, Primaries, SigningKey, Transaction};
 use bucketlog_provider::{HookFactory, ProviderConfig, run_provider_until};
@@ -66,7 +67,8 @@ impl Cluster {
         let ledger_config = LedgerConfig::new(directory.path().join("ledger"), get_address(0), get_address(1));
         let ledger_key = SigningKey::generate();
         let node = LedgerNode { key: ledger_key.public_key(), address: ledger_config.listen_address.to_string() };
-        let genesis = Genesis { ledger_nodes: vec![node], window: Default::default() };
+        let genesis =
+            Genesis { ledger_nodes: vec![node], window: Default::default(), market: MarketConfig::for_test_network() };
         let identity = TlsIdentity::generate(genesis.network_id());
         let keys = std::array::from_fn(|_| SigningKey::generate());
         let configs = std::array::from_fn(|index| {

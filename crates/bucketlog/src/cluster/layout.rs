@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_directory};
@@ -122,6 +123,7 @@ pub(super) fn create_layout(directory: &Path, options: &ClusterOptions) -> Resul
     let genesis = Genesis {
         ledger_nodes: nodes[..ledger_node_count].iter().map(to_ledger_node).collect(),
         window: options.window,
+        market: MarketConfig::for_test_network(),
     };
     map_in_parallel(nodes.iter(), |node| configure_node(node, &genesis, options))?;
     create_file(&directory.join(NETWORK_FILE_NAME), format_genesis(&genesis).as_bytes(), PUBLIC_MODE)?;

@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog::cluster::NETWORK_FILE_NAME;
 use bucketlog::files::{check_genesis, format_genesis, load_genesis, load_or_create_key};
 use bucketlog::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
+use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_directory};
@@ -62,7 +63,11 @@ pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> 
 /// Sorts the nodes by key, so that operators who list them in different orders get the same network ID.
 pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64) -> Result<()> {
     ledger_nodes.sort_by_key(|node| node.key);
-    let genesis = Genesis { ledger_nodes, window: WindowConfig { length_ms: window_ms, is_aligned: false } };
+    let genesis = Genesis {
+        ledger_nodes,
+        window: WindowConfig { length_ms: window_ms, is_aligned: false },
+        market: MarketConfig::for_test_network(),
+    };
     check_genesis(&genesis)?;
     write_stdout(format_genesis(&genesis).as_bytes())
 }

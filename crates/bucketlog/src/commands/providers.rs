@@ -30,6 +30,7 @@ pub async fn list_providers(context: &Context) -> Result<()> {
         let status = match record.status {
             ProviderStatus::Active => "active",
             ProviderStatus::Offline => "offline",
+            ProviderStatus::Exiting => "exiting",
         };
         rows.push([
             record.provider.to_string(),

@@ -1,0 +1,119 @@
+//! Balances, deposits and the credit supply.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::market::MarketConfig;
+use bucketlog_proof::{Credits, Digest, PublicKey};
+
+use super::MarketRejection;
+use crate::state::store::{Table, TableId};
+use crate::state::{ApplyError, Ledger, Store, StoreError, View};
+
+pub(super) const ACCOUNTS: Table<PublicKey, AccountRow> = Table::new(TableId::Accounts);
+const SUPPLY: Table<(), Supply> = Table::new(TableId::Supply);
+
+/// An account has no row until it first changes. Its initial balance is issued then.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct AccountRow {
+    pub balance: Credits,
+    pub nonce: u64,
+    /// The digest of the operation with nonce `nonce - 1`.
+    pub last_operation: Option<Digest>,
+}
+
+/// The totals that belong to no account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Supply {
+    pub issued: Credits,
+    /// The sum of all deposits.
+    pub held: Credits,
+    pub burned: Credits,
+}
+
+impl AccountRow {
+    fn new(config: &MarketConfig, key: &PublicKey) -> Self {
+        let allocations = config.allocations.iter().filter(|allocation| allocation.account == *key);
+        let balance = config.test_credits + allocations.map(|allocation| allocation.credits).sum();
+        Self { balance, nonce: 0, last_operation: None }
+    }
+}
+
+/// A method that rejects has changed nothing.
+impl<S: Store> Ledger<S> {
+    pub(in crate::state) fn transfer_credits(
+        &mut self,
+        sender: &PublicKey,
+        recipient: &PublicKey,
+        amount: Credits,
+    ) -> Result<(), ApplyError> {
+        self.hold_credits(sender, amount)?;
+        Ok(self.release_credits(recipient, amount)?)
+    }
+
+    /// Takes a deposit from the balance of `account`. The caller records `amount`, and later releases or burns it.
+    pub(in crate::state) fn hold_credits(&mut self, account: &PublicKey, amount: Credits) -> Result<(), ApplyError> {
+        self.debit_account(account, amount)?;
+        Ok(self.update_supply(|supply| supply.held += amount)?)
+    }
+
+    /// Pays `amount` of held credits to `recipient`.
+    pub fn release_credits(&mut self, recipient: &PublicKey, amount: Credits) -> Result<(), StoreError> {
+        self.update_supply(|supply| supply.held -= amount)?;
+        self.update_account(recipient, |account| account.balance += amount)
+    }
+
+    /// Destroys `amount` of held credits.
+    pub fn burn_credits(&mut self, amount: Credits) -> Result<(), StoreError> {
+        self.update_supply(|supply| {
+            supply.held -= amount;
+            supply.burned += amount;
+        })
+    }
+
+    /// Subtracts `amount` from a balance. The caller adds it to another row.
+    pub(super) fn debit_account(&mut self, account: &PublicKey, amount: Credits) -> Result<(), ApplyError> {
+        let balance = self.view().get_balance(account)?;
+        if balance < amount {
+            return Err(MarketRejection::InsufficientBalance { account: *account, balance, required: amount }.into());
+        }
+        Ok(self.update_account(account, |row| row.balance -= amount)?)
+    }
+
+    pub(super) fn update_account(
+        &mut self,
+        key: &PublicKey,
+        update: impl FnOnce(&mut AccountRow),
+    ) -> Result<(), StoreError> {
+        let mut row = match ACCOUNTS.get(&self.store, key)? {
+            Some(row) => row,
+            None => {
+                let row = AccountRow::new(&self.summary.market.config, key);
+                self.update_supply(|supply| supply.issued += row.balance)?;
+                row
+            }
+        };
+        update(&mut row);
+        ACCOUNTS.put(&mut self.store, key, &row);
+        Ok(())
+    }
+
+    pub(super) fn update_supply(&mut self, update: impl FnOnce(&mut Supply)) -> Result<(), StoreError> {
+        let mut supply = self.view().get_supply()?;
+        update(&mut supply);
+        SUPPLY.put(&mut self.store, &(), &supply);
+        Ok(())
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    pub fn get_balance(&self, key: &PublicKey) -> Result<Credits, StoreError> {
+        Ok(self.load_account(key)?.balance)
+    }
+
+    pub fn get_supply(&self) -> Result<Supply, StoreError> {
+        Ok(SUPPLY.get(self.store, &())?.unwrap_or_default())
+    }
+
+    pub(super) fn load_account(&self, key: &PublicKey) -> Result<AccountRow, StoreError> {
+        Ok(ACCOUNTS.get(self.store, key)?.unwrap_or_else(|| AccountRow::new(&self.summary.market.config, key)))
+    }
+}

@@ -1,0 +1,167 @@
+//! The marketplace's parameters, operations and records.
+
+use std::num::NonZeroU32;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BucketId, Credits, ProviderId, PublicKey};
+
+pub const GIB: u64 = 1 << 30;
+pub const DAY_MS: u64 = 86_400_000;
+/// The month in which prices are quoted.
+pub const MONTH_MS: u64 = 30 * DAY_MS;
+
+/// The economic parameters in the genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketConfig {
+    /// The first balance of every account. A positive value makes this a test network, on which registration also
+    /// stakes `min_stake` and publishes a default offer.
+    pub test_credits: Credits,
+    /// Further initial balances. Without test credits, these are all the credits that ever exist.
+    pub allocations: Vec<Allocation>,
+    /// The stake that a provider needs to accept buckets.
+    pub min_stake: Credits,
+    /// What a provider pays for each round that the ledger decides on its submission.
+    pub decision_fee: Credits,
+    /// The highest storage price and the highest write price of any offer.
+    pub max_price: Credits,
+    /// What the payer of a new bucket buys, for `initial_term_ms`.
+    pub initial_plan: Plan,
+    pub initial_term_ms: u64,
+    /// Escrow is paid to providers in whole periods of this length.
+    pub billing_period_ms: NonZeroU32,
+    /// How long providers keep a bucket, read-only, after its paid term.
+    pub grace_period_ms: u64,
+    /// How long an exiting provider's stake can be slashed after its last bucket has left.
+    pub unbonding_period_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Allocation {
+    pub account: PublicKey,
+    pub credits: Credits,
+}
+
+impl MarketConfig {
+    /// Returns the default parameters of a network whose only credits are `allocations`.
+    pub fn with_allocations(allocations: Vec<Allocation>) -> Self {
+        Self {
+            test_credits: Credits::ZERO,
+            allocations,
+            min_stake: Credits::from_whole(1000),
+            decision_fee: Credits(1000),
+            max_price: Credits::from_whole(1),
+            initial_plan: Plan { quota_bytes: GIB, monthly_write_bytes: 2 * GIB },
+            initial_term_ms: MONTH_MS,
+            billing_period_ms: NonZeroU32::new(3_600_000).expect("the period is positive"),
+            grace_period_ms: MONTH_MS,
+            unbonding_period_ms: 7 * DAY_MS,
+        }
+    }
+
+    /// Returns the parameters of a test network, on which nothing needs funding and time scales are short.
+    pub fn for_test_network() -> Self {
+        Self {
+            test_credits: Credits::from_whole(1_000_000_000),
+            initial_plan: Plan { quota_bytes: 100 * GIB, monthly_write_bytes: 500 * GIB },
+            billing_period_ms: NonZeroU32::new(10_000).expect("the period is positive"),
+            unbonding_period_ms: 10_000,
+            ..Self::with_allocations(Vec::new())
+        }
+    }
+
+    pub fn is_test_network(&self) -> bool {
+        self.test_credits > Credits::ZERO
+    }
+}
+
+/// What an agreement reserves at each primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The most bytes of blobs that are not deleted.
+    pub quota_bytes: u64,
+    /// The bytes that each paid month adds to [`Limits::write_limit_bytes`].
+    pub monthly_write_bytes: u64,
+}
+
+/// What has been paid for. No field decreases within an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The most bytes of blobs that are not deleted.
+    pub quota_bytes: u64,
+    /// The most bytes ever appended, including deleted ones.
+    pub write_limit_bytes: u64,
+    /// The ledger time from which the bucket is read-only.
+    pub paid_until_ms: u64,
+}
+
+/// Why a bucket accepts no further blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum LimitError {
+    #[error("the bucket is read-only because its paid term has ended; renew it with `bucketlog fund`")]
+    Unpaid,
+    #[error(
+        "the bucket would exceed its quota of {quota_bytes} bytes; delete data, or raise it with \
+         `bucketlog fund --quota SIZE`"
+    )]
+    QuotaExceeded { quota_bytes: u64 },
+    #[error(
+        "the bucket would exceed the {write_limit_bytes} written bytes that are paid for; buy more with \
+         `bucketlog fund --writes SIZE`"
+    )]
+    WriteLimitExceeded { write_limit_bytes: u64 },
+}
+
+impl Limits {
+    /// Checks an append at `time_ms`. `live_bytes` and `written_bytes` are the bucket's totals after it.
+    pub fn check_append(&self, live_bytes: u64, written_bytes: u64, time_ms: u64) -> Result<(), LimitError> {
+        let Self { quota_bytes, write_limit_bytes, paid_until_ms } = *self;
+        if time_ms >= paid_until_ms {
+            Err(LimitError::Unpaid)
+        } else if live_bytes > quota_bytes {
+            Err(LimitError::QuotaExceeded { quota_bytes })
+        } else if written_bytes > write_limit_bytes {
+            Err(LimitError::WriteLimitExceeded { write_limit_bytes })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Tells a bucket's primaries its limits. The latest record applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AgreementRecord {
+    pub bucket: BucketId,
+    pub limits: Limits,
+}
+
+/// An operation on the sender's account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct MarketOperation {
+    /// The number of market operations that the sender has completed. It prevents replay.
+    pub nonce: u64,
+    pub action: MarketAction,
+}
+
+/// The sender of an action that names a provider must be its operator.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum MarketAction {
+    Transfer {
+        recipient: PublicKey,
+        amount: Credits,
+    },
+    Stake {
+        provider: ProviderId,
+        amount: Credits,
+    },
+    /// The provider accepts no further buckets, and its buckets move to other providers. It cannot be undone.
+    Exit {
+        provider: ProviderId,
+    },
+}
