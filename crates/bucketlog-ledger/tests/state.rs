@@ -146,7 +146,7 @@ fn each_bucket_request_of_a_batch_has_its_own_result() {
     let size = harness.get_size();
     let operation = Operation::CreateBuckets(cases.iter().map(|(request, _)| request.clone()).collect());
     let Ok(Outcome::Buckets(results)) = harness.execute_operation(0, operation) else { panic!("the batch failed") };
-    assert_eq!((results.len(), harness.get_size()), (cases.len(), size + 1));
+    assert_eq!((results.len(), harness.get_size()), (cases.len(), size + 2), "one bucket and its agreement");
     for (result, (request, expected_error)) in results.into_iter().zip(cases) {
         match expected_error {
             None => assert_eq!(result.unwrap().primaries, request.primaries),
@@ -277,7 +277,8 @@ fn every_record_is_provable_and_feeds_match_the_history_after_reopening() {
             Record::Provider(_) => true,
             Record::Bucket(record) => is_primary(&record.bucket),
             Record::Decision(value) => is_primary(&value.bucket),
-            Record::Anchor(_) | Record::Checkpoint(_) | Record::Agreement(_) => false,
+            Record::Agreement(record) => is_primary(&record.bucket),
+            Record::Anchor(_) | Record::Checkpoint(_) => false,
         };
         expected_feed.extend(is_in_feed.then_some(row));
     }

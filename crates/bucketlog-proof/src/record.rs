@@ -1,5 +1,7 @@
 //! The ledger's history: a Merkle log of records, each provable from the genesis file.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +55,12 @@ impl ProviderStatus {
     /// Returns true if the provider takes its turns as a leader.
     pub fn is_serving(self) -> bool {
         matches!(self, Self::Active | Self::Exiting)
+    }
+}
+
+impl fmt::Display for ProviderStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
     }
 }
 

@@ -45,7 +45,7 @@ impl LedgerNode {
         let requests = env.topology.buckets.iter().zip(0..).map(|(layout, bucket_index)| {
             Ok(VerifiedBucketRequest { owner, bucket_index, primaries: layout.primaries })
         });
-        self.apply_command(&Command::CreateBuckets(requests.collect()), env);
+        self.apply_command(&Command::CreateBuckets { payer: owner, requests: requests.collect() }, env);
     }
 
     /// Registers the next incarnation of `provider`, which is its own operator, and returns it.

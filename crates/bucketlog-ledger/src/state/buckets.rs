@@ -5,6 +5,7 @@ use bucketlog_proof::{
     BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
 };
 
+use super::market::InitialPurchase;
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
@@ -36,17 +37,25 @@ impl BucketRow {
 impl<S: Store> Ledger<S> {
     pub(super) fn create_buckets(
         &mut self,
+        payer: &PublicKey,
         requests: &[Result<VerifiedBucketRequest, InvalidOwner>],
     ) -> Result<Outcome, StoreError> {
+        let mut purchase = self.start_initial_purchase(payer)?;
         let results = requests.iter().map(|request| match request {
-            Ok(request) => split_error(self.create_bucket(request)),
+            Ok(request) => split_error(self.create_bucket(request, &mut purchase)),
             Err(InvalidOwner(signer)) => Ok(Err(VerifyError::InvalidSignature { signer: *signer }.into())),
         });
         let results = results.map(|result| Ok(result?.map_err(|rejection| rejection.to_string())));
-        results.collect::<Result<_, _>>().map(Outcome::Buckets)
+        let results = results.collect::<Result<_, StoreError>>()?;
+        self.finish_initial_purchase(purchase)?;
+        Ok(Outcome::Buckets(results))
     }
 
-    fn create_bucket(&mut self, request: &VerifiedBucketRequest) -> Result<BucketRecord, ApplyError> {
+    fn create_bucket(
+        &mut self,
+        request: &VerifiedBucketRequest,
+        purchase: &mut InitialPurchase,
+    ) -> Result<BucketRecord, ApplyError> {
         let &VerifiedBucketRequest { owner, bucket_index, primaries } = request;
         let bucket = BucketId::derive(&owner, bucket_index);
         match BUCKETS.get(&self.store, &bucket)? {
@@ -55,6 +64,7 @@ impl<S: Store> Ledger<S> {
             None => self.check_operators(&primaries)?,
         }
         let record = BucketRecord { bucket, owner, epoch: 0, primaries };
+        self.add_initial_agreement(purchase, &record)?;
         let record_index = self.append_record(Record::Bucket(record), Audience::Primaries(primaries));
         BUCKETS.put(&mut self.store, &bucket, &BucketRow { owner, epoch: 0, primaries, record_index, decision: None });
         Ok(record)
@@ -75,8 +85,11 @@ impl<S: Store> Ledger<S> {
         sender: &ProviderId,
         submissions: &[VerifiedSubmission],
     ) -> Result<Outcome, StoreError> {
+        let first_count = self.summary.decision_count;
         let decisions = submissions.iter().map(|submission| self.submit_round(sender, submission));
-        decisions.collect::<Result<_, _>>().map(Outcome::Decisions)
+        let decisions = decisions.collect::<Result<_, _>>()?;
+        self.charge_decisions(sender, self.summary.decision_count - first_count)?;
+        Ok(Outcome::Decisions(decisions))
     }
 
     /// Decides the submitted value if it qualifies, and returns the bucket's latest decision.
@@ -115,7 +128,7 @@ impl<S: Store> View<'_, S> {
 /// Lists the store keys of the bucket rows that `command` reads.
 pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
     match command {
-        Command::CreateBuckets(requests) => {
+        Command::CreateBuckets { requests, .. } => {
             let buckets = requests.iter().flatten().map(|item| BucketId::derive(&item.owner, item.bucket_index));
             buckets.map(|bucket| BUCKETS.encode_key(&bucket)).collect()
         }

@@ -25,8 +25,11 @@ pub enum Command {
     /// Only advances ledger time.
     Tick,
     RegisterProvider(VerifiedRegistration),
-    /// An item is an error if its request failed verification.
-    CreateBuckets(Vec<Result<VerifiedBucketRequest, InvalidOwner>>),
+    CreateBuckets {
+        payer: PublicKey,
+        /// An item is an error if its request failed verification.
+        requests: Vec<Result<VerifiedBucketRequest, InvalidOwner>>,
+    },
     SubmitRounds {
         sender: ProviderId,
         submissions: Vec<VerifiedSubmission>,
@@ -86,7 +89,7 @@ impl Command {
             Operation::RegisterProvider(registration) => verify_registration(sender, registration, network),
             Operation::CreateBuckets(requests) => {
                 check_limit("bucket count", requests.len(), MAX_BUCKETS_PER_TRANSACTION)?;
-                Ok(Self::CreateBuckets(verify_bucket_requests(requests, network)))
+                Ok(Self::CreateBuckets { payer: sender, requests: verify_bucket_requests(requests, network) })
             }
             Operation::SubmitRounds(submissions) => {
                 check_limit("submission count", submissions.len(), MAX_SUBMISSIONS_PER_TRANSACTION)?;

@@ -8,6 +8,7 @@ mod buckets;
 mod clock;
 mod command;
 mod history;
+#[allow(dead_code, reason = "verdicts and migrations call the remaining methods")]
 mod market;
 mod providers;
 mod rejection;
@@ -113,7 +114,7 @@ impl<S: Store> Ledger<S> {
         match command {
             Command::Tick => Ok(Outcome::Applied),
             Command::RegisterProvider(registration) => self.register_provider(registration),
-            Command::CreateBuckets(requests) => Ok(self.create_buckets(requests)?),
+            Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),

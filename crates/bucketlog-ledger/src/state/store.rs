@@ -70,6 +70,8 @@ pub(crate) enum TableId {
     Accounts = 201,
     Supply = 202,
     Listings = 203,
+    Expiries = 204,
+    Agreements = 205,
 }
 
 /// An integer key whose encoding sorts in numeric order.

@@ -28,7 +28,10 @@ async fn open_storage<T>(directory: &Path, use_storage: impl AsyncFnOnce(Storage
 
 /// Durably appends entries with `item_count` items of 33 bytes.
 async fn append_entries(log: &mut Log, indexes: std::ops::RangeInclusive<u64>, item_count: usize) {
-    let command = Arc::new(Command::CreateBuckets(vec![Err(InvalidOwner(PublicKey([7; 32]))); item_count]));
+    let command = Arc::new(Command::CreateBuckets {
+        payer: PublicKey([7; 32]),
+        requests: vec![Err(InvalidOwner(PublicKey([7; 32]))); item_count],
+    });
     for index in indexes {
         let entry =
             Entry { id: build_id(index), command: Some(StampedCommand { timestamp_ms: 1, command: command.clone() }) };

@@ -26,6 +26,8 @@ pub struct Supply {
     pub issued: Credits,
     /// The sum of all deposits.
     pub held: Credits,
+    /// What buckets have paid, and providers have not been credited with yet.
+    pub escrow: Credits,
     pub burned: Credits,
 }
 
@@ -56,13 +58,17 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Pays `amount` of held credits to `recipient`.
-    pub fn release_credits(&mut self, recipient: &PublicKey, amount: Credits) -> Result<(), StoreError> {
+    pub(in crate::state) fn release_credits(
+        &mut self,
+        recipient: &PublicKey,
+        amount: Credits,
+    ) -> Result<(), StoreError> {
         self.update_supply(|supply| supply.held -= amount)?;
         self.update_account(recipient, |account| account.balance += amount)
     }
 
     /// Destroys `amount` of held credits.
-    pub fn burn_credits(&mut self, amount: Credits) -> Result<(), StoreError> {
+    pub(in crate::state) fn burn_credits(&mut self, amount: Credits) -> Result<(), StoreError> {
         self.update_supply(|supply| {
             supply.held -= amount;
             supply.burned += amount;

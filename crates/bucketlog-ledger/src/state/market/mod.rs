@@ -1,20 +1,25 @@
-//! Credits: accounts, stakes, and the operations that move credits between them.
+//! The marketplace: accounts, providers' listings, and buckets' agreements.
 //!
-//! Every credit that was issued is in a balance, in a stake, held as a deposit, or burned.
+//! Every credit that was issued is in a balance, a stake, earnings or escrow, held as a deposit, or burned.
 
 mod accounts;
-mod stakes;
+mod agreements;
+mod escrow;
+mod listings;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bucketlog_proof::encoding::hash_tagged;
-use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation};
-use bucketlog_proof::{Credits, ProviderId, PublicKey};
+use bucketlog_proof::market::{
+    Account, Ineligibility, MarketAction, MarketAnswer, MarketConfig, MarketOperation, MarketQuery,
+};
+use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey};
 
 pub use self::accounts::Supply;
+pub(super) use self::agreements::InitialPurchase;
 use super::store::{Table, TableId};
-use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, View};
+use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
 
 const CONFIG: Table<(), MarketConfig> = Table::new(TableId::MarketConfig);
 
@@ -52,6 +57,31 @@ pub enum MarketRejection {
     WrongNonce { expected: u64, actual: u64 },
     #[error("provider {provider} belongs to operator {operator}; use that operator's key")]
     WrongOperator { provider: ProviderId, operator: PublicKey },
+    #[error("provider {provider} cannot take the bucket: {reason}; `bucketlog providers` lists the others")]
+    Ineligible { provider: ProviderId, reason: Ineligibility },
+    #[error("price {price} exceeds the network's max_price of {max_price} credits")]
+    PriceTooHigh { price: Credits, max_price: Credits },
+    #[error("the provider's earnings are {earnings} credits, less than the requested {requested}")]
+    InsufficientEarnings { earnings: Credits, requested: Credits },
+    #[error("the stake is locked until the provider has left; start with `bucketlog provider exit`")]
+    NotExiting,
+    #[error("the provider still holds buckets; keep it running until `bucketlog provider status` shows none")]
+    StillHoldsBuckets,
+    #[error("the stake is locked for the rest of the unbonding period; repeat this in {remaining_seconds} s")]
+    Unbonding { remaining_seconds: u64 },
+    #[error("only the payer and the owner of bucket {bucket} can pay for it")]
+    NotPayer { bucket: BucketId },
+    #[error("bucket {bucket} would be paid for more than 120 months; choose a shorter term")]
+    TermTooLong { bucket: BucketId },
+    #[error("the purchase costs {cost} credits, more than its max_cost of {max_cost}; check the providers' offers")]
+    CostTooHigh { cost: Credits, max_cost: Credits },
+}
+
+impl Summary {
+    /// Returns the number of the billing period that contains ledger time.
+    fn get_billing_period(&self) -> u64 {
+        self.clock.time_ms / u64::from(self.market.config.billing_period_ms.get())
+    }
 }
 
 impl From<MarketRejection> for ApplyError {
@@ -83,13 +113,17 @@ impl<S: Store> Ledger<S> {
         if operation.nonce != account.nonce {
             return Err(MarketRejection::WrongNonce { expected: account.nonce, actual: operation.nonce }.into());
         }
+        if let Some(provider) = operation.action.provider() {
+            self.check_operator(sender, provider)?;
+        }
         match &operation.action {
             MarketAction::Transfer { recipient, amount } => self.transfer_credits(sender, recipient, *amount)?,
             MarketAction::Stake { provider, amount } => self.add_stake(sender, provider, *amount)?,
-            MarketAction::Exit { provider } => {
-                self.check_operator(sender, provider)?;
-                self.mark_exiting(provider)?;
-            }
+            MarketAction::Exit { provider } => self.start_exit(provider)?,
+            MarketAction::Unstake { provider } => self.return_stake(sender, provider)?,
+            MarketAction::PublishOffer { provider, offer } => self.publish_offer(provider, offer)?,
+            MarketAction::Withdraw { provider, amount } => self.withdraw_earnings(sender, provider, *amount)?,
+            MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
         }
         self.update_account(sender, |account| {
             account.nonce += 1;
@@ -108,17 +142,33 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    pub fn answer_market_query(&self, query: &MarketQuery) -> Result<MarketAnswer, StoreError> {
+        Ok(match query {
+            MarketQuery::Account(key) => {
+                let row = self.load_account(key)?;
+                MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce })
+            }
+            MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
+            MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
+            MarketQuery::Cost(sender, purchase) => {
+                let result = split_error(self.prepare_purchase(sender, purchase))?;
+                MarketAnswer::Cost(result.map(|batch| batch.cost).map_err(|rejection| rejection.to_string()))
+            }
+        })
+    }
+
     /// Adds up the credits in every row. The sum equals [`Supply::issued`]. The time is linear in the account count.
     pub fn count_credits(&self) -> Result<Credits, StoreError> {
         let supply = self.get_supply()?;
-        let mut total = supply.held + supply.burned;
+        let mut total = supply.held + supply.escrow + supply.burned;
         let (first_key, last_key) = (PublicKey([0; 32]), PublicKey([u8::MAX; 32]));
         let mut add_credits = |amount| {
             total += amount;
             ControlFlow::Continue(())
         };
         accounts::ACCOUNTS.scan(self.store, &first_key, &last_key, |account| add_credits(account.balance))?;
-        stakes::STAKES.scan(self.store, &first_key, &last_key, &mut add_credits)?;
+        listings::LISTINGS
+            .scan(self.store, &first_key, &last_key, |row| add_credits(row.finances.stake + row.finances.earnings))?;
         Ok(total)
     }
 }

@@ -1,16 +1,25 @@
 //! The marketplace's parameters, operations and records.
 
+mod offer;
+mod query;
+
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Credits, ProviderId, PublicKey};
+pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
+pub use self::query::{Account, Agreement, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, TrackRecord};
+use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
 pub const GIB: u64 = 1 << 30;
 pub const DAY_MS: u64 = 86_400_000;
 /// The month in which prices are quoted.
 pub const MONTH_MS: u64 = 30 * DAY_MS;
+/// The longest that a bucket can be paid in advance, and the longest period in a [`MarketConfig`].
+pub const MAX_TERM_MS: u64 = 120 * MONTH_MS;
+/// The largest quota, and the largest monthly write allowance: 1 PiB.
+pub const MAX_PLAN_BYTES: u64 = 1 << 50;
 
 /// The economic parameters in the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -73,19 +82,40 @@ impl MarketConfig {
         }
     }
 
+    /// Checks the bounds that keep the ledger's arithmetic from overflowing.
+    pub fn check_limits(&self) -> Result<(), VerifyError> {
+        self.initial_plan.check_limits()?;
+        check_bound("initial_term_ms", self.initial_term_ms, MAX_TERM_MS)?;
+        check_bound("grace_period_ms", self.grace_period_ms, MAX_TERM_MS)?;
+        check_bound("unbonding_period_ms", self.unbonding_period_ms, MAX_TERM_MS)
+    }
+
     pub fn is_test_network(&self) -> bool {
         self.test_credits > Credits::ZERO
     }
 }
 
 /// What an agreement reserves at each primary.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     /// The most bytes of blobs that are not deleted.
     pub quota_bytes: u64,
     /// The bytes that each paid month adds to [`Limits::write_limit_bytes`].
     pub monthly_write_bytes: u64,
+}
+
+impl Plan {
+    pub fn check_limits(&self) -> Result<(), VerifyError> {
+        check_bound("quota_bytes", self.quota_bytes, MAX_PLAN_BYTES)?;
+        check_bound("monthly_write_bytes", self.monthly_write_bytes, MAX_PLAN_BYTES)
+    }
+}
+
+fn check_bound(name: &'static str, actual: u64, limit: u64) -> Result<(), VerifyError> {
+    if actual <= limit { Ok(()) } else { Err(VerifyError::LimitExceeded { name, actual, limit }) }
 }
 
 /// What has been paid for. No field decreases within an epoch.
@@ -164,4 +194,43 @@ pub enum MarketAction {
     Exit {
         provider: ProviderId,
     },
+    /// Returns the stake of a provider that has completed its exit.
+    Unstake {
+        provider: ProviderId,
+    },
+    PublishOffer {
+        provider: ProviderId,
+        offer: Offer,
+    },
+    /// Moves earnings to the operator's balance.
+    Withdraw {
+        provider: ProviderId,
+        amount: Credits,
+    },
+    Purchase(Purchase),
+}
+
+impl MarketAction {
+    pub fn provider(&self) -> Option<&ProviderId> {
+        match self {
+            Self::Transfer { .. } | Self::Purchase(_) => None,
+            Self::Stake { provider, .. }
+            | Self::Exit { provider }
+            | Self::Unstake { provider }
+            | Self::PublishOffer { provider, .. }
+            | Self::Withdraw { provider, .. } => Some(provider),
+        }
+    }
+}
+
+/// Buys more time or a larger plan for buckets of which the sender is the payer or the owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Purchase {
+    pub buckets: Vec<BucketId>,
+    /// Each field of a bucket's plan rises to at least this value.
+    pub min_plan: Plan,
+    /// Each bucket's term is extended to at least this ledger time, so repeating a purchase buys nothing more.
+    pub min_paid_until_ms: u64,
+    /// The ledger rejects the whole purchase if it costs more.
+    pub max_cost: Credits,
 }

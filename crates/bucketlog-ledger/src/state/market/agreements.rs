@@ -1,0 +1,288 @@
+//! What each bucket has paid for: its creation, later purchases, and the move of its payments in a migration.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::market::{
+    Agreement, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase,
+};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey};
+
+use super::MarketRejection;
+use super::escrow::EscrowBatch;
+use super::listings::Load;
+use crate::state::store::{Table, TableId};
+use crate::state::{ApplyError, Ledger, Rejection, Store, StoreError, Summary, View};
+
+pub(super) const AGREEMENTS: Table<BucketId, AgreementRow> = Table::new(TableId::Agreements);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct AgreementRow {
+    pub payer: PublicKey,
+    plan: Plan,
+    write_limit_bytes: u64,
+    /// The first billing period that is not paid.
+    end_period: u64,
+    /// In the order of the bucket's primaries.
+    prices: [Prices; 3],
+    /// The target of the open migration, with its prices when the migration opened.
+    target: Option<Box<(Primaries, [Prices; 3])>>,
+}
+
+/// The agreements of one `CreateBuckets` command.
+pub(in crate::state) struct InitialPurchase {
+    payer: PublicKey,
+    balance: Credits,
+    batch: EscrowBatch,
+}
+
+impl AgreementRow {
+    pub fn get_escrow(&self, summary: &Summary) -> Credits {
+        self.get_rate(&summary.market.config) * self.count_paid_periods(summary)
+    }
+
+    pub fn get_limits(&self, config: &MarketConfig) -> Limits {
+        let paid_until_ms = self.end_period.saturating_mul(config.billing_period_ms.get().into());
+        Limits { quota_bytes: self.plan.quota_bytes, write_limit_bytes: self.write_limit_bytes, paid_until_ms }
+    }
+
+    /// Lists each provider's share, with the billing period at whose start it ends. Payments end with the term, and
+    /// capacity stays reserved through the grace period.
+    pub fn list_loads(
+        &self,
+        config: &MarketConfig,
+        primaries: &Primaries,
+    ) -> impl Iterator<Item = (ProviderId, u64, Load)> {
+        let (period_ms, kept_period) = (config.billing_period_ms.get(), self.get_kept_period(config));
+        let payments = primaries.0.into_iter().zip(self.prices).map(move |(provider, prices)| {
+            (provider, self.end_period, Load { rate: prices.get_rate(&self.plan, period_ms), reserved_bytes: 0 })
+        });
+        let joiners = self.target.iter().flat_map(|target| target.0.0).filter(|member| !primaries.0.contains(member));
+        let capacity = Load { rate: Credits::ZERO, reserved_bytes: self.plan.quota_bytes };
+        payments.chain(primaries.0.into_iter().chain(joiners).map(move |provider| (provider, kept_period, capacity)))
+    }
+
+    fn get_rate(&self, config: &MarketConfig) -> Credits {
+        self.prices.iter().map(|prices| prices.get_rate(&self.plan, config.billing_period_ms.get())).sum()
+    }
+
+    /// Returns the first billing period after the grace period.
+    fn get_kept_period(&self, config: &MarketConfig) -> u64 {
+        self.end_period + count_periods(config, config.grace_period_ms)
+    }
+
+    /// Includes the current period.
+    fn count_paid_periods(&self, summary: &Summary) -> u64 {
+        self.end_period.saturating_sub(summary.get_billing_period())
+    }
+
+    /// Replaces the rest of the term, and the write allowance that it paid for, with `period_count` periods of `plan`.
+    fn set_term(&mut self, summary: &Summary, plan: Plan, period_count: u64) {
+        let period_ms = summary.market.config.billing_period_ms.get();
+        let get_allowance = |plan: Plan, period_count: u64| {
+            let bytes = u128::from(plan.monthly_write_bytes) * u128::from(period_count) * u128::from(period_ms);
+            u64::try_from(bytes.div_ceil(MONTH_MS.into())).unwrap_or(u64::MAX)
+        };
+        let old_allowance = get_allowance(self.plan, self.count_paid_periods(summary));
+        let kept_allowance = self.write_limit_bytes.saturating_sub(old_allowance);
+        self.write_limit_bytes = kept_allowance.saturating_add(get_allowance(plan, period_count));
+        self.plan = plan;
+        if period_count > 0 || self.count_paid_periods(summary) > 0 {
+            self.end_period = summary.get_billing_period() + period_count;
+        }
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    pub(in crate::state) fn start_initial_purchase(&self, payer: &PublicKey) -> Result<InitialPurchase, StoreError> {
+        Ok(InitialPurchase { payer: *payer, balance: self.view().get_balance(payer)?, batch: EscrowBatch::default() })
+    }
+
+    /// Adds the network's initial plan for a new bucket to `purchase`.
+    pub(in crate::state) fn add_initial_agreement(
+        &self,
+        purchase: &mut InitialPurchase,
+        record: &BucketRecord,
+    ) -> Result<(), ApplyError> {
+        let InitialPurchase { payer, balance, batch } = purchase;
+        let config = &self.summary.market.config;
+        let plan = config.initial_plan;
+        let prices = map_primaries(&record.primaries, |provider| self.quote_prices(batch, provider, &plan))?;
+        let mut row = AgreementRow { payer: *payer, plan, write_limit_bytes: 0, end_period: 0, prices, target: None };
+        // The current period has partly passed.
+        row.set_term(&self.summary, plan, count_periods(config, config.initial_term_ms) + 1);
+        let (balance, required) = (*balance - batch.cost, row.get_escrow(&self.summary));
+        if balance < required {
+            return Err(MarketRejection::InsufficientBalance { account: *payer, balance, required }.into());
+        }
+        Ok(batch.add_agreement(&self.view(), record.bucket, record.primaries, row, Credits::ZERO)?)
+    }
+
+    pub(in crate::state) fn finish_initial_purchase(&mut self, purchase: InitialPurchase) -> Result<(), StoreError> {
+        if purchase.batch.cost > Credits::ZERO {
+            self.update_account(&purchase.payer, |account| account.balance -= purchase.batch.cost)?;
+        }
+        self.commit_escrow(purchase.batch)
+    }
+
+    /// Applies `purchase` to all of its buckets or to none.
+    pub(super) fn execute_purchase(&mut self, sender: &PublicKey, purchase: &Purchase) -> Result<(), ApplyError> {
+        let batch = self.view().prepare_purchase(sender, purchase)?;
+        let cost = batch.cost;
+        if cost > purchase.max_cost {
+            return Err(MarketRejection::CostTooHigh { cost, max_cost: purchase.max_cost }.into());
+        }
+        self.debit_account(sender, cost)?;
+        Ok(self.commit_escrow(batch)?)
+    }
+
+    /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces
+    /// an earlier target.
+    pub(in crate::state) fn reserve_target(
+        &mut self,
+        source: &BucketRecord,
+        target: &Primaries,
+    ) -> Result<(), ApplyError> {
+        let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
+        batch.is_silent = true;
+        let get_prices = |provider: &ProviderId| match source.primaries.get_index(provider) {
+            Ok(index) => Ok(row.prices[index]),
+            Err(_) => self.quote_prices(&mut batch, provider, &row.plan),
+        };
+        row.target = Some(Box::new((*target, map_primaries(target, get_prices)?)));
+        batch.add_agreement(&self.view(), source.bucket, source.primaries, row, escrow)?;
+        Ok(self.commit_escrow(batch)?)
+    }
+
+    /// Ends the migration from `source`, after which the bucket is on `primaries`.
+    ///
+    /// If those are the target, the escrow now pays them, for as many periods as it covers at their prices.
+    pub(in crate::state) fn move_agreement(
+        &mut self,
+        source: &BucketRecord,
+        primaries: &Primaries,
+    ) -> Result<(), StoreError> {
+        let (view, config) = (self.view(), &self.summary.market.config);
+        let (mut batch, mut row, escrow) = view.reopen_agreement(source)?;
+        if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
+            row.prices = target.1;
+            let max_period_count = count_periods(config, MAX_TERM_MS);
+            let period_count = match escrow.0.checked_div(row.get_rate(config).0) {
+                Some(count) => u64::try_from(count).unwrap_or(u64::MAX).min(max_period_count),
+                None => row.count_paid_periods(view.summary),
+            };
+            row.set_term(view.summary, row.plan, period_count);
+        }
+        for provider in source.primaries.0.iter().filter(|provider| !primaries.0.contains(provider)) {
+            batch.load_listing(&view, provider)?.unbonding_start_ms = view.summary.clock.time_ms;
+        }
+        batch.add_agreement(&view, source.bucket, *primaries, row, escrow)?;
+        self.commit_escrow(batch)
+    }
+
+    /// Returns the prices at which `provider` takes a further bucket with `plan`.
+    fn quote_prices(&self, batch: &mut EscrowBatch, provider: &ProviderId, plan: &Plan) -> Result<Prices, ApplyError> {
+        let reject = |reason| MarketRejection::Ineligible { provider: *provider, reason };
+        if self.get_provider_row(provider)?.is_exiting {
+            return Err(reject(Ineligibility::Status(ProviderStatus::Exiting)).into());
+        }
+        let row = batch.load_listing(&self.view(), provider)?;
+        let config = &self.summary.market.config;
+        Ok(config
+            .quote_prices(row.offer.as_ref(), row.finances.stake, row.load.reserved_bytes, plan)
+            .map_err(reject)?)
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    pub fn get_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
+        let config = &self.summary.market.config;
+        Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| Agreement {
+            payer: row.payer,
+            plan: row.plan,
+            limits: row.get_limits(config),
+            prices: row.prices,
+            escrow: row.get_escrow(self.summary),
+            kept_until_ms: row.get_kept_period(config).saturating_mul(config.billing_period_ms.get().into()),
+            time_ms: self.summary.clock.time_ms,
+        }))
+    }
+
+    pub fn get_payer(&self, bucket: &BucketId) -> Result<Option<PublicKey>, StoreError> {
+        Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| row.payer))
+    }
+
+    /// Returns the changes and the cost of `purchase`.
+    pub(super) fn prepare_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<EscrowBatch, ApplyError> {
+        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION).map_err(Rejection::from)?;
+        let mut batch = EscrowBatch::default();
+        for bucket in purchase.buckets.iter().collect::<BTreeSet<_>>() {
+            self.extend_agreement(&mut batch, sender, *bucket, purchase)?;
+        }
+        Ok(batch)
+    }
+
+    /// Raises the plan and extends the term. The whole remaining term is bought again at the current offers.
+    fn extend_agreement(
+        &self,
+        batch: &mut EscrowBatch,
+        sender: &PublicKey,
+        bucket: BucketId,
+        purchase: &Purchase,
+    ) -> Result<(), ApplyError> {
+        let config = &self.summary.market.config;
+        let record = self.get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        let mut row = AGREEMENTS.get_required(self.store, &bucket)?;
+        if ![row.payer, record.owner].contains(sender) {
+            return Err(MarketRejection::NotPayer { bucket }.into());
+        }
+        let plan = Plan {
+            quota_bytes: row.plan.quota_bytes.max(purchase.min_plan.quota_bytes),
+            monthly_write_bytes: row.plan.monthly_write_bytes.max(purchase.min_plan.monthly_write_bytes),
+        };
+        plan.check_limits().map_err(Rejection::from)?;
+        let end_period = row.end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let period_count = end_period.saturating_sub(self.summary.get_billing_period());
+        if period_count > count_periods(config, MAX_TERM_MS) {
+            return Err(MarketRejection::TermTooLong { bucket }.into());
+        }
+        let is_reserved = self.summary.get_billing_period() < row.get_kept_period(config);
+        let old_escrow = batch.remove_agreement(self, &record.primaries, &row)?;
+        for (provider, _, load) in row.list_loads(config, &record.primaries) {
+            let listing = batch.load_listing(self, &provider)?;
+            if load.reserved_bytes > 0 && (plan.quota_bytes > row.plan.quota_bytes || !is_reserved) {
+                let offer = listing.offer.as_ref().ok_or(Ineligibility::NoOffer);
+                let result =
+                    offer.and_then(|offer| offer.check_capacity(listing.load.reserved_bytes, plan.quota_bytes));
+                result.map_err(|reason| MarketRejection::Ineligible { provider, reason })?;
+            }
+        }
+        for (prices, provider) in row.prices.iter_mut().zip(&record.primaries.0) {
+            *prices = batch.load_listing(self, provider)?.offer.as_ref().map_or(*prices, |offer| offer.prices);
+        }
+        row.set_term(self.summary, plan, period_count);
+        Ok(batch.add_agreement(self, bucket, record.primaries, row, old_escrow)?)
+    }
+
+    /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its
+    /// escrow.
+    fn reopen_agreement(&self, record: &BucketRecord) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
+        let (mut batch, row) = (EscrowBatch::default(), AGREEMENTS.get_required(self.store, &record.bucket)?);
+        let escrow = batch.remove_agreement(self, &record.primaries, &row)?;
+        Ok((batch, row, escrow))
+    }
+}
+
+fn count_periods(config: &MarketConfig, duration_ms: u64) -> u64 {
+    duration_ms.div_ceil(config.billing_period_ms.get().into())
+}
+
+fn map_primaries(
+    primaries: &Primaries,
+    mut get_prices: impl FnMut(&ProviderId) -> Result<Prices, ApplyError>,
+) -> Result<[Prices; 3], ApplyError> {
+    let [first, second, third] = &primaries.0;
+    Ok([get_prices(first)?, get_prices(second)?, get_prices(third)?])
+}

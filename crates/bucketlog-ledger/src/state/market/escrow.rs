@@ -1,0 +1,123 @@
+//! Changes agreements together with their providers' totals, and writes each changed row once.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bucketlog_proof::market::AgreementRecord;
+use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey, Record};
+
+use super::agreements::{AGREEMENTS, AgreementRow};
+use super::listings::{EXPIRIES, ListingRow, Load, SettledListing};
+use crate::state::{Audience, Ledger, Store, StoreError, View};
+
+/// Changes that take effect in [`Ledger::commit_escrow`]. Dropping the batch discards them.
+///
+/// Nothing else may write a listing or an agreement while a batch exists.
+#[derive(Default)]
+pub(in crate::state) struct EscrowBatch {
+    listings: BTreeMap<ProviderId, SettledListing>,
+    expiries: BTreeMap<(ProviderId, u64), Load>,
+    agreements: Vec<(BucketId, Primaries, AgreementRow)>,
+    /// What each payer gets back from agreements whose escrow shrank.
+    refunds: BTreeMap<PublicKey, Credits>,
+    /// The growth of the other agreements' escrow, which the caller takes from an account.
+    pub(super) cost: Credits,
+    /// True if no bucket's limits or primaries change, so that no record is needed.
+    pub(super) is_silent: bool,
+}
+
+impl EscrowBatch {
+    pub(super) fn load_listing(
+        &mut self,
+        view: &View<'_, impl Store>,
+        provider: &ProviderId,
+    ) -> Result<&mut ListingRow, StoreError> {
+        Ok(&mut match self.listings.entry(*provider) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(view.settle_listing(provider)?),
+        }
+        .row)
+    }
+
+    /// Starts the payments of `row`, which replaces an agreement that had `old_escrow`.
+    pub(super) fn add_agreement(
+        &mut self,
+        view: &View<'_, impl Store>,
+        bucket: BucketId,
+        primaries: Primaries,
+        row: AgreementRow,
+        old_escrow: Credits,
+    ) -> Result<(), StoreError> {
+        self.change_loads(view, &primaries, &row, Load::add)?;
+        let escrow = row.get_escrow(view.summary);
+        self.cost += escrow.saturating_sub(old_escrow);
+        if old_escrow > escrow {
+            *self.refunds.entry(row.payer).or_default() += old_escrow - escrow;
+        }
+        self.agreements.push((bucket, primaries, row));
+        Ok(())
+    }
+
+    /// Stops the payments of `row` from the current billing period on, and frees its capacity. Returns its escrow.
+    pub(super) fn remove_agreement(
+        &mut self,
+        view: &View<'_, impl Store>,
+        primaries: &Primaries,
+        row: &AgreementRow,
+    ) -> Result<Credits, StoreError> {
+        self.change_loads(view, primaries, row, Load::subtract)?;
+        Ok(row.get_escrow(view.summary))
+    }
+
+    fn change_loads(
+        &mut self,
+        view: &View<'_, impl Store>,
+        primaries: &Primaries,
+        row: &AgreementRow,
+        change: fn(&mut Load, Load),
+    ) -> Result<(), StoreError> {
+        let current_period = view.summary.get_billing_period();
+        for (provider, end_period, load) in row.list_loads(&view.summary.market.config, primaries) {
+            if end_period <= current_period {
+                continue;
+            }
+            change(&mut self.load_listing(view, &provider)?.load, load);
+            let expiry = match self.expiries.entry((provider, end_period)) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let stored = EXPIRIES.get(view.store, &(provider, end_period.to_be_bytes()))?;
+                    entry.insert(stored.unwrap_or_default().1)
+                }
+            };
+            change(expiry, load);
+        }
+        Ok(())
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Writes `batch`, and tells each bucket's primaries its limits.
+    pub(super) fn commit_escrow(&mut self, batch: EscrowBatch) -> Result<(), StoreError> {
+        self.update_supply(|supply| {
+            supply.escrow = supply.escrow + batch.cost - batch.refunds.values().copied().sum()
+        })?;
+        for (payer, refund) in batch.refunds {
+            self.update_account(&payer, |account| account.balance += refund)?;
+        }
+        for (provider, listing) in batch.listings {
+            self.save_listing(&provider, listing)?;
+        }
+        for ((provider, period), load) in batch.expiries {
+            EXPIRIES.put(&mut self.store, &(provider, period.to_be_bytes()), &(period, load));
+        }
+        for (bucket, primaries, row) in batch.agreements {
+            AGREEMENTS.put(&mut self.store, &bucket, &row);
+            if batch.is_silent {
+                continue;
+            }
+            let limits = row.get_limits(&self.summary.market.config);
+            self.append_record(Record::Agreement(AgreementRecord { bucket, limits }), Audience::Primaries(primaries));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+//! The marketplace's rules, on an in-memory store.
+
+mod accounts;
+mod agreements;
+mod conservation;
+mod harness;

@@ -1,0 +1,148 @@
+//! Reads of the market's state. Unlike records, the answers carry no proof.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::{Limits, MarketConfig, Offer, Plan, Prices, Purchase};
+use crate::{BucketId, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MarketQuery {
+    Account(PublicKey),
+    Agreement(BucketId),
+    Listings,
+    /// What this account would pay for this purchase now. Its `max_cost` is ignored.
+    Cost(PublicKey, Purchase),
+}
+
+/// The answer to the [`MarketQuery`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MarketAnswer {
+    Account(Account),
+    Agreement(Option<Box<Agreement>>),
+    Listings(Vec<Listing>),
+    /// The cost, or the reason for which the ledger would reject the purchase.
+    Cost(Result<Credits, String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Account {
+    pub balance: Credits,
+    /// The nonce of the account's next market operation.
+    pub nonce: u64,
+}
+
+/// What a bucket has paid for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Agreement {
+    /// The account that created the bucket.
+    pub payer: PublicKey,
+    pub plan: Plan,
+    pub limits: Limits,
+    /// The agreed prices, in the order of the bucket's primaries.
+    pub prices: [Prices; 3],
+    /// The part of the payment that the primaries have not earned yet.
+    pub escrow: Credits,
+    /// The ledger time until which the primaries keep the bucket.
+    pub kept_until_ms: u64,
+    /// The ledger time of this answer.
+    pub time_ms: u64,
+}
+
+impl Agreement {
+    pub fn get_monthly_cost(&self) -> Credits {
+        self.prices.iter().map(|prices| prices.get_monthly_cost(&self.plan)).sum()
+    }
+
+    pub fn is_paid(&self) -> bool {
+        self.time_ms < self.limits.paid_until_ms
+    }
+}
+
+/// A provider's offer, finances and track record.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    pub record: ProviderRecord,
+    pub offer: Option<Offer>,
+    pub finances: Finances,
+    pub track_record: TrackRecord,
+    /// The sum of the quotas of its buckets, including those in their grace period and those that are moving to it.
+    pub reserved_bytes: u64,
+    /// The buckets of which it is a primary.
+    pub bucket_count: u64,
+    /// What its paid buckets earn in a month.
+    pub monthly_income: Credits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Finances {
+    pub stake: Credits,
+    /// What the operator can withdraw.
+    pub earnings: Credits,
+    /// Decision fees that later earnings, or the returned stake, will pay.
+    pub unpaid_fees: Credits,
+    pub total_earned: Credits,
+    pub total_fees: Credits,
+    pub total_slashed: Credits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct TrackRecord {
+    pub registered_at_ms: u64,
+    /// The times that the ledger marked the provider as offline.
+    pub outage_count: u64,
+    /// The verdicts against the provider.
+    pub verdict_count: u64,
+}
+
+/// Why a provider takes no further bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ineligibility {
+    #[error("it has not published an offer")]
+    NoOffer,
+    #[error("its stake of {stake} credits is below the minimum of {min_stake}")]
+    LowStake { stake: Credits, min_stake: Credits },
+    #[error("it has {free_bytes} bytes of free capacity, but the quota needs {required_bytes}")]
+    Full { free_bytes: u64, required_bytes: u64 },
+    #[error("its status is {0}")]
+    Status(ProviderStatus),
+}
+
+impl Offer {
+    /// Checks that a provider with this offer, which has reserved `reserved_bytes`, can reserve `required_bytes` more.
+    pub fn check_capacity(&self, reserved_bytes: u64, required_bytes: u64) -> Result<(), Ineligibility> {
+        let free_bytes = self.capacity_bytes.saturating_sub(reserved_bytes);
+        if required_bytes <= free_bytes { Ok(()) } else { Err(Ineligibility::Full { free_bytes, required_bytes }) }
+    }
+}
+
+impl MarketConfig {
+    /// Returns the prices at which a provider with `offer`, `stake` and `reserved_bytes` takes a bucket with `plan`.
+    pub fn quote_prices(
+        &self,
+        offer: Option<&Offer>,
+        stake: Credits,
+        reserved_bytes: u64,
+        plan: &Plan,
+    ) -> Result<Prices, Ineligibility> {
+        let offer = offer.ok_or(Ineligibility::NoOffer)?;
+        if stake < self.min_stake {
+            return Err(Ineligibility::LowStake { stake, min_stake: self.min_stake });
+        }
+        offer.check_capacity(reserved_bytes, plan.quota_bytes).map(|()| offer.prices)
+    }
+}
+
+impl Listing {
+    pub fn id(&self) -> ProviderId {
+        self.record.provider
+    }
+
+    /// Returns the prices at which the provider takes a further bucket with `plan` now.
+    pub fn quote_prices(&self, config: &MarketConfig, plan: &Plan) -> Result<Prices, Ineligibility> {
+        if self.record.status != ProviderStatus::Active {
+            return Err(Ineligibility::Status(self.record.status));
+        }
+        config.quote_prices(self.offer.as_ref(), self.finances.stake, self.reserved_bytes, plan)
+    }
+}
