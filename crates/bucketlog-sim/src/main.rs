@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use bucketlog_sim::model::RoundModel;
+use bucketlog_sim::model::{EpochModel, RoundModel};
 use bucketlog_sim::{Summary, run_seed};
 use clap::Parser;
 
@@ -40,6 +40,14 @@ enum Command {
         #[arg(long)]
         threads: Option<NonZeroUsize>,
     },
+    /// Explores every state of the model of migration.
+    EpochModel {
+        #[command(flatten)]
+        model: EpochModel,
+        /// The default is the number of cores.
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -51,7 +59,8 @@ fn main() -> ExitCode {
             println!("{:?}", run_seed(seed, true));
             true
         }
-        Command::Model { model, threads } => check_model(model, get_thread_count(threads)),
+        Command::Model { model, threads } => check_model(model, || model.check_states(get_thread_count(threads))),
+        Command::EpochModel { model, threads } => check_model(model, || model.check_states(get_thread_count(threads))),
     };
     if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -61,9 +70,9 @@ fn get_thread_count(threads: Option<NonZeroUsize>) -> usize {
 }
 
 /// Returns true if all properties hold.
-fn check_model(model: RoundModel, thread_count: usize) -> bool {
+fn check_model(model: impl std::fmt::Debug, check_states: impl FnOnce() -> Result<usize, String>) -> bool {
     let start = Instant::now();
-    let result = model.check_states(thread_count);
+    let result = check_states();
     match &result {
         Ok(state_count) => println!("{model:?} passed: {state_count} states in {:.1?}", start.elapsed()),
         Err(violation) => println!("{model:?} failed: {violation}"),

@@ -2,13 +2,18 @@
 //!
 //! The voting rules are the protocol's own [`bucketlog_protocol::ballot::Ballot`]. The ledger, catch-up and the
 //! exchange of reports are abstractions, whose real code the simulator checks. The Byzantine primary has signed every
-//! possible statement. Blobs, timeouts and epochs are not modeled.
+//! possible statement. Blobs and timeouts are not modeled, and [`EpochModel`] covers epochs.
 
+mod epochs;
 mod state;
 mod steps;
 
+use std::fmt::Debug;
+use std::hash::Hash;
+
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+pub use self::epochs::{EpochModel, Flaw};
 use self::state::{MAX_ROUND_COUNT, State, VALUE_COUNT};
 use self::steps::Step;
 
@@ -34,18 +39,7 @@ pub struct RoundModel {
 impl RoundModel {
     /// Explores every state. Returns their number, or a violated property with the steps that lead to it.
     pub fn check_states(self, thread_count: usize) -> Result<usize, String> {
-        let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_bfs().join();
-        for name in [NO_FORK, NOT_BLOCKED] {
-            if let Some(path) = checker.discovery(name) {
-                let steps: Vec<String> = path.into_actions().iter().map(|step| format!("  {step:?}")).collect();
-                return Err(format!("violated \"{name}\" after:\n{}", steps.join("\n")));
-            }
-        }
-        match checker.discovery(FINISHES) {
-            Some(_) => Ok(checker.unique_state_count()),
-            None => Err(format!("violated \"{FINISHES}\"")),
-        }
+        explore_states(self, thread_count, &[NO_FORK, NOT_BLOCKED], FINISHES)
     }
 
     fn is_honest(&self, index: usize) -> bool {
@@ -119,5 +113,29 @@ impl Model for RoundModel {
             Property::always(NOT_BLOCKED, |model: &Self, state| !model.is_blocked(state)),
             Property::sometimes(FINISHES, Self::is_finished),
         ]
+    }
+}
+
+/// Checks that all of `invariants` always hold, and that the property `goal` holds in some state.
+fn explore_states<M>(
+    model: M,
+    thread_count: usize,
+    invariants: &[&'static str],
+    goal: &'static str,
+) -> Result<usize, String>
+where
+    M: Model<State: Hash + PartialEq + Clone + Send + Sync, Action: Debug + PartialEq + Clone> + Send + Sync + 'static,
+{
+    let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    for name in invariants {
+        if let Some(path) = checker.discovery(name) {
+            let steps: Vec<String> = path.into_actions().iter().map(|step| format!("  {step:?}")).collect();
+            return Err(format!("violated \"{name}\" after:\n{}", steps.join("\n")));
+        }
+    }
+    match checker.discovery(goal) {
+        Some(_) => Ok(checker.unique_state_count()),
+        None => Err(format!("violated \"{goal}\"")),
     }
 }
