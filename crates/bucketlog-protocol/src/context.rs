@@ -53,6 +53,7 @@ pub(crate) struct Context<S> {
     pub verifier: Arc<CachingVerifier>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
+    pub is_ledger_late: bool,
     pub now: Now,
     pub outputs: Vec<Output>,
     /// Statements to sign, each once the journal is durable up to its sequence number.
@@ -76,6 +77,7 @@ impl<S: Storage> Context<S> {
             verifier,
             peers: PeerTable::default(),
             is_ledger_connected: false,
+            is_ledger_late: false,
             now: Now { monotonic_us: 0, unix_ms: 0 },
             outputs: Vec::new(),
             unsigned: Vec::new(),
@@ -105,6 +107,11 @@ impl<S: Storage> Context<S> {
     /// Returns this provider's incarnation at the feed's current position.
     pub fn get_feed_incarnation(&self) -> u32 {
         self.peers.get(&self.identity.key.public_key()).incarnation
+    }
+
+    /// Returns true if the ledger can be expected to decide a contested round.
+    pub fn is_ledger_live(&self) -> bool {
+        self.is_ledger_connected && !self.is_ledger_late
     }
 
     pub fn record_vote_latency(&mut self, latency_us: u64) {

@@ -30,6 +30,10 @@ pub enum Message {
     Request(RoundValue),
     /// The sender, a joining primary of `epoch`, has copied the log up to a recent checkpoint.
     Ready { bucket: BucketId, epoch: u32 },
+    /// The sender cannot reach the ledger, and asks to be the only proposer of `round`.
+    Reserve { bucket: BucketId, round: u64, nonce: u64 },
+    /// The answer to `Reserve`. The sender has not voted in the round, and has cancelled its own request.
+    Grant { bucket: BucketId, nonce: u64 },
 }
 
 /// What a follower needs in order to co-sign without the ledger.
@@ -89,6 +93,8 @@ impl Message {
             Self::Cosign { checkpoint, .. } => checkpoint.bucket,
             Self::Checkpoint(signed) => signed.checkpoint.bucket,
             Self::Ready { bucket, .. }
+            | Self::Reserve { bucket, .. }
+            | Self::Grant { bucket, .. }
             | Self::Forward { bucket, .. }
             | Self::Recover { bucket, .. }
             | Self::Report(Report { bucket, .. }) => *bucket,

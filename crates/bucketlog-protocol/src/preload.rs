@@ -33,7 +33,11 @@ impl SignatureCollector<'_> {
             Message::Checkpoint(signed) => self.add_checkpoint(signed),
             Message::Forward { entries, .. } => self.add_entries(entries),
             Message::Report(report) => report.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed)),
-            Message::Recover { .. } | Message::Request(_) | Message::Ready { .. } => {}
+            Message::Recover { .. }
+            | Message::Request(_)
+            | Message::Ready { .. }
+            | Message::Reserve { .. }
+            | Message::Grant { .. } => {}
         }
     }
 

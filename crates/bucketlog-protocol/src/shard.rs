@@ -83,6 +83,11 @@ impl<S: Storage> Shard<S> {
         Ok(())
     }
 
+    /// Reports whether the ledger's keepalive is late, which is known sooner than the loss of its link.
+    pub fn set_ledger_late(&mut self, is_late: bool) {
+        self.context.is_ledger_late = is_late;
+    }
+
     pub fn drain_outputs(&mut self) -> Drain<'_, Output> {
         self.context.outputs.drain(..)
     }

@@ -14,8 +14,8 @@ use crate::state::FeedBatch;
 
 /// The most records in one message.
 const MAX_BATCH_RECORDS: usize = 2048;
-/// The longest that a feed is silent.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest that a feed is silent. Providers notice an outage after two intervals.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the feed from `from_index` on. It ends with an error as soon as this node is not current.
 pub fn stream_feed(

@@ -3,6 +3,7 @@
 //! A write passes through `admission` (queue it), `proposing` (propose or forward it), `voting` (decide the round)
 //! and `commit` (store the checkpoint and answer). `completion` finishes stalled rounds, `catch_up` copies missed
 //! ones, `recovery` follows a loss of disk state, and `settle` holds reads until the bucket is current.
+//! `reservation` prevents competing proposals during a ledger outage.
 //! `membership` follows the ledger's migration records, and `handover` moves the bucket to its next epoch.
 
 mod admission;
@@ -14,6 +15,7 @@ mod membership;
 mod persistence;
 mod proposing;
 mod recovery;
+mod reservation;
 mod settle;
 mod validation;
 mod voting;
@@ -24,6 +26,7 @@ use bucketlog_proof::{BucketId, Checkpoint, LogPosition, ProviderId, RoundValue,
 use self::catch_up::CatchUp;
 use self::handover::Handover;
 use self::proposing::Leadership;
+use self::reservation::Reservation;
 use self::settle::ReadWaiter;
 use crate::ballot::list_other_indexes;
 use crate::context::{Context, HandlerError, Usage};
@@ -49,6 +52,7 @@ pub(crate) struct Bucket {
     ballot_sequence: JournalSequence,
     queue: EntryQueue,
     leadership: Leadership,
+    reservation: Option<Box<Reservation>>,
     /// Offers, by sender, that arrived before this primary could take part in their round.
     early_offers: Vec<(ProviderId, Offer)>,
     read_waiters: Vec<ReadWaiter>,
@@ -86,6 +90,13 @@ impl Bucket {
                 Ok(self.handle_recover(context, self.get_peer_index(sender)?, incarnation)?)
             }
             Message::Report(report) => self.handle_report(context, self.get_peer_index(sender)?, report),
+            Message::Reserve { round, nonce, .. } => {
+                Ok(self.handle_reserve(context, self.get_peer_index(sender)?, round, nonce)?)
+            }
+            Message::Grant { nonce, .. } => {
+                self.handle_grant(context, self.get_peer_index(sender)?, nonce);
+                Ok(())
+            }
             Message::Request(value) => Ok(self.handle_request(context, self.get_peer_index(sender)?, value)?),
         }
     }

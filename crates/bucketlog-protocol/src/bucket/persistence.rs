@@ -50,6 +50,7 @@ impl Bucket {
             ballot_sequence: 0,
             queue: Default::default(),
             leadership: Default::default(),
+            reservation: None,
             early_offers: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,

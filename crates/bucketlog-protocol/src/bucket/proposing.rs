@@ -24,7 +24,7 @@ const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_MS * 1000 / 2;
 pub(super) struct Leadership {
     /// The proposer of the latest round, and the time of its checkpoint.
     last_round: Option<(usize, u64)>,
-    /// The winner of the latest contested round, and the time of its checkpoint.
+    /// The winner of the latest contested round or reservation, and when it won.
     last_contest: Option<(usize, u64)>,
     /// The earliest time to forward an overdue entry again.
     next_spread_us: u64,
@@ -36,8 +36,12 @@ impl Leadership {
     pub fn record_round(&mut self, proposer_index: usize, is_contested: bool, now_us: u64) {
         self.last_round = Some((proposer_index, now_us));
         if is_contested {
-            self.last_contest = self.last_round;
+            self.record_winner(proposer_index, now_us);
         }
+    }
+
+    pub fn record_winner(&mut self, index: usize, now_us: u64) {
+        self.last_contest = Some((index, now_us));
     }
 }
 
@@ -60,8 +64,11 @@ impl Bucket {
         }
         let should_propose =
             leader_index == self.own_index || is_overdue || self.should_take_over(context, leader_index);
-        if should_propose && self.can_propose(context) {
-            return self.propose_entries(context);
+        if should_propose && self.is_round_open(context) {
+            if self.is_round_reserved(context) {
+                return self.propose_entries(context);
+            }
+            self.request_reservation(context);
         }
         let is_proposing = self.round.as_ref().is_some_and(|round| round.get_own_proposal().is_some());
         if leader_index != self.own_index && !is_proposing {
@@ -87,6 +94,10 @@ impl Bucket {
     }
 
     pub(super) fn can_propose(&self, context: &Context<impl Storage>) -> bool {
+        self.is_round_open(context) && self.is_round_reserved(context)
+    }
+
+    fn is_round_open(&self, context: &Context<impl Storage>) -> bool {
         self.can_join_round(context)
             && self.decision.is_none()
             && self.round.as_ref().is_none_or(|round| round.ballot == Ballot::Open)

@@ -1,0 +1,41 @@
+//! Three honest primaries while the whole ledger is down.
+
+use bucketlog_sim::client::Outcome;
+
+use crate::script::*;
+
+fn start_without_ledger() -> Script {
+    let mut script = Script::start_honest();
+    script.ledger.is_available = false;
+    script.run_for(SECOND_US);
+    script
+}
+
+fn assert_saved(script: &mut Script, request_indexes: impl IntoIterator<Item = usize>) {
+    for request_index in request_indexes {
+        assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
+    }
+    assert_eq!(script.get_decision(), None);
+}
+
+#[test]
+fn simultaneous_takeovers_are_all_saved_in_every_order_of_precedence() {
+    let mut script = start_without_ledger();
+    for _ in 0..6 {
+        let request_indexes = [X, A, B].map(|provider| script.start_write_at(provider, false));
+        assert_saved(&mut script, request_indexes);
+        script.run_for(2 * SECOND_US);
+    }
+}
+
+#[test]
+fn paused_primary_and_its_successor_both_save_their_writes() {
+    let mut script = start_without_ledger();
+    for paused_index in [X, A, B] {
+        script.providers[paused_index].is_paused = true;
+        let request_indexes = [X, A, B].map(|provider| script.start_write_at(provider, false));
+        script.run_for(2 * SECOND_US);
+        script.providers[paused_index].is_paused = false;
+        assert_saved(&mut script, request_indexes);
+    }
+}
