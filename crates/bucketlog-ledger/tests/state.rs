@@ -278,7 +278,7 @@ fn every_record_is_provable_and_feeds_match_the_history_after_reopening() {
             Record::Bucket(record) => is_primary(&record.bucket),
             Record::Decision(value) => is_primary(&value.bucket),
             Record::Agreement(record) => is_primary(&record.bucket),
-            Record::Anchor(_) | Record::Checkpoint(_) => false,
+            _ => false,
         };
         expected_feed.extend(is_in_feed.then_some(row));
     }

@@ -2,8 +2,10 @@
 
 pub mod checkpoint;
 pub mod credits;
+pub mod dispute;
 pub mod encoding;
 pub mod entry;
+pub mod equivocation;
 pub mod error;
 pub mod file;
 pub mod genesis;
@@ -19,6 +21,7 @@ pub mod range;
 pub mod record;
 pub mod statement;
 pub mod transaction;
+pub mod verdict;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
 pub use credits::Credits;

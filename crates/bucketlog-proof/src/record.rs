@@ -5,9 +5,11 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::dispute::DisputeRecord;
 use crate::encoding::hash_encoded_leaf;
 use crate::market::AgreementRecord;
 use crate::mmr::verify_inclusion;
+use crate::verdict::Verdict;
 use crate::{
     BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, ProviderId, PublicKey, RoundValue, Signature,
     SignatureVerifier, SignedDigest, VerifyError,
@@ -49,6 +51,10 @@ pub enum ProviderStatus {
     Offline,
     /// The provider serves its buckets until they have moved, and accepts no others.
     Exiting,
+    /// The provider holds and votes as usual, but leader ranking skips it for a time.
+    Suspended,
+    /// A verdict removed the provider for good. It serves its buckets until they are repaired, and never leads.
+    Evicted,
 }
 
 impl ProviderStatus {
@@ -98,6 +104,8 @@ pub enum Record {
     /// A checkpoint that was posted individually, after the ledger verified its co-signatures.
     Checkpoint(Checkpoint),
     Agreement(AgreementRecord),
+    Verdict(Box<Verdict>),
+    Dispute(DisputeRecord),
 }
 
 impl Record {

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::dispute::DisputeOperation;
 use crate::encoding::hash_tagged;
 use crate::market::MarketOperation;
 use crate::{
@@ -21,6 +22,7 @@ pub enum Operation {
     PostAnchor(AnchorRecord),
     PostCheckpoint(Box<SignedCheckpoint>),
     Market(MarketOperation),
+    Dispute(DisputeOperation),
 }
 
 impl Canonical for Operation {

@@ -70,6 +70,14 @@ impl LedgerService for ScriptedNode {
         self.answer_call(None).await
     }
 
+    async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn list_verdicts(&self, _: u64) -> Result<Vec<FeedRecord>, LedgerError> {
+        self.answer_call(Vec::new()).await
+    }
+
     async fn prove_anchor(&self, _: ProviderId, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(None).await
     }

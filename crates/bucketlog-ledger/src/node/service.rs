@@ -13,7 +13,7 @@ use super::Node;
 use super::admission::Query;
 use super::feed::stream_feed;
 use super::replica::Replica;
-use crate::state::{BucketEntry, Command, FeedBatch, Outcome, ProviderEntry, StoreError, View};
+use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, StoreError, View};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
@@ -143,6 +143,14 @@ impl LedgerService for Service {
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.0.prove_immutable_record(move |view| view.find_anchor(&provider, &root)).await
+    }
+
+    async fn prove_case(&self, case: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        self.0.prove_found_record(Consistency::Linearizable, move |view| view.find_case(&case)).await
+    }
+
+    async fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, LedgerError> {
+        self.0.query_state(Consistency::Linearizable, move |view| view.list_verdicts(from_index)).await
     }
 
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {

@@ -70,8 +70,13 @@ impl<S: Store> Ledger<S> {
         Ok(record)
     }
 
-    /// Checks that `primaries` are registered providers of three different operators.
+    /// Checks that `primaries` are registered providers of three different operators, and not evicted.
     fn check_operators(&self, primaries: &Primaries) -> Result<(), Rejection> {
+        let is_evicted =
+            |provider: &ProviderId| self.get_provider_row(provider).is_ok_and(|row| row.standing.is_evicted);
+        if let Some(provider) = primaries.0.into_iter().find(is_evicted) {
+            return Err(Rejection::EvictedProvider { provider });
+        }
         let [first, second, third] = primaries.0.each_ref().map(|id| self.get_provider_row(id));
         let (first, second, third) = (first?.record.operator, second?.record.operator, third?.record.operator);
         match [(first, second), (first, third), (second, third)].into_iter().find(|(left, right)| left == right) {
@@ -104,6 +109,11 @@ impl<S: Store> Ledger<S> {
             row.decision = Some((value.epoch, value.round, value.proposal));
             self.append_record(Record::Decision(value), Audience::Primaries(row.primaries));
             self.summary.decision_count += 1;
+            let has_supported =
+                |primary: &&ProviderId| submission.supporters.iter().flatten().any(|(signer, _)| signer == *primary);
+            if let Some(absent) = row.primaries.0.iter().find(|primary| !has_supported(primary)) {
+                self.record_absence(absent, sender);
+            }
             BUCKETS.put(&mut self.store, &value.bucket, &row);
         }
         Ok(row.to_entry(value.bucket).decision)

@@ -14,7 +14,7 @@ use bucketlog_proof::{
     Transaction, VerifyError,
 };
 
-use super::Rejection;
+use super::{DisputeCommand, Rejection};
 
 /// The longest provider address: a DNS name, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 253 + 6;
@@ -45,6 +45,7 @@ pub enum Command {
         sender: PublicKey,
         operation: MarketOperation,
     },
+    Dispute(DisputeCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -100,6 +101,9 @@ impl Command {
                 Ok(Self::PostAnchor(*anchor))
             }
             Operation::PostCheckpoint(signed) => Ok(verify_checkpoint(signed, network, verifier)?),
+            Operation::Dispute(operation) => {
+                Ok(Self::Dispute(DisputeCommand::verify(sender, operation, network, verifier)?))
+            }
             Operation::Market(operation) => Ok(Self::Market { sender, operation: operation.clone() }),
         }
     }

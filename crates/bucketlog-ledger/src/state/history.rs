@@ -105,7 +105,7 @@ impl<S: Store> View<'_, S> {
     }
 }
 
-fn get_record(store: &impl Store, index: u64) -> Result<FeedRecord, StoreError> {
+pub(super) fn get_record(store: &impl Store, index: u64) -> Result<FeedRecord, StoreError> {
     let (time_ms, record) = HISTORY.get_required(store, &index.to_be_bytes())?;
     Ok(FeedRecord { index, time_ms, record })
 }

@@ -7,12 +7,17 @@ mod anchors;
 mod buckets;
 mod clock;
 mod command;
+mod deadlines;
+mod disputes;
 mod history;
 #[allow(dead_code, reason = "verdicts and migrations call the remaining methods")]
 mod market;
+mod outages;
 mod providers;
 mod rejection;
+mod standing;
 mod store;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
@@ -23,11 +28,14 @@ pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, Pro
 pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
+use self::deadlines::DeadlineQueue;
+pub use self::disputes::{DisputeCommand, DisputeRejection};
 pub use self::history::{AppendedRecord, Audience};
 pub use self::market::{MarketRejection, MarketSummary, Supply};
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
 pub use self::rejection::Rejection;
+pub use self::standing::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
 pub use self::store::{MemoryStore, RowVisitor, Store, StoreError};
 use self::store::{Table, TableId};
 
@@ -41,6 +49,7 @@ pub struct Ledger<S> {
     summary: Summary,
     /// A copy of the provider table, which nearly every command reads.
     providers: BTreeMap<ProviderId, ProviderRow>,
+    deadlines: DeadlineQueue,
     /// The records of the command in progress.
     appended: Vec<AppendedRecord>,
 }
@@ -85,16 +94,18 @@ impl<S: Store> Ledger<S> {
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
         let summary = Summary { frontier, clock, history_bytes, decision_count, market };
-        Ok(Self { providers: providers::load_providers(&store)?, summary, store, appended: Vec::new() })
+        let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
+        Ok(Self { providers, deadlines, summary, store, appended: Vec::new() })
     }
 
     /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch.
     ///
     /// After an error the store holds part of the command's writes, and must be discarded.
     pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
-        self.summary.clock.advance(timestamp_ms);
+        self.advance_clock(timestamp_ms);
         let result = split_error(self.execute_command(command))?;
         self.expire_heartbeats();
+        self.handle_due_deadlines()?;
         self.index_feeds();
         self.save_summary();
         Ok(Applied { result, records: std::mem::take(&mut self.appended) })
@@ -119,6 +130,7 @@ impl<S: Store> Ledger<S> {
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
+            Command::Dispute(command) => Ok(self.execute_dispute_command(command)?),
             Command::Market { sender, operation } => self.execute_market_operation(sender, operation),
         }
     }

@@ -7,9 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
 
+use super::standing::Standing;
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, Audience, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration, View,
+    ApplyError, Audience, Clock, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration,
+    View,
 };
 
 /// The ledger uptime without an anchor or heartbeat after which a provider is offline.
@@ -28,12 +30,39 @@ pub(super) struct ProviderRow {
     heartbeat_uptime_ms: u64,
     /// Stays set while the provider has another status.
     pub is_exiting: bool,
+    pub is_offline: bool,
+    pub standing: Standing,
 }
 
 impl ProviderRow {
-    /// Returns the provider's status while it posts heartbeats.
-    fn get_online_status(&self) -> ProviderStatus {
-        if self.is_exiting { ProviderStatus::Exiting } else { ProviderStatus::Active }
+    fn new(record: ProviderRecord) -> Self {
+        let standing = Standing::default();
+        Self {
+            record,
+            record_index: 0,
+            position: None,
+            heartbeat_uptime_ms: 0,
+            is_exiting: false,
+            is_offline: false,
+            standing,
+        }
+    }
+
+    fn derive_status(&self) -> ProviderStatus {
+        match self {
+            _ if self.standing.is_evicted => ProviderStatus::Evicted,
+            _ if self.is_offline => ProviderStatus::Offline,
+            _ if self.standing.is_suspended => ProviderStatus::Suspended,
+            _ if self.is_exiting => ProviderStatus::Exiting,
+            _ => ProviderStatus::Active,
+        }
+    }
+
+    fn mark_online(&mut self, clock: &Clock) {
+        self.heartbeat_uptime_ms = clock.uptime_ms;
+        if std::mem::take(&mut self.is_offline) {
+            self.standing.record_return(clock.time_ms);
+        }
     }
 
     fn into_entry(self) -> ProviderEntry {
@@ -71,14 +100,19 @@ impl<S: Store> Ledger<S> {
         if !(current.max(1)..=current.saturating_add(1)).contains(&incarnation) {
             return Err(Rejection::WrongIncarnation { current, actual: incarnation }.into());
         }
-        let position = previous.and_then(|row| row.position);
         let address = registration.address.clone();
-        let is_exiting = previous.is_some_and(|row| row.is_exiting);
-        let status = previous.map_or(ProviderStatus::Active, ProviderRow::get_online_status);
-        let record = ProviderRecord { provider, operator, address, incarnation, status };
-        let record_index = self.append_provider_record(&record);
-        let heartbeat_uptime_ms = self.summary.clock.uptime_ms;
-        self.save_provider_row(ProviderRow { record, record_index, position, heartbeat_uptime_ms, is_exiting });
+        let record = ProviderRecord { provider, operator, address, incarnation, status: ProviderStatus::Active };
+        let mut row = match previous {
+            Some(row) => ProviderRow { record, ..row.clone() },
+            None => ProviderRow::new(record),
+        };
+        row.mark_online(&self.summary.clock);
+        if current > 0 && incarnation > current {
+            row.standing.disk_loss_time_ms = Some(self.summary.clock.time_ms);
+        }
+        row.record.status = row.derive_status();
+        row.record_index = self.append_provider_record(&row.record);
+        self.save_provider_row(row);
         if current == 0 {
             self.open_listing(&operator, &provider)?;
         }
@@ -87,36 +121,38 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn record_heartbeat(&mut self, provider: &ProviderId, position: BatchPosition) -> Result<(), Rejection> {
         self.check_incarnation(provider, position.incarnation)?;
-        let mut row = self.get_provider_row(provider)?.clone();
         let get_order = |position: BatchPosition| (position.incarnation, position.journal_sequence);
-        if row.position.map(get_order) <= Some(get_order(position)) {
-            row.position = Some(position);
-        }
-        row.heartbeat_uptime_ms = self.summary.clock.uptime_ms;
-        let status = row.get_online_status();
-        self.set_status(row, status);
+        let clock = self.summary.clock;
+        self.update_provider_row(provider, |row| {
+            if row.position.map(get_order) <= Some(get_order(position)) {
+                row.position = Some(position);
+            }
+            row.mark_online(&clock);
+        });
         Ok(())
     }
 
     pub(super) fn mark_exiting(&mut self, provider: &ProviderId) -> Result<(), Rejection> {
-        let row = ProviderRow { is_exiting: true, ..self.get_provider_row(provider)?.clone() };
-        let status = if row.record.status.is_serving() { ProviderStatus::Exiting } else { row.record.status };
-        self.set_status(row, status);
+        self.get_provider_row(provider)?;
+        self.update_provider_row(provider, |row| row.is_exiting = true);
         Ok(())
     }
 
     /// Marks as offline each provider whose last heartbeat is older than [`HEARTBEAT_TIMEOUT_MS`].
     pub(super) fn expire_heartbeats(&mut self) {
         let Some(cutoff_ms) = self.summary.clock.uptime_ms.checked_sub(HEARTBEAT_TIMEOUT_MS) else { return };
-        let is_expired = |row: &&ProviderRow| row.record.status.is_serving() && row.heartbeat_uptime_ms < cutoff_ms;
-        let expired_rows: Vec<ProviderRow> = self.providers.values().filter(is_expired).cloned().collect();
-        for row in expired_rows {
-            self.set_status(row, ProviderStatus::Offline);
+        let is_expired = |row: &&ProviderRow| !row.is_offline && row.heartbeat_uptime_ms < cutoff_ms;
+        let providers: Vec<_> = self.providers.values().filter(is_expired).map(|row| row.record.provider).collect();
+        for provider in providers {
+            self.update_provider_row(&provider, |row| row.is_offline = true);
         }
     }
 
-    /// Saves `row` with `status`, and appends a record if that is a change.
-    fn set_status(&mut self, mut row: ProviderRow, status: ProviderStatus) {
+    /// Applies `update` to a registered provider's row, and appends a record if its status changes.
+    pub(super) fn update_provider_row(&mut self, provider: &ProviderId, update: impl FnOnce(&mut ProviderRow)) {
+        let Some(mut row) = self.providers.get(provider).cloned() else { return };
+        update(&mut row);
+        let status = row.derive_status();
         if row.record.status != status {
             row.record.status = status;
             row.record_index = self.append_provider_record(&row.record);

@@ -3,7 +3,7 @@
 use bucketlog_proof::{BucketId, ProviderId, PublicKey, VerifyError};
 use bucketlog_rpc::LedgerError;
 
-use super::MarketRejection;
+use super::{DisputeRejection, MarketRejection};
 
 /// Why the ledger refused a transaction or one of its items. The refused part changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,10 +12,14 @@ pub enum Rejection {
     Invalid(#[from] VerifyError),
     #[error(transparent)]
     Market(#[from] MarketRejection),
+    #[error(transparent)]
+    Dispute(#[from] DisputeRejection),
     #[error("address {address:?} is not of the form host:port")]
     InvalidAddress { address: String },
     #[error("provider {provider} is not registered")]
     UnknownProvider { provider: ProviderId },
+    #[error("provider {provider} is evicted")]
+    EvictedProvider { provider: ProviderId },
     #[error("bucket {bucket} does not exist")]
     UnknownBucket { bucket: BucketId },
     #[error("bucket {bucket} already exists with other primaries")]

@@ -1,6 +1,7 @@
 //! Self-contained JSON files that anyone can verify offline with the genesis file. See `docs/formats.md`.
 
 pub mod archive;
+mod evidence;
 mod proof;
 mod receipt;
 
@@ -11,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::evidence::{EquivocationEvidence, Evidence, EvidenceFile, EvidenceSummary, LapsedReceiptEvidence};
 pub use self::proof::{AnchorProof, AnchorSummary, ProofFile, ProofSummary};
 pub use self::receipt::{ReceiptFile, ReceiptSummary};
 use crate::error::{check_field, check_limit};
@@ -24,6 +26,8 @@ pub enum FileFormat {
     Proof,
     #[serde(rename = "bucketlog/receipt-file/1")]
     Receipt,
+    #[serde(rename = "bucketlog/evidence-file/1")]
+    Evidence,
 }
 
 /// What a valid file proves. `Display` states it in sentences.
@@ -32,6 +36,7 @@ pub enum FileFormat {
 pub enum FileSummary {
     Proof(ProofSummary),
     Receipt(ReceiptSummary),
+    Evidence(EvidenceSummary),
 }
 
 impl fmt::Display for FileSummary {
@@ -39,6 +44,7 @@ impl fmt::Display for FileSummary {
         match self {
             Self::Proof(summary) => summary.fmt(formatter),
             Self::Receipt(summary) => summary.fmt(formatter),
+            Self::Evidence(summary) => summary.fmt(formatter),
         }
     }
 }
@@ -58,6 +64,7 @@ pub fn verify_file(bytes: &[u8], genesis: &Genesis) -> Result<FileSummary, Verif
     match serde_json::from_str::<Preamble>(text).map_err(to_malformed)?.format {
         FileFormat::Proof => parse_canonical::<ProofFile>(text)?.verify(genesis).map(FileSummary::Proof),
         FileFormat::Receipt => parse_canonical::<ReceiptFile>(text)?.verify(genesis).map(FileSummary::Receipt),
+        FileFormat::Evidence => parse_canonical::<EvidenceFile>(text)?.verify(genesis).map(FileSummary::Evidence),
     }
 }
 

@@ -62,7 +62,11 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
             Record::Provider(record) => providers.push(record.clone()),
             Record::Bucket(record) => inputs.push(Input::Bucket(*record)),
             Record::Decision(value) => inputs.push(Input::Decision(*value)),
-            Record::Anchor(_) | Record::Checkpoint(_) | Record::Agreement(_) => {}
+            Record::Anchor(_)
+            | Record::Checkpoint(_)
+            | Record::Agreement(_)
+            | Record::Verdict(_)
+            | Record::Dispute(_) => {}
         }
     }
     if !inputs.is_empty() {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status, Streaming};
 
-use super::{BucketEntry, FeedBatch, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use super::{BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
 use crate::{MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect, encode_bytes, proto};
 
@@ -84,6 +84,19 @@ impl LedgerClient {
     pub async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
         let request = proto::ProveAnchorRequest { provider: encode_bytes(&provider), root: encode_bytes(&root) };
         decode_proof(self.call(request, |mut node, request| async move { node.prove_anchor(request).await }).await?)
+    }
+
+    /// Proves the latest record of the dispute, challenge or equivocation report with ID `case`. Linearizable.
+    pub async fn prove_case(&self, case: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::CaseKey { id: encode_bytes(&case) };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_case(request).await }).await?)
+    }
+
+    /// Returns the first verdicts, up to 1,024, whose history index is at least `from_index`. Linearizable.
+    pub async fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, LedgerError> {
+        let send = |mut node: NodeClient, request| async move { node.list_verdicts(request).await };
+        let response = self.call(proto::ListVerdictsRequest { from_index }, send).await?;
+        response.records.into_iter().map(Wire::from_proto).collect::<Result<_, _>>().map_err(report_malformed)
     }
 
     /// Returns the status of any node that answers.

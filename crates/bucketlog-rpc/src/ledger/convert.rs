@@ -59,6 +59,9 @@ impl Wire for Outcome {
             Self::Decisions(decisions) => submit_response::Outcome::Decisions(proto::Decisions {
                 decisions: decisions.iter().map(encode_decision).collect(),
             }),
+            Self::Items(results) => submit_response::Outcome::Items(proto::ItemResults {
+                results: results.into_iter().map(|result| proto::ItemResult { rejection: result.err() }).collect(),
+            }),
         };
         proto::SubmitResponse { outcome: Some(outcome) }
     }
@@ -72,6 +75,9 @@ impl Wire for Outcome {
             submit_response::Outcome::Applied(_) => Self::Applied,
             submit_response::Outcome::Buckets(list) => {
                 Self::Buckets(list.results.into_iter().map(decode_result).collect::<Result<_, _>>()?)
+            }
+            submit_response::Outcome::Items(list) => {
+                Self::Items(list.results.into_iter().map(|item| item.rejection.map_or(Ok(()), Err)).collect())
             }
             submit_response::Outcome::Decisions(list) => Self::Decisions(
                 list.decisions.into_iter().map(|item| decode_optional(item.value)).collect::<Result<_, _>>()?,
@@ -108,24 +114,29 @@ impl Wire for ProviderEntry {
     }
 }
 
+impl Wire for FeedRecord {
+    type Proto = proto::FeedRecord;
+
+    fn into_proto(self) -> Self::Proto {
+        proto::FeedRecord { index: self.index, time_ms: self.time_ms, record: encode_bytes(&self.record) }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        Ok(Self { index: message.index, time_ms: message.time_ms, record: decode(&message.record)? })
+    }
+}
+
 impl Wire for FeedBatch {
     type Proto = proto::FeedBatch;
 
     fn into_proto(self) -> Self::Proto {
-        let encode_record = |item: &FeedRecord| proto::FeedRecord {
-            index: item.index,
-            time_ms: item.time_ms,
-            record: encode_bytes(&item.record),
-        };
-        let records = self.records.iter().map(encode_record).collect();
-        proto::FeedBatch { records, next_index: self.next_index, is_current: self.is_current }
+        let Self { records, next_index, is_current } = self;
+        proto::FeedBatch { records: records.into_iter().map(Wire::into_proto).collect(), next_index, is_current }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
-        let decode_record = |item: &proto::FeedRecord| {
-            Ok(FeedRecord { index: item.index, time_ms: item.time_ms, record: decode(&item.record)? })
-        };
-        let records = message.records.iter().map(decode_record).collect::<Result<_, VerifyError>>()?;
-        Ok(Self { records, next_index: message.next_index, is_current: message.is_current })
+        let proto::FeedBatch { records, next_index, is_current } = message;
+        let records = records.into_iter().map(Wire::from_proto).collect::<Result<_, _>>()?;
+        Ok(Self { records, next_index, is_current })
     }
 }

@@ -32,6 +32,8 @@ pub enum Outcome {
     Buckets(Vec<Result<BucketRecord, String>>),
     /// For each submission of `SubmitRounds`: the latest decision of its bucket.
     Decisions(Vec<Option<RoundValue>>),
+    /// For each item of any other operation that has items: the reason for its rejection, if any.
+    Items(Vec<Result<(), String>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

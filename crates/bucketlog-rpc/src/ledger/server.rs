@@ -7,7 +7,7 @@ use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderRecord, RecordProof,
 use futures::stream::{BoxStream, StreamExt};
 use tonic::{Request, Response, Status};
 
-use super::{BucketEntry, FeedBatch, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use super::{BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::wire::encode_list;
 use crate::{Wire, encode_bytes, proto};
@@ -43,6 +43,12 @@ pub trait LedgerService: Send + Sync + 'static {
         provider: ProviderId,
         root: Digest,
     ) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Proves the latest record of a dispute, challenge or equivocation report. Linearizable.
+    fn prove_case(&self, case: Digest) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Returns the first verdicts whose history index is at least `from_index`. Linearizable.
+    fn list_verdicts(&self, from_index: u64) -> impl Future<Output = Result<Vec<FeedRecord>, LedgerError>> + Send;
 
     /// Streams the feed of `provider`, which need not be registered, from history index `from_index` on.
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>>;
@@ -92,6 +98,15 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     async fn prove_anchor(&self, request: Request<proto::ProveAnchorRequest>) -> Reply<proto::RecordProofResponse> {
         let proto::ProveAnchorRequest { provider, root } = request.into_inner();
         Ok(encode_proof(self.0.prove_anchor(decode_argument(&provider)?, decode_argument(&root)?).await?))
+    }
+
+    async fn prove_case(&self, request: Request<proto::CaseKey>) -> Reply<proto::RecordProofResponse> {
+        Ok(encode_proof(self.0.prove_case(decode_argument(&request.get_ref().id)?).await?))
+    }
+
+    async fn list_verdicts(&self, request: Request<proto::ListVerdictsRequest>) -> Reply<proto::ListVerdictsResponse> {
+        let records = self.0.list_verdicts(request.get_ref().from_index).await?;
+        Ok(Response::new(proto::ListVerdictsResponse { records: records.into_iter().map(Wire::into_proto).collect() }))
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {

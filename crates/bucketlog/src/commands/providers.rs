@@ -31,6 +31,8 @@ pub async fn list_providers(context: &Context) -> Result<()> {
             ProviderStatus::Active => "active",
             ProviderStatus::Offline => "offline",
             ProviderStatus::Exiting => "exiting",
+            ProviderStatus::Suspended => "suspended",
+            ProviderStatus::Evicted => "evicted",
         };
         rows.push([
             record.provider.to_string(),

@@ -61,6 +61,14 @@ impl LedgerService for World {
         self.answer_call(self.find_bucket(bucket).map(|record| self.sign_record(Record::Bucket(record)))).await
     }
 
+    async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
+        reject_call()
+    }
+
+    async fn list_verdicts(&self, _: u64) -> Result<Vec<bucketlog_rpc::ledger::FeedRecord>, LedgerError> {
+        reject_call()
+    }
+
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
         let anchor = AnchorRecord { provider, position: POSITION, checkpoint_count: 1, root };
         self.answer_call(Some(self.sign_record(Record::Anchor(anchor)))).await

@@ -1,0 +1,36 @@
+//! Convicts a provider of two conflicting signatures.
+
+use bucketlog_proof::equivocation::Equivocation;
+use bucketlog_proof::verdict::{Fault, Sanction};
+use bucketlog_proof::{ProviderId, ProviderStatus};
+
+use crate::state::store::{Table, TableId};
+use crate::state::verdicts::{Penalty, Ruling};
+use crate::state::{ApplyError, Audience, Ledger, Store};
+
+/// The pairs of a provider's boot IDs for whose conflicting votes it has been suspended.
+const ROLLBACKS: Table<(ProviderId, [u32; 2]), ()> = Table::new(TableId::Rollbacks);
+
+impl<S: Store> Ledger<S> {
+    /// The whole stake is burned. A reward would let a cheat recover part of it by reporting itself.
+    pub(super) fn convict_equivocation(&mut self, statements: &Equivocation) -> Result<(), ApplyError> {
+        let provider = statements.provider();
+        let case = Equivocation::get_case_id(&provider);
+        if self.get_provider_row(&provider)?.record.status == ProviderStatus::Evicted {
+            return Ok(());
+        }
+        let mut boot_ids = statements.signatures().each_ref().map(|signature| signature.position.boot_id);
+        boot_ids.sort_unstable();
+        let (penalty, sanction) = match statements.spans_restart().then_some(boot_ids) {
+            None => (Penalty::Slash(self.view().get_stake(&provider)?), Sanction::Eviction),
+            Some(boot_ids) if ROLLBACKS.get(&self.store, &(provider, boot_ids))?.is_some() => return Ok(()),
+            Some(boot_ids) => {
+                ROLLBACKS.put(&mut self.store, &(provider, boot_ids), &());
+                (Penalty::None, Sanction::Suspension)
+            }
+        };
+        let (fault, audience) = (Fault::Equivocation(Box::new(statements.clone())), Audience::Nobody);
+        self.issue_verdict(Ruling { case, provider, fault, penalty, reward: None, sanction, audience })?;
+        Ok(())
+    }
+}

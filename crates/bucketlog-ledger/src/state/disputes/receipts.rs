@@ -1,0 +1,202 @@
+//! A receipt dispute from its deposit to its dismissal or verdict.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::dispute::{
+    ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DISPUTE_WINDOW_MS, DismissalReason, DisputeRecord, Finding,
+    LAPSE_CREDIT, Promise,
+};
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction};
+use bucketlog_proof::{BucketId, Credits, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue};
+
+use super::DisputeRejection;
+use super::command::VerifiedAnswer;
+use crate::state::deadlines::Deadline;
+use crate::state::history::get_record;
+use crate::state::store::{Table, TableId};
+use crate::state::verdicts::{Penalty, Ruling};
+use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError};
+
+/// The spacing of the deadlines of one provider's disputes, which bounds the rate at which it must answer.
+const DISPUTE_INTERVAL_MS: u64 = 1;
+/// The longest that this spacing delays a deadline. Further disputes are refused at no cost.
+const MAX_QUEUE_DELAY_MS: u64 = 120_000;
+/// The time to submit an anchor that was posted just before the receipt's deadline.
+const LAST_ANSWER_MS: u64 = 2_000;
+/// More downtime than a change of leader takes is an outage.
+const MAX_ELECTION_MS: u64 = 2_000;
+
+const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
+/// For each provider, the uptime from which the answer timeout of its latest dispute counts.
+const QUEUE_ENDS: Table<ProviderId, u64> = Table::new(TableId::DisputeQueues);
+/// The digests of the proposals for whose lapse the proposer has paid.
+const PAID_PROPOSALS: Table<Digest, ()> = Table::new(TableId::PaidProposals);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct DisputeRow {
+    provider: ProviderId,
+    value: RoundValue,
+    disputer: PublicKey,
+    /// The receipt's time, or the dispute's if the receipt is post-dated.
+    start_time_ms: u64,
+    open_time_ms: u64,
+    /// The primaries whose feeds have the dispute.
+    primaries: Primaries,
+    is_saved_late: bool,
+    is_closed: bool,
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn open_dispute(&mut self, disputer: &PublicKey, promise: &Promise) -> Result<(), ApplyError> {
+        let (case, proposal, clock) = (promise.id(), &promise.proposal, self.summary.clock);
+        let provider = proposal.proposer;
+        self.get_epoch_primaries(&proposal.bucket, proposal.epoch)?.get_index(&provider).map_err(Rejection::from)?;
+        let start_time_ms = proposal.time_ms.min(clock.time_ms);
+        let age_ms = clock.time_ms - start_time_ms;
+        if age_ms > DISPUTE_WINDOW_MS {
+            return Err(DisputeRejection::Expired { age_ms, window_ms: DISPUTE_WINDOW_MS }.into());
+        }
+        if DISPUTES.get(&self.store, &case)?.is_some() {
+            return Err(DisputeRejection::Repeated { case }.into());
+        }
+        let queue_end_ms =
+            clock.uptime_ms.max(QUEUE_ENDS.get(&self.store, &provider)?.unwrap_or(0) + DISPUTE_INTERVAL_MS);
+        if queue_end_ms > clock.uptime_ms + MAX_QUEUE_DELAY_MS {
+            return Err(DisputeRejection::QueueFull { provider }.into());
+        }
+        let primaries = self.get_bucket_primaries(&proposal.bucket)?.1;
+        self.hold_credits(disputer, DISPUTE_DEPOSIT)?;
+
+        QUEUE_ENDS.put(&mut self.store, &provider, &queue_end_ms);
+        let remaining_ms = RECEIPT_DEADLINE_MS.saturating_sub(self.count_uptime_ms(start_time_ms..clock.time_ms)?);
+        let deadline_ms = (clock.uptime_ms + remaining_ms + LAST_ANSWER_MS).max(queue_end_ms + ANSWER_TIMEOUT_MS);
+        self.schedule_deadline(deadline_ms, Deadline::Dispute(case));
+        let row = DisputeRow {
+            provider,
+            value: proposal.to_value(),
+            disputer: *disputer,
+            start_time_ms,
+            open_time_ms: clock.time_ms,
+            primaries,
+            is_saved_late: false,
+            is_closed: false,
+        };
+        DISPUTES.put(&mut self.store, &case, &row);
+        let record = Record::Dispute(DisputeRecord::Opened(Box::new(promise.clone())));
+        self.append_case_record(&case, record, Audience::Primaries(primaries));
+        Ok(())
+    }
+
+    /// Returns `Ok` if the dispute is closed afterwards.
+    pub(super) fn answer_dispute(&mut self, sender: &ProviderId, answer: &VerifiedAnswer) -> Result<(), ApplyError> {
+        let case = answer.case;
+        let mut row = DISPUTES.get(&self.store, &case)?.ok_or(DisputeRejection::UnknownCase { case })?;
+        if row.is_closed {
+            return Ok(());
+        }
+        let primaries = self.get_epoch_primaries(&row.value.bucket, answer.epoch)?;
+        primaries.check_majority(answer.signers.each_ref()).map_err(Rejection::from)?;
+        let Finding::Saved { anchor_root } = answer.finding else {
+            return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
+        };
+        let refund = match self.find_timely_anchor(&row, sender, anchor_root)? {
+            // The disputer could have known that the receipt was honored.
+            Some(anchor_time_ms) if anchor_time_ms < row.open_time_ms => Credits::ZERO,
+            Some(_) => DISPUTE_DEPOSIT - DISPUTE_FEE,
+            None if self.may_lack_anchors(&row)? => DISPUTE_DEPOSIT - DISPUTE_FEE,
+            None => {
+                row.is_saved_late = true;
+                DISPUTES.put(&mut self.store, &case, &row);
+                return Err(DisputeRejection::NoTimelyAnchor.into());
+            }
+        };
+        Ok(self.dismiss_dispute(&case, row, DismissalReason::Saved, refund)?)
+    }
+
+    /// Ends the time to answer `case`.
+    pub(in crate::state) fn uphold_dispute(&mut self, case: &Digest) -> Result<(), StoreError> {
+        let mut row = DISPUTES.get_required(&self.store, case)?;
+        if std::mem::replace(&mut row.is_closed, true) {
+            return Ok(());
+        }
+        DISPUTES.put(&mut self.store, case, &row);
+        self.release_credits(&row.disputer, DISPUTE_DEPOSIT)?;
+        let exemption = self.find_exemption(&row)?;
+        // One crash fails a whole proposal, so the owner gains nothing from filling it with entries.
+        let is_payable = exemption.is_none() && PAID_PROPOSALS.get(&self.store, &row.value.proposal)?.is_none();
+        if is_payable {
+            PAID_PROPOSALS.put(&mut self.store, &row.value.proposal, &());
+        }
+        let lapse = LapsedReceipt { start_time_ms: row.start_time_ms, is_saved_late: row.is_saved_late, exemption };
+        self.issue_verdict(Ruling {
+            case: *case,
+            provider: row.provider,
+            fault: Fault::LapsedReceipt(lapse),
+            penalty: if is_payable { Penalty::Fine(LAPSE_CREDIT) } else { Penalty::None },
+            reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, LAPSE_CREDIT)),
+            sanction: if is_payable { Sanction::Suspension } else { Sanction::None },
+            audience: Audience::Primaries(row.primaries),
+        })?;
+        Ok(())
+    }
+
+    fn dismiss_dispute(
+        &mut self,
+        case: &Digest,
+        mut row: DisputeRow,
+        reason: DismissalReason,
+        refund: Credits,
+    ) -> Result<(), StoreError> {
+        row.is_closed = true;
+        DISPUTES.put(&mut self.store, case, &row);
+        let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
+        self.append_case_record(case, record, Audience::Primaries(row.primaries));
+        self.settle_credits(DISPUTE_DEPOSIT, Some((row.disputer, refund)))
+    }
+
+    /// Returns the time of `sender`'s anchor with `root`, if that is within the deadline of the receipt of `row`.
+    fn find_timely_anchor(
+        &self,
+        row: &DisputeRow,
+        sender: &ProviderId,
+        root: Option<Digest>,
+    ) -> Result<Option<u64>, StoreError> {
+        let Some(root) = root else { return Ok(None) };
+        let Some(record_index) = self.view().find_anchor(sender, &root)? else { return Ok(None) };
+        let time_ms = get_record(&self.store, record_index)?.time_ms;
+        Ok((self.count_uptime_ms(row.start_time_ms..time_ms)? <= RECEIPT_DEADLINE_MS).then_some(time_ms))
+    }
+
+    /// Returns true if the provider has left the bucket or lost its disk, and so cannot show when it saved an entry.
+    fn may_lack_anchors(&self, row: &DisputeRow) -> Result<bool, ApplyError> {
+        let (epoch, _) = self.get_bucket_primaries(&row.value.bucket)?;
+        Ok(epoch != row.value.epoch || self.has_lost_disk_since(&row.provider, row.start_time_ms))
+    }
+
+    fn find_exemption(&self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
+        let mut peers = row.primaries.0.iter().filter(|peer| **peer != row.provider);
+        Ok(if self.count_downtime_ms(row.start_time_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
+            Some(Exemption::LedgerOutage)
+        } else if self.view().get_bucket(&row.value.bucket)?.is_some_and(|entry| entry.record.epoch != row.value.epoch)
+        {
+            Some(Exemption::Migration)
+        } else if peers.any(|peer| self.is_offline_since(peer, row.start_time_ms)) {
+            Some(Exemption::PeerOffline)
+        } else {
+            self.has_lost_disk_since(&row.provider, row.start_time_ms).then_some(Exemption::DiskLoss)
+        })
+    }
+
+    /// Returns the current epoch of `bucket` and its primaries.
+    fn get_bucket_primaries(&self, bucket: &BucketId) -> Result<(u32, Primaries), ApplyError> {
+        let record = self.view().get_bucket(bucket)?.ok_or(Rejection::UnknownBucket { bucket: *bucket })?.record;
+        Ok((record.epoch, record.primaries))
+    }
+
+    fn get_epoch_primaries(&self, bucket: &BucketId, epoch: u32) -> Result<Primaries, ApplyError> {
+        match self.get_bucket_primaries(bucket)? {
+            (current_epoch, primaries) if current_epoch == epoch => Ok(primaries),
+            _ => Err(DisputeRejection::UnknownEpoch { bucket: *bucket, epoch }.into()),
+        }
+    }
+}

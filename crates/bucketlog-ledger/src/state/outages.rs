@@ -1,0 +1,37 @@
+//! The periods in which ledger time passed and uptime did not.
+
+use std::ops::{ControlFlow, Range};
+
+use super::store::{OrderedIndex, Table, TableId};
+use super::{Clock, Ledger, Store, StoreError};
+
+/// Each outage's end and length in milliseconds, by its end.
+const OUTAGES: Table<OrderedIndex, (u64, u64)> = Table::new(TableId::Outages);
+
+impl<S: Store> Ledger<S> {
+    /// Advances the clock, and records the part of the step that is not uptime.
+    pub(super) fn advance_clock(&mut self, timestamp_ms: u64) {
+        let previous = self.summary.clock;
+        self.summary.clock.advance(timestamp_ms);
+        let Clock { time_ms, uptime_ms, .. } = self.summary.clock;
+        let length_ms = (time_ms - previous.time_ms).saturating_sub(uptime_ms - previous.uptime_ms);
+        if length_ms > 0 {
+            OUTAGES.put(&mut self.store, &time_ms.to_be_bytes(), &(time_ms, length_ms));
+        }
+    }
+
+    /// Returns how much of `period_ms`, in ledger time, was not uptime.
+    pub(super) fn count_downtime_ms(&self, period_ms: Range<u64>) -> Result<u64, StoreError> {
+        let mut downtime_ms = 0;
+        OUTAGES.scan(&self.store, &period_ms.start.to_be_bytes(), &u64::MAX.to_be_bytes(), |(end_ms, length_ms)| {
+            downtime_ms += end_ms.min(period_ms.end).saturating_sub((end_ms - length_ms).max(period_ms.start));
+            if end_ms < period_ms.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(downtime_ms)
+    }
+
+    /// Returns how much of `period_ms`, in ledger time, was uptime.
+    pub(super) fn count_uptime_ms(&self, period_ms: Range<u64>) -> Result<u64, StoreError> {
+        Ok(period_ms.end.saturating_sub(period_ms.start).saturating_sub(self.count_downtime_ms(period_ms)?))
+    }
+}

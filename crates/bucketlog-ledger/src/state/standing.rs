@@ -1,0 +1,132 @@
+//! Suspension and eviction, and the count of rounds that the ledger decides without a provider.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{ProviderId, PublicKey};
+
+use super::deadlines::Deadline;
+use super::{Ledger, Store};
+
+/// The length of a first suspension. Each further one is twice as long.
+pub const SUSPENSION_MS: u64 = 30_000;
+const MAX_DOUBLING_COUNT: u32 = 7;
+/// After this long without a suspension, the next one counts as the first.
+const SUSPENSION_MEMORY_MS: u64 = 3_600_000;
+/// Absences are counted in intervals of this much uptime.
+pub const ABSENCE_INTERVAL_MS: u64 = 5_000;
+/// A provider is absent in an interval if two operators have had this many rounds decided without it.
+pub const MIN_ABSENT_ROUND_COUNT: u32 = 20;
+/// A provider is suspended when it is absent in this many consecutive intervals. A restart takes fewer.
+pub const MIN_ABSENT_INTERVAL_COUNT: u32 = 4;
+
+/// A provider's history of faults.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Standing {
+    pub is_evicted: bool,
+    pub is_suspended: bool,
+    /// The uptime at which the latest suspension ends.
+    suspension_end_ms: u64,
+    suspension_count: u32,
+    absence: Absence,
+    /// The ledger time at which the provider last returned from being offline.
+    return_time_ms: Option<u64>,
+    /// The ledger time at which the provider last declared the loss of its disk.
+    pub disk_loss_time_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Absence {
+    interval_index: u64,
+    round_count: u32,
+    first_reporter: Option<PublicKey>,
+    has_second_reporter: bool,
+    /// The number of consecutive intervals before this one in which the provider was absent.
+    previous_interval_count: u32,
+}
+
+impl Absence {
+    fn is_absent(&self) -> bool {
+        self.round_count >= MIN_ABSENT_ROUND_COUNT && self.has_second_reporter
+    }
+}
+
+impl Standing {
+    pub fn record_return(&mut self, time_ms: u64) {
+        (self.return_time_ms, self.absence) = (Some(time_ms), Absence::default());
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Returns true if `provider` has been offline, or has lost its disk, at or after ledger time `time_ms`.
+    pub(super) fn is_offline_since(&self, provider: &ProviderId, time_ms: u64) -> bool {
+        self.providers.get(provider).is_none_or(|row| row.is_offline || row.standing.return_time_ms >= Some(time_ms))
+            || self.has_lost_disk_since(provider, time_ms)
+    }
+
+    pub(super) fn has_lost_disk_since(&self, provider: &ProviderId, time_ms: u64) -> bool {
+        self.providers.get(provider).is_some_and(|row| row.standing.disk_loss_time_ms >= Some(time_ms))
+    }
+
+    pub(super) fn evict_provider(&mut self, provider: &ProviderId) {
+        self.update_provider_row(provider, |row| row.standing.is_evicted = true);
+    }
+
+    /// Starts a suspension, or extends the current one to its full length from now.
+    pub(super) fn suspend_provider(&mut self, provider: &ProviderId) {
+        let Some(mut standing) = self.providers.get(provider).map(|row| row.standing) else { return };
+        let uptime_ms = self.summary.clock.uptime_ms;
+        let is_new = !std::mem::replace(&mut standing.is_suspended, true);
+        if is_new {
+            let is_remembered = uptime_ms < standing.suspension_end_ms + SUSPENSION_MEMORY_MS;
+            standing.suspension_count = if is_remembered { standing.suspension_count.saturating_add(1) } else { 1 };
+        }
+        standing.suspension_end_ms =
+            uptime_ms + (SUSPENSION_MS << (standing.suspension_count - 1).min(MAX_DOUBLING_COUNT));
+        if is_new {
+            self.schedule_deadline(standing.suspension_end_ms, Deadline::SuspensionEnd(*provider));
+        }
+        self.update_provider_row(provider, |row| row.standing = standing);
+    }
+
+    pub(super) fn end_suspension(&mut self, provider: &ProviderId) {
+        match self.providers.get(provider).map(|row| row.standing.suspension_end_ms) {
+            Some(end_ms) if end_ms > self.summary.clock.uptime_ms => {
+                self.schedule_deadline(end_ms, Deadline::SuspensionEnd(*provider));
+            }
+            _ => self.update_provider_row(provider, |row| row.standing.is_suspended = false),
+        }
+    }
+
+    /// Counts a round that `reporter` had the ledger decide without the support of `provider`.
+    ///
+    /// A leader that withholds its proposals cannot vote for the rounds that replace them, so it is absent from those.
+    pub(super) fn record_absence(&mut self, provider: &ProviderId, reporter: &ProviderId) {
+        let (Some(row), Some(reporter_row)) = (self.providers.get(provider), self.providers.get(reporter)) else {
+            return;
+        };
+        let interval_index = self.summary.clock.uptime_ms / ABSENCE_INTERVAL_MS;
+        let mut absence = row.standing.absence;
+        if row.is_offline || provider == reporter || (absence.interval_index == interval_index && absence.is_absent()) {
+            return;
+        }
+        if absence.interval_index != interval_index {
+            let is_consecutive = absence.is_absent() && absence.interval_index + 1 == interval_index;
+            let previous_interval_count = if is_consecutive { absence.previous_interval_count + 1 } else { 0 };
+            absence = Absence { interval_index, previous_interval_count, ..Absence::default() };
+        }
+        let operator = reporter_row.record.operator;
+        absence.round_count = absence.round_count.saturating_add(1);
+        absence.has_second_reporter |= *absence.first_reporter.get_or_insert(operator) != operator;
+        // General overload makes many providers late, and suspending all of them would leave no leaders.
+        let should_suspend = absence.is_absent()
+            && absence.previous_interval_count + 1 >= MIN_ABSENT_INTERVAL_COUNT
+            && (row.standing.is_suspended || 3 * (self.count_suspended_providers() + 1) <= self.providers.len());
+        self.update_provider_row(provider, |row| row.standing.absence = absence);
+        if should_suspend {
+            self.suspend_provider(provider);
+        }
+    }
+
+    fn count_suspended_providers(&self) -> usize {
+        self.providers.values().filter(|row| row.standing.is_suspended).count()
+    }
+}

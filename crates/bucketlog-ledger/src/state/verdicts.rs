@@ -1,0 +1,105 @@
+//! Cases, and the verdicts that close them.
+
+use std::ops::ControlFlow;
+
+use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
+use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record};
+
+use super::history::get_record;
+use super::store::{OrderedIndex, Table, TableId};
+use super::{Audience, FeedRecord, Ledger, Store, StoreError, View, split_error};
+
+/// The most verdicts in one answer.
+pub const MAX_LISTED_VERDICTS: usize = 1024;
+
+/// The history index of each case's latest record.
+const CASES: Table<Digest, u64> = Table::new(TableId::Cases);
+/// The history index of each verdict.
+const VERDICTS: Table<OrderedIndex, u64> = Table::new(TableId::Verdicts);
+
+/// A verdict before its penalty is taken.
+pub(super) struct Ruling {
+    pub case: Digest,
+    pub provider: ProviderId,
+    pub fault: Fault,
+    pub penalty: Penalty,
+    /// Who receives the penalty, and up to how much of it. The rest is burned.
+    pub reward: Option<(PublicKey, Credits)>,
+    pub sanction: Sanction,
+    pub audience: Audience,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Penalty {
+    None,
+    /// Taken from the operator's balance. The stake pays only if that balance is too low.
+    Fine(Credits),
+    /// Taken from the provider's stake, as far as it reaches.
+    Slash(Credits),
+}
+
+impl<S: Store> Ledger<S> {
+    /// Takes the penalty, closes the case with a verdict record, and applies the sanction. Returns the record's index.
+    pub(super) fn issue_verdict(&mut self, ruling: Ruling) -> Result<u64, StoreError> {
+        let Ruling { case, provider, fault, penalty, reward, sanction, audience } = ruling;
+        let amount = self.hold_penalty(&provider, penalty)?;
+        self.settle_credits(amount, reward)?;
+        let verdict = Verdict { case, provider, fault, amount, sanction };
+        let record_index = self.append_case_record(&case, Record::Verdict(Box::new(verdict)), audience);
+        VERDICTS.put(&mut self.store, &record_index.to_be_bytes(), &record_index);
+        self.update_track_record(&provider, |record| record.verdict_count += 1)?;
+        match sanction {
+            Sanction::None => {}
+            Sanction::Suspension => self.suspend_provider(&provider),
+            Sanction::Eviction => self.evict_provider(&provider),
+        }
+        Ok(record_index)
+    }
+
+    fn hold_penalty(&mut self, provider: &ProviderId, penalty: Penalty) -> Result<Credits, StoreError> {
+        match (penalty, self.get_provider_row(provider).map(|row| row.record.operator)) {
+            (Penalty::None, _) | (_, Err(_)) => Ok(Credits::ZERO),
+            (Penalty::Fine(amount), Ok(operator)) => match split_error(self.hold_credits(&operator, amount))? {
+                Ok(()) => Ok(amount),
+                Err(_) => self.slash_stake(provider, amount),
+            },
+            (Penalty::Slash(amount), _) => self.slash_stake(provider, amount),
+        }
+    }
+
+    /// Appends `record` as the latest one of `case`, and returns its index.
+    pub(super) fn append_case_record(&mut self, case: &Digest, record: Record, audience: Audience) -> u64 {
+        let record_index = self.append_record(record, audience);
+        CASES.put(&mut self.store, case, &record_index);
+        record_index
+    }
+
+    /// Pays up to `payment`'s amount out of `held_amount`, and burns the rest.
+    pub(super) fn settle_credits(
+        &mut self,
+        held_amount: Credits,
+        payment: Option<(PublicKey, Credits)>,
+    ) -> Result<(), StoreError> {
+        let Some((recipient, amount)) = payment else { return self.burn_credits(held_amount) };
+        self.release_credits(&recipient, amount.min(held_amount))?;
+        self.burn_credits(held_amount.saturating_sub(amount))
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    /// Returns the history index of the latest record of `case`.
+    pub fn find_case(&self, case: &Digest) -> Result<Option<u64>, StoreError> {
+        CASES.get(self.store, case)
+    }
+
+    /// Returns the first [`MAX_LISTED_VERDICTS`] verdicts whose history index is at least `from_index`.
+    pub fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, StoreError> {
+        let mut indexes = Vec::new();
+        VERDICTS.scan(self.store, &from_index.to_be_bytes(), &u64::MAX.to_be_bytes(), |index| {
+            indexes.push(index);
+            if indexes.len() < MAX_LISTED_VERDICTS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        indexes.retain(|index| *index < self.summary.frontier.size());
+        indexes.into_iter().map(|index| get_record(self.store, index)).collect()
+    }
+}

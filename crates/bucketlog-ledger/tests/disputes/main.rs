@@ -1,0 +1,9 @@
+//! Receipt disputes, equivocation reports and sanctions in the state machine.
+
+mod equivocation;
+#[allow(dead_code, reason = "other test programs use the rest")]
+#[path = "../fixtures/mod.rs"]
+mod fixtures;
+mod harness;
+mod receipts;
+mod suspension;

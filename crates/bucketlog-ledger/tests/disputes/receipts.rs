@@ -1,0 +1,261 @@
+//! Receipt disputes.
+
+use bucketlog_ledger::state::Ledger;
+use bucketlog_proof::dispute::*;
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::verdict::{Exemption, Sanction};
+use bucketlog_proof::{Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction};
+
+use crate::harness::{ACCUSED, Harness};
+
+#[test]
+fn unanswered_dispute_yields_a_verdict_a_credit_and_a_suspension() {
+    let mut harness = Harness::new();
+    let (owner, operator) = (harness.parties.owner.clone(), harness.parties.get_provider(ACCUSED).clone());
+    let keys = [&harness.disputer.clone(), &owner, &operator];
+    let (balances, stake) = (keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED));
+    let disputes = harness.sign_receipts(ACCUSED, &[harness.create_entry(), harness.create_entry()], harness.time_ms);
+    harness.run_ticks(RECEIPT_DEADLINE_MS);
+    disputes.iter().for_each(|dispute| harness.open_dispute(dispute).unwrap());
+    harness.run_ticks(ANSWER_TIMEOUT_MS - 500);
+    assert_eq!(harness.get_verdict(&disputes[0]), None);
+    harness.ledger = Ledger::open(harness.ledger.view().store.clone()).unwrap();
+    harness.run_ticks(1_000);
+
+    let [(first, lapse), (second, _)] = [0, 1].map(|index| harness.get_verdict(&disputes[index]).unwrap());
+    assert_eq!(
+        (first.provider, first.amount, first.sanction),
+        (operator.public_key(), LAPSE_CREDIT, Sanction::Suspension)
+    );
+    assert_eq!((lapse.is_saved_late, lapse.exemption), (false, None));
+    assert_eq!(second.amount, Credits::ZERO, "one proposal is paid for once");
+    let expected = [balances[0], balances[1] + LAPSE_CREDIT, balances[2] - LAPSE_CREDIT];
+    assert_eq!((keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED)), (expected, stake));
+    assert_eq!(harness.get_provider(ACCUSED).status, ProviderStatus::Suspended);
+    assert_eq!(harness.ledger.view().list_verdicts(0).unwrap().len(), 2);
+    harness.check_supply();
+}
+
+#[test]
+fn timely_anchor_of_any_primary_dismisses_a_dispute_and_forfeits_its_deposit() {
+    for answerer in 0..3 {
+        let mut harness = Harness::new();
+        let (entry, dispute) = harness.acknowledge_entry();
+        harness.run_ticks(RECEIPT_DEADLINE_MS);
+        let round = harness.save_entry(&entry);
+        let anchor = harness.post_anchor(answerer, &round);
+        harness.run_ticks(600_000);
+        let balance = harness.get_balance(&harness.disputer);
+        harness.open_dispute(&dispute).unwrap();
+        harness.answer_as_saved(answerer, &dispute, &round, Some(anchor)).unwrap();
+        harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
+        assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+        assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+        harness.check_supply();
+    }
+}
+
+#[test]
+fn late_anchor_does_not_dismiss_a_dispute() {
+    let mut harness = Harness::new();
+    let (entry, dispute) = harness.acknowledge_entry();
+    harness.run_ticks(RECEIPT_DEADLINE_MS + 500);
+    let round = harness.save_entry(&entry);
+    let anchor = harness.post_anchor(ACCUSED, &round);
+    harness.open_dispute(&dispute).unwrap();
+    assert!(harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).unwrap_err().contains("no anchor within"));
+    harness.run_ticks(ANSWER_TIMEOUT_MS);
+    assert!(harness.get_verdict(&dispute).unwrap().1.is_saved_late);
+}
+
+#[test]
+fn forged_answers_do_not_dismiss_a_dispute() {
+    let mut harness = Harness::new();
+    let old_policy = harness.create_policy_entry(Vec::new());
+    let old_round = harness.save_entry(&old_policy);
+    let (entry, dispute) = harness.acknowledge_entry();
+    let other_round = harness.save_entry(&harness.create_entry());
+    let other_anchor = harness.post_anchor(ACCUSED, &other_round);
+    let permissive_policy = harness.create_policy_entry(vec![harness.writer]);
+    let permissive_round = harness.save_entry(&permissive_policy);
+    let mut round = harness.save_entry(&entry);
+    let checkpoint = round.checkpoint.checkpoint;
+    harness.open_dispute(&dispute).unwrap();
+
+    assert!(harness.answer_as_saved(ACCUSED, &dispute, &other_round, Some(other_anchor.clone())).is_err());
+    assert!(harness.answer_as_saved(ACCUSED, &dispute, &round, Some(other_anchor)).is_err());
+    for signers in [[ACCUSED, ACCUSED], [ACCUSED, 3]] {
+        round.checkpoint = harness.sign_checkpoint(checkpoint, signers);
+        let anchor = harness.post_anchor(ACCUSED, &round);
+        assert!(harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).is_err());
+    }
+    for (policy, round) in [(old_policy, old_round), (permissive_policy, permissive_round)] {
+        let defense = Defense::Revoked { policy, proof: round.proof };
+        assert!(harness.answer_dispute(ACCUSED, &dispute, &round.checkpoint, defense).is_err());
+    }
+    harness.run_ticks(RECEIPT_DEADLINE_MS + ANSWER_TIMEOUT_MS);
+    assert!(harness.get_verdict(&dispute).is_some());
+}
+
+#[test]
+fn schedule_11_owner_races_a_write_against_a_revocation_and_disputes_the_loser() {
+    let mut harness = Harness::new();
+    let (_, dispute) = harness.acknowledge_entry();
+    let revocation = harness.create_policy_entry(Vec::new());
+    let round = harness.save_entry(&revocation);
+    // Restoring the writer does not restore the receipt.
+    harness.save_entry(&harness.create_policy_entry(vec![harness.writer]));
+    harness.run_ticks(RECEIPT_DEADLINE_MS);
+    let balance = harness.get_balance(&harness.disputer);
+    harness.open_dispute(&dispute).unwrap();
+    let defense = Defense::Revoked { policy: revocation, proof: round.proof };
+    harness.answer_dispute(ACCUSED, &dispute, &round.checkpoint, defense).unwrap();
+    harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Invalid));
+    assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+}
+
+#[test]
+fn early_dispute_leaves_the_whole_deadline_and_costs_the_fee() {
+    let mut harness = Harness::new();
+    let (entry, dispute) = harness.acknowledge_entry();
+    let balance = harness.get_balance(&harness.disputer);
+    harness.open_dispute(&dispute).unwrap();
+    harness.run_ticks(RECEIPT_DEADLINE_MS);
+    let round = harness.save_entry(&entry);
+    let anchor = harness.post_anchor(ACCUSED, &round);
+    harness.run_ticks(1_500);
+    harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).unwrap();
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+    assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_FEE);
+}
+
+#[test]
+fn post_dated_receipt_gains_no_time() {
+    let mut harness = Harness::new();
+    let (dispute, open_time_ms) =
+        (harness.sign_receipts(ACCUSED, &[harness.create_entry()], u64::MAX).remove(0), harness.time_ms);
+    harness.open_dispute(&dispute).unwrap();
+    harness.run_ticks(RECEIPT_DEADLINE_MS + 2_000);
+    assert_eq!(harness.get_verdict(&dispute).unwrap().1.start_time_ms, open_time_ms);
+}
+
+#[test]
+fn ledger_outage_counts_against_neither_deadline() {
+    let mut harness = Harness::new();
+    let (entry, dispute) = harness.acknowledge_entry();
+    let round = harness.save_entry(&entry);
+    harness.time_ms += 300_000;
+    harness.run_ticks(1_000);
+    let anchor = harness.post_anchor(ACCUSED, &round);
+    harness.run_ticks(RECEIPT_DEADLINE_MS);
+    harness.open_dispute(&dispute).unwrap();
+    harness.time_ms += 300_000;
+    harness.run_ticks(1_000);
+    harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).unwrap();
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+}
+
+#[test]
+fn lapse_with_an_exemption_yields_evidence_and_no_penalty() {
+    let stop_peer: fn(&mut Harness) = |harness| {
+        harness.stopped_indexes = vec![1];
+        harness.run_ticks(6_000);
+        harness.stopped_indexes.clear();
+    };
+    for (expected, inject_fault) in [
+        (Exemption::PeerOffline, stop_peer),
+        (Exemption::PeerOffline, |harness| harness.declare_disk_loss(2)),
+        (Exemption::LedgerOutage, |harness| harness.time_ms += 60_000),
+        (Exemption::DiskLoss, |harness| harness.declare_disk_loss(ACCUSED)),
+    ] {
+        let mut harness = Harness::new();
+        let (_, dispute) = harness.acknowledge_entry();
+        inject_fault(&mut harness);
+        harness.run_ticks(RECEIPT_DEADLINE_MS);
+        harness.open_dispute(&dispute).unwrap();
+        harness.run_ticks(ANSWER_TIMEOUT_MS);
+        let (verdict, lapse) = harness.get_verdict(&dispute).unwrap();
+        assert_eq!(
+            (lapse.exemption, verdict.amount, verdict.sanction),
+            (Some(expected), Credits::ZERO, Sanction::None)
+        );
+        harness.check_supply();
+    }
+}
+
+#[test]
+fn provider_that_lost_its_disk_needs_no_anchor() {
+    let mut harness = Harness::new();
+    let (entry, dispute) = harness.acknowledge_entry();
+    let round = harness.save_entry(&entry);
+    harness.run_ticks(60_000);
+    harness.declare_disk_loss(ACCUSED);
+    harness.open_dispute(&dispute).unwrap();
+    harness.answer_as_saved(ACCUSED, &dispute, &round, None).unwrap();
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+}
+
+#[test]
+fn forged_expired_and_replayed_disputes_fail_and_cost_their_sender() {
+    let mut harness = Harness::new();
+    let (_, valid) = harness.acknowledge_entry();
+    let entries = [harness.create_entry()];
+    let mut altered_time = valid.clone();
+    altered_time.receipt.proposal.time_ms -= 60_000;
+    let mut unknown_bucket = valid.clone();
+    unknown_bucket.entry.bucket = harness.parties.get_bucket_id(9);
+    let mut other_root = valid.clone();
+    other_root.receipt.proposal.entries_root = Digest([7; 32]);
+    harness.open_dispute(&valid).unwrap();
+    let sender = SigningKey::generate();
+    for (dispute, expected) in [
+        (altered_time, "invalid signature"),
+        (unknown_bucket, "bucket mismatch"),
+        (other_root, "root mismatch"),
+        (Dispute { entry: entries[0].header.clone(), ..valid.clone() }, "root mismatch"),
+        (harness.sign_receipts(3, &entries, harness.time_ms).remove(0), "is not a primary"),
+        (harness.sign_receipts(ACCUSED, &entries, harness.time_ms - DISPUTE_WINDOW_MS - 1).remove(0), "dispute window"),
+        (valid, "opened before"),
+    ] {
+        let (balance, size) = (harness.get_balance(&sender), harness.ledger.view().summary.frontier.size());
+        // Anyone can resend the transaction, which must not charge its sender again.
+        for _ in 0..2 {
+            let message = harness
+                .execute_operation(&sender, DisputeOperation::Open(vec![dispute.clone()]))
+                .remove(0)
+                .unwrap_err();
+            assert!(message.contains(expected), "{message}");
+            assert_eq!(harness.get_balance(&sender), balance - DISPUTE_FEE);
+        }
+        assert_eq!(harness.ledger.view().summary.frontier.size(), size);
+    }
+}
+
+#[test]
+fn retried_dispute_takes_one_deposit() {
+    let mut harness = Harness::new();
+    let (_, dispute) = harness.acknowledge_entry();
+    let balance = harness.get_balance(&harness.disputer);
+    (0..3).for_each(|_| harness.open_dispute(&dispute).unwrap());
+    assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+}
+
+#[test]
+fn flood_of_disputes_is_paced_and_each_takes_a_deposit() {
+    const DISPUTE_COUNT: usize = 4096;
+    let mut harness = Harness::new();
+    let entries: Vec<_> = (0..DISPUTE_COUNT).map(|_| harness.create_entry()).collect();
+    let disputes = harness.sign_receipts(ACCUSED, &entries, harness.time_ms - RECEIPT_DEADLINE_MS);
+    let balance = harness.get_balance(&harness.disputer);
+    for batch in disputes.chunks(MAX_DISPUTES_PER_TRANSACTION) {
+        let operation = Operation::Dispute(DisputeOperation::Open(batch.to_vec()));
+        harness.execute_transaction(&Transaction::sign(operation, &harness.disputer, &harness.parties.network));
+    }
+    assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT * DISPUTE_COUNT as u64);
+    harness.run_ticks(ANSWER_TIMEOUT_MS + 2_000);
+    let closed_count = disputes.iter().take_while(|dispute| harness.get_verdict(dispute).is_some()).count();
+    assert_eq!(closed_count, 2_001, "a provider has to answer 1,000 disputes a second");
+    harness.run_ticks(2_500);
+    harness.check_supply();
+}

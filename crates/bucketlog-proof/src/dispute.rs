@@ -1,0 +1,143 @@
+//! Disputes of receipts that were not checkpointed in time, and the answers to them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::hash_tagged;
+use crate::equivocation::Equivocation;
+use crate::error::check_field;
+use crate::mmr::hash_leaf;
+use crate::{
+    Canonical, Credits, Digest, Entry, EntryHeader, EntryKind, EntryProof, InclusionPath, NetworkId, Policy, Primaries,
+    Proposal, ProviderId, PublicKey, Receipt, SignatureVerifier, SignedCheckpoint, VerifyError,
+};
+
+/// How long after its time a receipt can be disputed.
+pub const DISPUTE_WINDOW_MS: u64 = 24 * 3600 * 1000;
+/// The ledger uptime that primaries have to answer a dispute.
+pub const ANSWER_TIMEOUT_MS: u64 = 10_000;
+/// The most disputes or answers in one transaction.
+pub const MAX_DISPUTES_PER_TRANSACTION: usize = 256;
+/// What the ledger holds while a dispute is open.
+pub const DISPUTE_DEPOSIT: Credits = Credits::from_millis(10);
+/// What a dispute costs that the ledger refuses, or that is opened before the entry's timely anchor.
+pub const DISPUTE_FEE: Credits = Credits::from_millis(1);
+/// What a provider pays the bucket's payer for a proposal with a lapsed receipt.
+pub const LAPSE_CREDIT: Credits = Credits::from_millis(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DisputeOperation {
+    /// Opens disputes, with a deposit from the sender for each.
+    Open(Vec<Dispute>),
+    Answer(Vec<DisputeAnswer>),
+    ReportEquivocation(Box<Equivocation>),
+}
+
+/// The claim that `receipt` for `entry` was not honored in time.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dispute {
+    pub entry: EntryHeader,
+    pub receipt: Receipt,
+}
+
+/// What a dispute is about: one entry of one proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Promise {
+    pub proposal: Proposal,
+    pub entry: EntryHeader,
+}
+
+impl Dispute {
+    pub fn to_promise(&self) -> Promise {
+        Promise { proposal: self.receipt.proposal, entry: self.entry.clone() }
+    }
+}
+
+impl Promise {
+    /// Returns the ID of the ledger's case.
+    pub fn id(&self) -> Digest {
+        hash_tagged("bucketlog/dispute/1", &(self.proposal.digest(), self.entry.id()))
+    }
+}
+
+/// A dispute's state, unless it ends in a [`crate::verdict::Verdict`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum DisputeRecord {
+    Opened(Box<Promise>),
+    Dismissed { case: Digest, reason: DismissalReason },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DismissalReason {
+    /// The entry is in the log.
+    Saved,
+    /// The owner made the entry invalid before it was saved.
+    Invalid,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DisputeAnswer {
+    pub promise: Promise,
+    pub checkpoint: SignedCheckpoint,
+    pub defense: Defense,
+}
+
+/// What an answer's checkpoint shows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Defense {
+    /// The checkpoint contains the entry. `anchor` is its path in an anchor of the transaction's sender.
+    Saved { proof: EntryProof, anchor: Option<InclusionPath> },
+    /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer.
+    Revoked { policy: Entry, proof: EntryProof },
+}
+
+/// What a valid [`DisputeAnswer`] proves, provided that its checkpoint's signers are primaries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    /// The entry is saved. An anchor with `anchor_root`, if the ledger has one, shows when.
+    Saved {
+        anchor_root: Option<Digest>,
+    },
+    Invalid,
+}
+
+impl DisputeAnswer {
+    pub fn list_signers(&self) -> [ProviderId; 2] {
+        self.checkpoint.signatures.each_ref().map(|signature| signature.signer)
+    }
+
+    /// Checks the proofs and signatures. The caller checks that the signers are primaries of the checkpoint's epoch.
+    pub fn verify(&self, network: &NetworkId, verifier: &impl SignatureVerifier) -> Result<Finding, VerifyError> {
+        let Promise { proposal, entry } = &self.promise;
+        let [first, second] = self.list_signers();
+        let signers = Primaries([first, second, second]);
+        let verified = self.checkpoint.clone().verify(network, &entry.bucket, &signers, verifier)?;
+        match &self.defense {
+            Defense::Saved { proof, anchor } => {
+                proof.verify(entry, &verified)?;
+                let leaf = hash_leaf(&self.checkpoint.digest().0);
+                Ok(Finding::Saved { anchor_root: anchor.as_ref().map(|path| path.compute_root(leaf)).transpose()? })
+            }
+            Defense::Revoked { policy, proof } => {
+                let checkpoint = verified.checkpoint();
+                proof.verify(&policy.header, &verified)?;
+                // A policy is the last entry of its round, so this shows that it was in force at the checkpoint.
+                check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
+                check_field("lowest round", proposal.round, checkpoint.round.min(proposal.round))?;
+                policy.verify_blob()?;
+                check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Invalid)
+            }
+        }
+    }
+}
+
+/// Returns true if `policy` is a policy entry of a log under which the writer of `entry` may not append it.
+pub fn is_revoked_by(entry: &EntryHeader, policy: &Entry) -> bool {
+    // A log contains policy entries by its owner only.
+    let owner: &PublicKey = &policy.header.writer;
+    policy.header.kind == EntryKind::Policy
+        && Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_write(owner, &entry.writer))
+}

@@ -1,0 +1,202 @@
+//! The proof that a provider broke a promise.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{FileFormat, ReceiptFile, format_json, format_time, to_malformed};
+use crate::dispute::Promise;
+use crate::equivocation::Equivocation;
+use crate::error::check_field;
+use crate::limits::RECEIPT_DEADLINE_MS;
+use crate::verdict::{Exemption, Fault, Sanction, Verdict};
+use crate::{
+    BucketId, Credits, DirectVerifier, EntryHeader, Genesis, NetworkId, ProviderId, Receipt, Record, RecordProof,
+    VerifyError,
+};
+
+/// Proves that a provider broke a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EvidenceFile {
+    pub format: FileFormat,
+    pub network: NetworkId,
+    pub evidence: Evidence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    LapsedReceipt(Box<LapsedReceiptEvidence>),
+    Equivocation(Box<EquivocationEvidence>),
+}
+
+/// A receipt, and the ledger's verdict on its dispute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LapsedReceiptEvidence {
+    pub entry: EntryHeader,
+    pub receipt: Receipt,
+    /// The ledger's record of the bucket's primaries in the proposal's epoch.
+    pub bucket_record: RecordProof,
+    pub verdict: RecordProof,
+}
+
+/// Two conflicting signatures. They need no verdict, which only shows the consequence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EquivocationEvidence {
+    pub statements: Equivocation,
+    pub verdict: Option<RecordProof>,
+}
+
+/// What a valid [`EvidenceFile`] proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct EvidenceSummary {
+    /// The name of the [`Evidence`] variant in the file.
+    pub kind: &'static str,
+    /// The provider at fault.
+    pub provider: ProviderId,
+    pub bucket: BucketId,
+    pub verdict: Option<Verdict>,
+    /// Sentences that state what the provider promised and what happened.
+    pub description: Vec<String>,
+}
+
+impl EvidenceFile {
+    /// Assembles a file without verifying it.
+    pub fn new(network: NetworkId, evidence: Evidence) -> Self {
+        Self { format: FileFormat::Evidence, network, evidence }
+    }
+
+    /// Returns indented JSON that ends with a newline.
+    pub fn to_json(&self) -> String {
+        format_json(self)
+    }
+
+    pub fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
+        check_field("format", FileFormat::Evidence, self.format)?;
+        check_field("network", genesis.network_id(), self.network)?;
+        match &self.evidence {
+            Evidence::LapsedReceipt(evidence) => evidence.verify(genesis),
+            Evidence::Equivocation(evidence) => evidence.verify(genesis),
+        }
+    }
+}
+
+impl LapsedReceiptEvidence {
+    fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
+        let Self { entry, receipt, bucket_record, .. } = self.clone();
+        let case = Promise { proposal: receipt.proposal, entry: entry.clone() }.id();
+        let summary = ReceiptFile::new(genesis.network_id(), entry, receipt, bucket_record).verify(genesis)?;
+        let (provider, bucket) = (summary.provider, summary.bucket);
+        let verdict = verify_verdict(&self.verdict, genesis, &provider)?;
+        check_field("case of verdict", case, verdict.case)?;
+        let Fault::LapsedReceipt(lapse) = &verdict.fault else {
+            return Err(to_malformed("verdict is not about a lapsed receipt"));
+        };
+        let deadline_s = RECEIPT_DEADLINE_MS / 1000;
+        let mut description = vec![
+            format!("Provider {provider} did not honor a receipt in time."),
+            format!(
+                "It promised to save entry {:.12} ({} bytes) in bucket {bucket} within {deadline_s} s of {}.",
+                summary.entry_id,
+                summary.blob_length,
+                format_time(lapse.start_time_ms),
+            ),
+            format!(
+                "The receipt was disputed. By {}, {}.",
+                format_time(self.verdict.time_ms),
+                match lapse.is_saved_late {
+                    true => "the entry was shown to be saved, but not before the deadline",
+                    false => "nobody had shown the ledger that the entry was saved, or that it was invalid",
+                },
+            ),
+        ];
+        description.extend(lapse.exemption.map(|exemption| {
+            let event = match exemption {
+                Exemption::LedgerOutage => "The ledger was down",
+                Exemption::Migration => "The bucket was migrated",
+                Exemption::PeerOffline => "Another primary of the bucket was offline",
+                Exemption::DiskLoss => "The provider declared the loss of its disk",
+            };
+            format!("{event} in that period, so the provider may have had no way to save the entry or to answer.")
+        }));
+        description.push(describe_consequence(verdict));
+        Ok(EvidenceSummary { kind: "lapsed_receipt", provider, bucket, verdict: Some(verdict.clone()), description })
+    }
+}
+
+impl EquivocationEvidence {
+    fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
+        let statements = &self.statements;
+        statements.verify(&genesis.network_id(), &DirectVerifier)?;
+        let (provider, bucket) = (statements.provider(), statements.bucket());
+        let mut description =
+            vec![format!("Provider {provider} signed two conflicting statements for bucket {bucket}.")];
+        description.push(match statements {
+            Equivocation::Votes(votes) => {
+                let [first, second] = &votes.values;
+                format!(
+                    "A primary promises one vote per round. In round {} it voted for proposals {:.12} and {:.12}.",
+                    first.round, first.proposal, second.proposal,
+                )
+            }
+            Equivocation::Checkpoints(pair) => {
+                let [first, second] = pair
+                    .checkpoints
+                    .map(|item| format!("{:.12} (round {}, size {})", item.root, item.round, item.size));
+                format!(
+                    "A primary promises one history. It co-signed roots {first} and {second}, which exclude each other."
+                )
+            }
+        });
+        if statements.spans_restart() {
+            description
+                .push("It restarted between the votes, so an undeclared disk rollback could explain them.".into());
+        }
+        let verdict = self.verdict.as_ref().map(|proof| verify_verdict(proof, genesis, &provider)).transpose()?;
+        if let Some(verdict) = verdict {
+            if !matches!(&verdict.fault, Fault::Equivocation(judged) if **judged == *statements) {
+                return Err(to_malformed("verdict is not about these statements"));
+            }
+            description.push(describe_consequence(verdict));
+        }
+        Ok(EvidenceSummary { kind: "equivocation", provider, bucket, verdict: verdict.cloned(), description })
+    }
+}
+
+impl fmt::Display for EvidenceSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.description.join("\n"))
+    }
+}
+
+/// Checks that `proof` is a verdict of the ledger of `genesis` against `provider`, and returns it.
+pub(super) fn verify_verdict<'a>(
+    proof: &'a RecordProof,
+    genesis: &Genesis,
+    provider: &ProviderId,
+) -> Result<&'a Verdict, VerifyError> {
+    let Record::Verdict(verdict) = proof.verify(genesis, &DirectVerifier)? else {
+        return Err(to_malformed("verdict does not contain a verdict record"));
+    };
+    check_field("provider of verdict", provider, &verdict.provider)?;
+    Ok(verdict)
+}
+
+/// Returns a sentence that states what `verdict` cost the provider.
+pub(super) fn describe_consequence(verdict: &Verdict) -> String {
+    let sanction = match verdict.sanction {
+        Sanction::None => "",
+        Sanction::Suspension => ", and suspended it from leading",
+        Sanction::Eviction => ", and evicted it",
+    };
+    match (verdict.amount, &verdict.fault) {
+        (Credits::ZERO, _) => format!("The ledger charged the provider nothing{sanction}."),
+        (amount, Fault::LapsedReceipt(_)) => {
+            format!("The ledger made it pay the bucket's payer {amount} credits{sanction}.")
+        }
+        (amount, _) => format!("The ledger slashed {amount} credits of its stake{sanction}."),
+    }
+}

@@ -1,0 +1,63 @@
+//! The ledger's findings against providers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::equivocation::Equivocation;
+use crate::{Credits, Digest, ProviderId};
+
+/// The ledger's finding that a provider broke a promise, and what that cost the provider.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Verdict {
+    /// The ID of the dispute, challenge or report that this verdict closes.
+    pub case: Digest,
+    pub provider: ProviderId,
+    pub fault: Fault,
+    /// The credits that the provider paid.
+    pub amount: Credits,
+    pub sanction: Sanction,
+}
+
+/// The encoding is part of the ledger's history, so variants are only ever appended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    LapsedReceipt(LapsedReceipt),
+    Equivocation(Box<Equivocation>),
+}
+
+/// Nobody answered a dispute with a checkpoint that was anchored in time, or with proof that the entry was invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LapsedReceipt {
+    /// The ledger time from which the receipt's deadline was counted.
+    pub start_time_ms: u64,
+    /// True if an answer showed the entry in the log, but with no anchor before the deadline.
+    pub is_saved_late: bool,
+    /// Why the lapse carries no penalty, if it carries none.
+    pub exemption: Option<Exemption>,
+}
+
+/// An event that can make an honest, reachable provider miss a receipt's deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exemption {
+    LedgerOutage,
+    /// The receipt's epoch was sealed.
+    Migration,
+    /// Another primary of the bucket was offline.
+    PeerOffline,
+    /// The provider declared the loss of its disk.
+    DiskLoss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sanction {
+    None,
+    /// The provider does not lead for a time.
+    Suspension,
+    /// The provider is permanently removed, and its buckets are repaired.
+    Eviction,
+}
