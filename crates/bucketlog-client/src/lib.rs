@@ -32,6 +32,7 @@ mod archive;
 mod bucket;
 mod client;
 mod config;
+mod delete;
 mod error;
 mod failure;
 mod open;

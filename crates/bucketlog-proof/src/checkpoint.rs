@@ -21,6 +21,8 @@ pub struct Checkpoint {
     pub size: u64,
     /// The total length of all blobs.
     pub byte_count: u64,
+    /// The total length of the [`crate::EntryKind::Blob`] entries that are not deleted. The quota limits it.
+    pub live_byte_count: u64,
     pub root: Digest,
     /// True if no later round belongs to this epoch.
     pub is_sealed: bool,
@@ -33,7 +35,16 @@ impl Canonical for Checkpoint {
 impl Checkpoint {
     /// Returns the checkpoint of a new bucket, which needs no signatures.
     pub fn initial(bucket: BucketId) -> Self {
-        Self { bucket, epoch: 0, round: 0, size: 0, byte_count: 0, root: get_empty_root(), is_sealed: false }
+        Self {
+            bucket,
+            epoch: 0,
+            round: 0,
+            size: 0,
+            byte_count: 0,
+            live_byte_count: 0,
+            root: get_empty_root(),
+            is_sealed: false,
+        }
     }
 }
 

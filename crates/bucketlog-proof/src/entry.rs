@@ -20,6 +20,8 @@ pub enum EntryKind {
     Blob,
     /// The blob is an encoded [`crate::Policy`], which applies from the next entry. Only the owner writes it.
     Policy,
+    /// The blob is an encoded [`crate::Deletion`], which releases the blobs of earlier entries.
+    Delete,
 }
 
 /// Describes one write. It names no epoch, leader or position, so it can be retried at any primary.
@@ -49,6 +51,7 @@ impl EntryHeader {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub header: EntryHeader,
+    /// Empty in a deleted entry.
     pub blob: Bytes,
 }
 

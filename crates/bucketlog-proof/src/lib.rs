@@ -2,6 +2,7 @@
 
 pub mod checkpoint;
 pub mod credits;
+pub mod deletion;
 pub mod dispute;
 pub mod encoding;
 pub mod entry;
@@ -25,6 +26,7 @@ pub mod verdict;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
 pub use credits::Credits;
+pub use deletion::{Deletion, DeletionProof, VerifiedDeletion};
 pub use encoding::{Canonical, decode, encode};
 pub use entry::{Entry, EntryHeader, EntryKind, Leaf, SignedEntry, WriterSignature};
 pub use error::VerifyError;

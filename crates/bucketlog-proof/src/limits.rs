@@ -6,6 +6,14 @@ pub const MAX_BLOB_BYTES: usize = (1 << 20) + 1024;
 pub const MAX_ROUND_ENTRIES: usize = 4096;
 /// The most blob bytes in one round.
 pub const MAX_ROUND_BYTES: usize = 8 << 20;
+/// The most ranges in one delete entry.
+pub const MAX_DELETION_RANGES: usize = 128;
+/// The most sequence numbers that one delete entry covers.
+pub const MAX_DELETION_SEQUENCES: usize = 4096;
+/// The most sequence numbers that the delete entries of one round cover.
+pub const MAX_ROUND_DELETION_SEQUENCES: usize = 2 * MAX_DELETION_SEQUENCES;
+/// The most deletion proofs in one range of a log.
+pub const MAX_RANGE_DELETIONS: usize = 256;
 /// The most keys in one bucket's policy.
 pub const MAX_POLICY_KEYS: usize = 256;
 /// The most entries that one writer signature covers.

@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{check_field, check_limit};
-use crate::{BucketId, Digest, Entry, EntryHeader, Frontier, Leaf, NodeId, VerifiedCheckpoint, VerifyError};
+use crate::limits::MAX_RANGE_DELETIONS;
+use crate::{
+    BucketId, Deletion, DeletionProof, Digest, Entry, EntryHeader, EntryKind, Frontier, Leaf, NodeId,
+    VerifiedCheckpoint, VerifyError,
+};
 
 /// The end of a log or of one of its prefixes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -33,13 +37,18 @@ impl LogPosition {
 pub struct LogRange {
     /// The position before the first entry.
     pub start: LogPosition,
+    /// A deleted entry has its header and an empty blob.
     pub entries: Vec<Entry>,
+    /// The delete entries that release the deleted ones.
+    pub deletions: Vec<DeletionProof>,
     /// The consistency proof from the position after the last entry to the checkpoint.
     pub path: Vec<Digest>,
 }
 
 impl LogRange {
-    /// Checks that `entries`, blobs included, are the log's entries from `first_sequence` on.
+    /// Checks that `entries`, blobs included, are the log's entries from `first_sequence` on, and that the
+    /// checkpoint contains a delete entry for each blob that is left out.
+    ///
     /// Returns the position after them. Only a range that starts at the end of the log may be empty.
     pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
         check_field("first sequence", first_sequence, self.start.frontier.size())?;
@@ -53,13 +62,37 @@ impl LogRange {
         }
         let bucket = checkpoint.checkpoint().bucket;
         let mut end = self.start.clone();
-        for entry in &self.entries {
+        check_limit("deletion count", self.deletions.len(), MAX_RANGE_DELETIONS)?;
+        self.deletions.iter().try_for_each(|deletion| deletion.verify(checkpoint).map(drop))?;
+        for (entry, deleted_by) in self.entries.iter().zip(self.list_deleting_sequences()) {
             check_field("bucket", &bucket, &entry.header.bucket)?;
-            entry.verify_blob()?;
+            match deleted_by {
+                Some(_) => check_field("blob length of a deleted entry", 0, entry.blob.len())?,
+                None => entry.verify_blob()?,
+            }
             end.append_entry(bucket, entry.header.id(), entry.header.blob_length, |_, _| ());
         }
         checkpoint.verify_extension(end.frontier.size(), &end.frontier.root(), &self.path)?;
         Ok(end)
+    }
+
+    /// Returns, for each entry, the lowest sequence number among the `deletions` that release it. The result is
+    /// authentic only if [`Self::verify`] succeeds.
+    pub fn list_deleting_sequences(&self) -> Vec<Option<u64>> {
+        let first_sequence = self.start.frontier.size();
+        let end_sequence = first_sequence.saturating_add(self.entries.len() as u64);
+        let mut sequences = vec![None; self.entries.len()];
+        for DeletionProof { entry, proof } in &self.deletions {
+            let deletion = Deletion::from_entry(entry).unwrap_or_default();
+            let ranges = deletion.list_ranges_below(proof.sequence.min(end_sequence));
+            for sequence in ranges.flat_map(|range| range.start.max(first_sequence)..range.end) {
+                let index = (sequence - first_sequence) as usize;
+                if self.entries[index].header.kind == EntryKind::Blob {
+                    sequences[index] = Some(proof.sequence.min(sequences[index].unwrap_or(u64::MAX)));
+                }
+            }
+        }
+        sequences
     }
 }
 

@@ -1,9 +1,15 @@
 //! Requests that a provider answers, and the reads that answer them.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
-use bucketlog_proof::{BucketId, EntryHeader, EntryProof, Frontier, LogPosition, LogRange, Receipt, SignedCheckpoint};
+use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::limits::MAX_RANGE_DELETIONS;
+use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
+use bucketlog_proof::{
+    BucketId, DeletionProof, Entry, EntryHeader, EntryProof, Frontier, LogPosition, LogRange, Receipt, SignedCheckpoint,
+};
+
+use crate::storage::StoredEntry;
 use crate::{LogReader, StorageError};
 
 /// The most blob bytes in one range, apart from its last entry.
@@ -52,7 +58,8 @@ pub struct FetchRequest {
 pub struct FetchResponse {
     /// `None` before the bucket's first round.
     pub checkpoint: Option<SignedCheckpoint>,
-    /// `None` if the checkpoint has no entry at `first_sequence`.
+    /// `None` if the checkpoint has no entry at `first_sequence`, or if the provider is catching up and cannot yet
+    /// prove that entry's deletion.
     pub range: Option<LogRange>,
 }
 
@@ -63,18 +70,35 @@ pub fn read_range(
     first_sequence: u64,
     max_count: u64,
 ) -> Result<FetchResponse, StorageError> {
-    let checkpoint = reader.get_checkpoint(bucket)?;
-    let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
-    let end = first_sequence.saturating_add(max_count.min(MAX_RANGE_ENTRIES)).min(size);
+    let get_size = |signed: &Option<SignedCheckpoint>| signed.as_ref().map_or(0, |signed| signed.checkpoint.size);
+    let mut checkpoint = reader.get_checkpoint(bucket)?;
+    let end = first_sequence.saturating_add(max_count.min(MAX_RANGE_ENTRIES)).min(get_size(&checkpoint));
     if first_sequence >= end {
         return Ok(FetchResponse { checkpoint, range: None });
     }
-    let stored = reader.read_entries(bucket, first_sequence..end, MAX_RANGE_BYTES)?;
+    let mut stored = reader.read_entries(bucket, first_sequence..end, MAX_RANGE_BYTES)?;
+    // A delete entry may have been committed since the checkpoint was read.
+    if stored.iter().any(|stored| stored.deleted_by >= Some(get_size(&checkpoint))) {
+        checkpoint = reader.get_checkpoint(bucket)?;
+    }
+    let size = get_size(&checkpoint);
+    let mut deleting_sequences = BTreeSet::new();
+    let is_provable = |stored: &&StoredEntry| {
+        let Some(sequence) = stored.deleted_by else { return true };
+        let has_space = deleting_sequences.len() < MAX_RANGE_DELETIONS;
+        deleting_sequences.contains(&sequence) || (sequence < size && has_space && deleting_sequences.insert(sequence))
+    };
+    stored.truncate(stored.iter().take_while(is_provable).count());
+    if stored.is_empty() || end > size {
+        return Ok(FetchResponse { checkpoint, range: None });
+    }
+    let prove = |sequence| prove_deletion(reader, bucket, sequence, size);
+    let deletions = deleting_sequences.into_iter().map(prove).collect::<Result<_, _>>()?;
     let get_node = |node| reader.get_node(bucket, node);
     let start = LogPosition { frontier: Frontier::load(first_sequence, get_node)?, byte_count: stored[0].byte_offset };
     let path = prove_consistency(first_sequence + stored.len() as u64, size, get_node)?;
     let entries = stored.into_iter().map(|stored| stored.entry).collect();
-    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, path }) })
+    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, deletions, path }) })
 }
 
 /// Returns the header of entry `sequence` and its proof in the log of `size` entries. Requires `sequence < size`.
@@ -84,7 +108,26 @@ pub fn prove_entry(
     sequence: u64,
     size: u64,
 ) -> Result<(EntryHeader, EntryProof), StorageError> {
+    read_with_proof(reader, bucket, sequence, size).map(|(entry, proof)| (entry.header, proof))
+}
+
+/// Proves the delete entry at `sequence` in the log of `size` entries. Requires `sequence < size`.
+pub fn prove_deletion(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+) -> Result<DeletionProof, StorageError> {
+    read_with_proof(reader, bucket, sequence, size).map(|(entry, proof)| DeletionProof { entry, proof })
+}
+
+fn read_with_proof(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+) -> Result<(Entry, EntryProof), StorageError> {
     let stored = reader.read_entries(bucket, sequence..sequence + 1, 0)?.swap_remove(0);
     let path = prove_inclusion(sequence, size, |node| reader.get_node(bucket, node))?;
-    Ok((stored.entry.header, EntryProof { sequence, byte_offset: stored.byte_offset, path }))
+    Ok((stored.entry, EntryProof { sequence, byte_offset: stored.byte_offset, path }))
 }

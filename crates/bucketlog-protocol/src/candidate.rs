@@ -110,7 +110,7 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    /// Creates a candidate without support that extends the log at `start`.
+    /// Creates a candidate without support that extends the log at `start`, and leaves `live_byte_count` bytes.
     pub fn new(
         proposal: Proposal,
         proposer_index: usize,
@@ -118,6 +118,7 @@ impl Candidate {
         list: EntryList,
         staged: StagedId,
         start: &LogPosition,
+        live_byte_count: u64,
     ) -> Self {
         let end = list.extend_log(proposal.bucket, start, |_, _| ());
         let checkpoint = Checkpoint {
@@ -126,6 +127,7 @@ impl Candidate {
             round: proposal.round,
             size: end.frontier.size(),
             byte_count: end.byte_count,
+            live_byte_count,
             root: end.frontier.root(),
             is_sealed: proposal.is_seal(),
         };

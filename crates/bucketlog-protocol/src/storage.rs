@@ -110,14 +110,29 @@ pub struct StagedId {
     pub length: u32,
 }
 
-/// Entries that extend a log.
+/// Entries that extend a log. The storage releases the blobs that the delete entries among them cover.
 #[derive(Clone, Copy, Debug)]
 pub enum NewEntries<'a> {
     None,
     /// Exactly the entries of an earlier `stage_entries` call, so their blobs are not written again.
     Staged(StagedId, &'a [SignedEntry]),
     /// Entries that were copied from a peer.
-    Copied(&'a [Entry]),
+    Copied {
+        entries: &'a [Entry],
+        /// For each entry, the verified delete entry that has released its blob. The log may not have reached it.
+        deleted_by: &'a [Option<u64>],
+    },
+}
+
+impl<'a> NewEntries<'a> {
+    pub fn iter(self) -> impl Iterator<Item = &'a Entry> {
+        let (staged, copied): (&[SignedEntry], &[Entry]) = match self {
+            Self::None => (&[], &[]),
+            Self::Staged(_, entries) => (entries, &[]),
+            Self::Copied { entries, .. } => (&[], entries),
+        };
+        staged.iter().map(|signed| &signed.entry).chain(copied)
+    }
 }
 
 /// One atomic change to a bucket. The first update of a bucket has `is_info_changed` set, and creates it.
@@ -142,6 +157,8 @@ pub struct BucketUpdate<'a> {
 pub struct StoredEntry {
     pub byte_offset: u64,
     pub entry: Entry,
+    /// The sequence number of a delete entry that has released the blob, which is then empty.
+    pub deleted_by: Option<u64>,
 }
 
 /// Reads. Once a checkpoint is visible to a thread, so are all entries and nodes below its size.
@@ -165,6 +182,9 @@ pub trait LogReader {
         sequences: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError>;
+
+    /// Returns the total length of the blob entries at `sequences` that are not deleted. They lie within the log.
+    fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError>;
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError>;
 }

@@ -20,6 +20,9 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 #[serde(deny_unknown_fields)]
 pub struct ProviderConfig {
     pub data_directory: PathBuf,
+    /// Existing directories on further disks, over which the journal is spread.
+    #[serde(default)]
+    pub extra_data_directories: Vec<PathBuf>,
     /// The gRPC address for clients and peers.
     pub listen_address: SocketAddr,
     /// The `host:port` under which the ledger lists `listen_address`.
@@ -40,7 +43,7 @@ pub struct ProviderConfig {
     pub cached_bucket_count: Option<usize>,
     /// The size of the index's block cache.
     pub cache_bytes: Option<u64>,
-    /// New writes are refused while the file system has less free space than this.
+    /// New writes are refused while every disk has less free space than this.
     pub min_free_bytes: Option<u64>,
 }
 
@@ -54,6 +57,7 @@ impl ProviderConfig {
     ) -> Self {
         Self {
             data_directory,
+            extra_data_directories: Vec::new(),
             listen_address,
             advertised_address: listen_address.to_string(),
             http_address,
@@ -93,6 +97,7 @@ impl ProviderConfig {
     pub(crate) fn to_store_config(&self, network: NetworkId, provider: ProviderId) -> StoreConfig {
         let defaults = StoreConfig::new(&self.data_directory, network, provider);
         StoreConfig {
+            extra_directories: self.extra_data_directories.clone(),
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
             min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
             ..defaults

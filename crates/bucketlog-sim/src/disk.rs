@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Digest, Entry, LogPosition, NodeId, ProviderId, ProviderRecord, SignedCheckpoint, SignedEntry,
+    BucketId, Checkpoint, Deletion, Digest, Entry, EntryKind, LogPosition, NodeId, ProviderId, ProviderRecord,
+    SignedCheckpoint, SignedEntry,
 };
 use bucketlog_protocol::storage::{
     BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry,
@@ -52,7 +53,8 @@ pub enum JournalRecord {
 #[derive(Debug)]
 pub struct Update {
     info: BucketInfo,
-    entries: Vec<Entry>,
+    /// Each with the sequence number of the delete entry that has released its blob.
+    entries: Vec<(Entry, Option<u64>)>,
     checkpoint: Option<SignedCheckpoint>,
     pending: Option<Pending>,
 }
@@ -104,10 +106,18 @@ impl Image {
             nodes: BTreeMap::new(),
         });
         let state = &mut stored.state;
-        for entry in &update.entries {
+        for (entry, deleted_by) in &update.entries {
             let entry_id = entry.header.id();
             stored.sequences.insert(entry_id, stored.entries.len() as u64);
-            stored.entries.push(StoredEntry { byte_offset: state.end.byte_count, entry: entry.clone() });
+            let (sequence, byte_offset) = (stored.entries.len() as u64, state.end.byte_count);
+            for range in Deletion::from_entry(entry).unwrap_or_default().list_ranges_below(sequence) {
+                let covered = stored.entries[range.start as usize..range.end as usize].iter_mut();
+                for released in covered.filter(|stored| stored.entry.header.kind == EntryKind::Blob) {
+                    released.deleted_by = Some(released.deleted_by.unwrap_or(sequence).min(sequence));
+                    released.entry.blob.clear();
+                }
+            }
+            stored.entries.push(StoredEntry { byte_offset, entry: entry.clone(), deleted_by: *deleted_by });
             state.end.append_entry(bucket, entry_id, entry.header.blob_length, |node, hash| {
                 stored.nodes.insert(node, hash);
             });
@@ -211,6 +221,16 @@ impl LogReader for SharedDisk {
         Ok(entries.filter(|entries| !entries.is_empty()).expect("storage contract: the range lies within the log"))
     }
 
+    fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError> {
+        let count_bytes = |stored: &StoredBucket| {
+            let entries = sequences.map(|sequence| &stored.entries[sequence as usize].entry);
+            Some(
+                entries.filter(|entry| entry.header.kind == EntryKind::Blob).map(|entry| entry.blob.len() as u64).sum(),
+            )
+        };
+        Ok(self.read_bucket(bucket, count_bytes).expect("storage contract: the bucket exists"))
+    }
+
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         let disk = self.0.borrow();
         Ok(disk.current.staged.get(&staged.position).expect("storage contract: the staged ID is valid").to_vec())
@@ -234,10 +254,10 @@ impl Storage for SharedDisk {
         }
         let entries = match update.entries {
             NewEntries::None => Vec::new(),
-            NewEntries::Copied(entries) => entries.to_vec(),
+            NewEntries::Copied { entries, deleted_by } => entries.iter().cloned().zip(deleted_by.to_vec()).collect(),
             NewEntries::Staged(staged, entries) => {
                 assert!(self.read_staged(staged)? == entries, "storage contract: the entries differ from {staged:?}");
-                entries.iter().map(|signed| signed.entry.clone()).collect()
+                entries.iter().map(|signed| (signed.entry.clone(), None)).collect()
             }
         };
         let (checkpoint, pending) = (update.checkpoint.cloned(), update.pending.cloned());

@@ -11,16 +11,22 @@ use crate::{DiskLayer, FileLayer};
 pub struct StoreConfig {
     /// Created if it does not exist.
     pub directory: PathBuf,
+    /// Existing directories on other disks. Each new segment goes to the disk with the most free space.
+    pub extra_directories: Vec<PathBuf>,
     pub network: NetworkId,
     pub provider: ProviderId,
     /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
     pub cache_bytes: u64,
-    /// `has_capacity` is false while the file system has less free space than this.
+    /// `has_capacity` is false while every disk has less free space than this.
     pub min_free_bytes: u64,
     /// `has_capacity` is false while more journal bytes than this wait for a sync.
     pub max_unsynced_bytes: u64,
-    /// The size at which the journal starts a new segment file.
+    /// The size at which the journal starts a new segment file at the latest. At most 2 GiB.
     pub segment_bytes: u64,
+    /// The journal is compacted once a third of it is garbage, if deleted blobs and logs take this many bytes...
+    pub min_deleted_bytes: u64,
+    /// ...or if all garbage, which includes superseded votes and padding, takes this many.
+    pub min_garbage_bytes: u64,
     /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
     pub zero_fill_bytes: u64,
     /// The index is flushed when its unflushed rows reach this size.
@@ -36,12 +42,15 @@ impl StoreConfig {
     pub fn new(directory: impl Into<PathBuf>, network: NetworkId, provider: ProviderId) -> Self {
         Self {
             directory: directory.into(),
+            extra_directories: Vec::new(),
             network,
             provider,
             cache_bytes: 64 << 20,
             min_free_bytes: 1 << 30,
             max_unsynced_bytes: 64 << 20,
             segment_bytes: 1 << 30,
+            min_deleted_bytes: 1 << 20,
+            min_garbage_bytes: 1 << 30,
             zero_fill_bytes: 1 << 20,
             memtable_bytes: 16 << 20,
             replay_bytes: 192 << 20,

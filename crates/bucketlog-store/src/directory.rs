@@ -22,6 +22,8 @@ pub enum OpenError {
     Locked { directory: PathBuf },
     #[error("data directory {directory:?} has {field} {actual}, but this provider has {field} {expected}")]
     IdentityMismatch { directory: PathBuf, field: &'static str, expected: String, actual: String },
+    #[error("extra data directory {directory:?} {reason}")]
+    ExtraDirectory { directory: PathBuf, reason: &'static str },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -194,13 +196,13 @@ pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Creates `path` and its missing ancestors durably.
-fn create_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directory(parent)?;
     fs::create_dir_all(path)?;
     sync_directory(parent)
 }
 
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

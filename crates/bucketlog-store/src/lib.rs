@@ -3,8 +3,11 @@
 //! [`Store`] implements [`bucketlog_protocol::Storage`]. `docs/storage.md` describes the layout and the recovery rules.
 
 mod anchor;
+mod compaction;
 mod config;
+mod deleted_logs;
 mod directory;
+mod disks;
 mod index;
 mod journal;
 mod maintenance;
@@ -13,9 +16,12 @@ mod range_reader;
 mod reader;
 mod record;
 mod recovery;
+mod scrub;
 mod state;
 mod store;
 mod stripe;
+mod update;
+mod usage;
 mod writer;
 
 pub use anchor::{Anchor, AnchorProof};
@@ -23,4 +29,5 @@ pub use config::StoreConfig;
 pub use directory::OpenError;
 pub use journal::file::{DiskLayer, FileLayer, SegmentFile};
 pub use reader::StoredCheckpoint;
+pub use scrub::{ScrubCursor, ScrubStep};
 pub use store::{Store, StoreStatistics};

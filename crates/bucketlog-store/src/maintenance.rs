@@ -12,7 +12,7 @@ use crate::progress::is_disk_full;
 use crate::state::SnapshotId;
 use crate::store::Shared;
 
-const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// `has_capacity` is false while the memtable exceeds its flush threshold by this factor.
 const MAX_MEMTABLE_FACTOR: usize = 3;
 
@@ -41,7 +41,7 @@ impl Signal {
     }
 
     /// Returns false if the thread must exit.
-    fn wait_for_work(&self) -> bool {
+    pub fn wait_for_work(&self) -> bool {
         let mut flags = self.flags.lock();
         self.condition.wait_while(&mut flags, |flags| !flags.has_work && !flags.is_stopped);
         flags.has_work = false;
@@ -49,9 +49,9 @@ impl Signal {
     }
 
     /// Returns false if the thread must exit.
-    fn wait_before_retry(&self) -> bool {
+    pub fn wait_before_retry(&self) -> bool {
         let mut flags = self.flags.lock();
-        self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, DISK_FULL_RETRY_INTERVAL);
+        self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, RETRY_INTERVAL);
         !flags.is_stopped
     }
 }
@@ -91,7 +91,7 @@ impl Shared {
         }
     }
 
-    fn is_flush_due(&self) -> bool {
+    pub fn is_flush_due(&self) -> bool {
         let tail_bytes = self.journal.get_end().saturating_sub(self.state.snapshot_position.load(Ordering::Relaxed));
         self.state.unflushed_bytes.load(Ordering::Relaxed) >= self.config.memtable_bytes
             || tail_bytes >= self.config.replay_bytes
@@ -116,6 +116,7 @@ impl Shared {
             self.is_compaction_behind.store(true, Ordering::Relaxed);
         }
         self.compaction_signal.request_work();
+        self.journal_compactor.signal.request_work();
         self.flush_signal.request_work();
         Ok(())
     }

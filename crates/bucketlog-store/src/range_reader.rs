@@ -3,16 +3,18 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::{BucketId, Entry};
+use borsh::BorshDeserialize;
+use bucketlog_proof::{BucketId, Entry, EntryHeader};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::StoredEntry;
 use bytes::Bytes;
 
-use crate::index::{BucketKey, EntryRow, Key, decode_row};
-use crate::journal::frame::{Location, RecordKind};
+use crate::index::{BucketKey, EntryRow, Key, Tree, decode_row};
+use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
 use crate::progress::build_input_error;
-use crate::record::decode_entry;
+use crate::record::{EMPTY_ENTRY_RECORD_BYTES, decode_entry};
+use crate::state::State;
 use crate::store::Shared;
 
 const MAX_RANGE_ENTRIES: u64 = 65_536;
@@ -35,8 +37,25 @@ impl Shared {
         sequences: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError> {
-        let rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
-        let spans = self.list_spans(&rows);
+        let mut rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
+        loop {
+            let entries = self.read_intact_entries(&rows)?;
+            if !entries.is_empty() || rows.is_empty() {
+                return Ok(entries);
+            }
+            // The entry may have been deleted and compacted away since its row was read.
+            let current_rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
+            if current_rows.first() == rows.first() {
+                self.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
+                return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
+            }
+            rows = current_rows;
+        }
+    }
+
+    /// Returns the entries of `rows` up to the first damaged one.
+    fn read_intact_entries(&self, rows: &[EntryRow]) -> Result<Vec<StoredEntry>, StorageError> {
+        let spans = self.list_spans(rows);
         spans.iter().skip(1).for_each(|span| self.journal.prefetch_bytes(span.location));
         let read_bytes = |location| self.journal.read_bytes(location).map(|bytes| bytes.map(Bytes::from));
         let mut entries = Vec::with_capacity(rows.len());
@@ -49,14 +68,8 @@ impl Shared {
                     None => read_bytes(row.location)?
                         .and_then(|bytes| self.verify_entry(&bytes, row.location.position, row)),
                 };
-                match entry {
-                    Some(entry) => entries.push(StoredEntry { byte_offset: row.byte_offset, entry }),
-                    None if entries.is_empty() => {
-                        self.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
-                        return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
-                    }
-                    None => return Ok(entries),
-                }
+                let Some(entry) = entry else { return Ok(entries) };
+                entries.push(StoredEntry { byte_offset: row.byte_offset, entry, deleted_by: row.blob.deleted_by });
             }
         }
         Ok(entries)
@@ -65,55 +78,36 @@ impl Shared {
     /// Returns the entry of `row` from `bytes`, which start at journal position `start`, if it is intact.
     fn verify_entry(&self, bytes: &Bytes, start: u64, row: &EntryRow) -> Option<Entry> {
         let record = bytes.get((row.location.position - start) as usize..)?;
-        let body = verify_record(record, self.journal.seed, row.location.position, RecordKind::Entry)?;
-        decode_entry(bytes, body).map(|(entry, _)| entry).filter(|entry| entry.header.id() == row.id)
+        let entry = if row.blob.deleted_by.is_some() {
+            // The ID authenticates the header, so the blob's bytes need not be read.
+            Entry { header: EntryHeader::deserialize(&mut record.get(HEADER_BYTES..)?).ok()?, blob: Bytes::new() }
+        } else {
+            decode_entry(bytes, verify_record(record, self.journal.seed, row.location.position, RecordKind::Entry)?)?.0
+        };
+        (entry.header.id() == row.id && entry.blob.len() == row.blob.get_stored_length() as usize).then_some(entry)
     }
 
-    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`.
+    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`. The location of a deleted entry
+    /// covers only its header.
     fn list_entry_rows(
         &self,
         bucket: &BucketId,
         sequences: Range<u64>,
         max_bytes: u64,
     ) -> Result<Vec<EntryRow>, StorageError> {
-        let bucket_key = self.hasher.hash_bucket(bucket);
+        let log_key = self.get_log_key(bucket)?;
         let end = sequences.end.min(sequences.start.saturating_add(MAX_RANGE_ENTRIES));
-        let mut rows: Vec<EntryRow> = Vec::new();
-        for page_start in (sequences.start..end).step_by(PAGE_ROW_COUNT as usize) {
-            let page = page_start..end.min(page_start.saturating_add(PAGE_ROW_COUNT));
-            let page_rows = self.read_page(bucket_key, page.clone()).map_err(|error| self.handle_index_error(error))?;
-            for (sequence, row) in page.zip(page_rows) {
-                let row = row.ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))?;
-                if rows.first().is_some_and(|first_row| row.byte_offset - first_row.byte_offset >= max_bytes) {
-                    return Ok(rows);
+        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        for page in split_pages(sequences.start..end) {
+            let page_rows = self.state.read_entry_rows(&self.tree, log_key, page);
+            for mut row in page_rows.map_err(|error| self.handle_index_error(error))? {
+                if row.blob.deleted_by.is_some() {
+                    row.location.length = EMPTY_ENTRY_RECORD_BYTES;
                 }
+                byte_count += u64::from(row.blob.get_stored_length());
                 rows.push(row);
-            }
-        }
-        Ok(rows)
-    }
-
-    /// Returns the row, if any, of each of `sequences`, which is not empty.
-    fn read_page(&self, bucket: BucketKey, sequences: Range<u64>) -> Result<Vec<Option<EntryRow>>, StorageError> {
-        let build_key = |sequence| Key::for_entry(bucket, sequence);
-        let stripe = self.state.get_stripe(bucket).read();
-        let get_unflushed_row = |sequence| stripe.memtables.get_value(&build_key(sequence)).map(decode_row).transpose();
-        let mut rows = sequences.clone().map(get_unflushed_row).collect::<Result<Vec<_>, _>>()?;
-        drop(stripe);
-        match rows.iter().rposition(Option::is_none) {
-            None => (),
-            // Unlike a scan, a point lookup skips tables by their filters.
-            Some(0) => {
-                rows[0] = self.tree.get_value(&build_key(sequences.start))?.as_deref().map(decode_row).transpose()?
-            }
-            Some(last_index) => {
-                let keys = build_key(sequences.start)..=build_key(sequences.start + last_index as u64);
-                // The flushed rows are a prefix of the log, so they have no holes.
-                for (row, flushed_row) in rows.iter_mut().zip(self.tree.list_rows(&keys)) {
-                    let (_, value) = flushed_row?;
-                    if row.is_none() {
-                        *row = Some(decode_row(&value)?);
-                    }
+                if byte_count >= max_bytes {
+                    return Ok(rows);
                 }
             }
         }
@@ -139,4 +133,64 @@ impl Shared {
         }
         spans
     }
+}
+
+impl State {
+    /// Returns the rows of a log at `sequences`. Fails unless all exist.
+    pub fn read_entry_rows(
+        &self,
+        tree: &Tree,
+        log_key: BucketKey,
+        sequences: Range<u64>,
+    ) -> Result<Vec<EntryRow>, StorageError> {
+        let mut rows = Vec::new();
+        for page in split_pages(sequences) {
+            for (sequence, row) in page.clone().zip(self.read_page(tree, log_key, page)?) {
+                rows.push(row.ok_or_else(|| build_input_error(format!("the log has no entry {sequence}")))?);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns the row, if any, of each of `sequences`, which is not empty.
+    fn read_page(
+        &self,
+        tree: &Tree,
+        log_key: BucketKey,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<EntryRow>>, StorageError> {
+        let build_key = |sequence| Key::for_entry(log_key, sequence);
+        let stripe = self.get_stripe(log_key).read();
+        let get_unflushed_row = |sequence| {
+            stripe
+                .memtables
+                .get_value(&build_key(sequence))
+                .filter(|value| !value.is_empty())
+                .map(decode_row)
+                .transpose()
+        };
+        let mut rows = sequences.clone().map(get_unflushed_row).collect::<Result<Vec<_>, _>>()?;
+        drop(stripe);
+        match rows.iter().rposition(Option::is_none) {
+            None => (),
+            // Unlike a scan, a point lookup skips tables by their filters.
+            Some(0) => rows[0] = tree.get_value(&build_key(sequences.start))?.as_deref().map(decode_row).transpose()?,
+            Some(last_index) => {
+                let keys = build_key(sequences.start)..=build_key(sequences.start + last_index as u64);
+                // The flushed rows are a prefix of the log, so they have no holes.
+                for (row, flushed_row) in rows.iter_mut().zip(tree.list_rows(&keys)) {
+                    let (_, value) = flushed_row?;
+                    if row.is_none() {
+                        *row = Some(decode_row(&value)?);
+                    }
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
+fn split_pages(sequences: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = sequences.end;
+    sequences.step_by(PAGE_ROW_COUNT as usize).map(move |start| start..end.min(start.saturating_add(PAGE_ROW_COUNT)))
 }

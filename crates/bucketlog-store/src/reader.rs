@@ -45,21 +45,15 @@ impl LogReader for Store {
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
         let shared = &*self.shared;
         let bucket_key = shared.hasher.hash_bucket(bucket);
-        let id_key = shared.hasher.hash_entry_id(entry_id);
-        if !shared.get_head_prefix(bucket_key)?.is_some_and(|prefix| prefix.may_contain_entry(id_key)) {
-            return Ok(None);
-        }
-        let Some(sequence) = shared.get_row(bucket_key, &Key::for_entry_id(bucket_key, id_key))? else {
-            return Ok(None);
-        };
-        Ok((shared.get_entry_row(bucket, bucket_key, sequence)?.id == *entry_id).then_some(sequence))
+        let Some(prefix) = shared.get_head_prefix(bucket_key)? else { return Ok(None) };
+        Ok(shared.find_entry_row(bucket_key, &prefix, entry_id)?.map(|(sequence, _)| sequence))
     }
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
         let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
         let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
         let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
-        let row = self.shared.get_entry_row(bucket, self.shared.hasher.hash_bucket(bucket), sequence)?;
+        let row = self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)?;
         match usize::from(node.level).checked_sub(1) {
             Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),
             None => Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id }.hash()),
@@ -74,6 +68,13 @@ impl LogReader for Store {
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError> {
         self.shared.read_entries(bucket, sequences, max_bytes)
+    }
+
+    fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError> {
+        let shared = &*self.shared;
+        let rows = shared.state.read_entry_rows(&shared.tree, shared.get_log_key(bucket)?, sequences);
+        let blobs = rows.map_err(|error| shared.handle_index_error(error))?.into_iter().map(|row| row.blob);
+        Ok(blobs.filter(|blob| blob.is_deletable).map(|blob| u64::from(blob.get_stored_length())).sum())
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -97,17 +98,17 @@ impl Store {
         sequence: u64,
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
-        let bucket_key = shared.hasher.hash_bucket(bucket);
-        let Some(row) = shared.get_row::<EntryRow>(bucket_key, &Key::for_entry(bucket_key, sequence))? else {
+        let log_key = shared.get_log_key(bucket)?;
+        let Some(row) = shared.get_row::<EntryRow>(log_key, &Key::for_entry(log_key, sequence))? else {
             return Ok(None);
         };
-        let build_key = |size| Key::for_catch_up_checkpoint(bucket_key, size);
+        let build_key = |size| Key::for_catch_up_checkpoint(log_key, size);
         let location = match row.checkpoint_location {
             Some(location) => Some(location),
             None => {
                 let later_sizes = build_key(sequence + 1)..=build_key(u64::MAX);
                 let unflushed_row =
-                    shared.state.get_stripe(bucket_key).read().memtables.find_first_location(&later_sizes)?;
+                    shared.state.get_stripe(log_key).read().memtables.find_first_location(&later_sizes)?;
                 shared.find_first_location(&later_sizes, unflushed_row)?
             }
         };
@@ -164,6 +165,28 @@ impl Shared {
         self.get_head_row(bucket)?.as_deref().map(HeadPrefix::from_row).transpose()
     }
 
+    /// Returns the key of the rows of the bucket's current log.
+    pub fn get_log_key(&self, bucket: &BucketId) -> Result<BucketKey, StorageError> {
+        let bucket_key = self.hasher.hash_bucket(bucket);
+        Ok(self.get_head_prefix(bucket_key)?.unwrap_or_default().get_log_key(bucket_key))
+    }
+
+    /// Returns the sequence number and the row of the entry with `entry_id` in the log of `prefix`.
+    pub fn find_entry_row(
+        &self,
+        bucket_key: BucketKey,
+        prefix: &HeadPrefix,
+        entry_id: &Digest,
+    ) -> Result<Option<(u64, EntryRow)>, StorageError> {
+        let (log_key, id_key) = (prefix.get_log_key(bucket_key), self.hasher.hash_entry_id(entry_id));
+        if !prefix.may_contain_entry(id_key) {
+            return Ok(None);
+        }
+        let Some(sequence) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else { return Ok(None) };
+        let row = self.get_row::<EntryRow>(log_key, &Key::for_entry(log_key, sequence))?;
+        Ok(row.filter(|row| row.id == *entry_id).map(|row| (sequence, row)))
+    }
+
     pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         let location = Location { position: staged.position, length: staged.length };
         let bytes = Bytes::from(self.journal.read_bytes(location)?.unwrap_or_default());
@@ -190,10 +213,10 @@ impl Shared {
     pub fn get_entry_row(
         &self,
         bucket: &BucketId,
-        bucket_key: BucketKey,
+        log_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        self.get_row(bucket_key, &Key::for_entry(bucket_key, sequence))?
+        self.get_row(log_key, &Key::for_entry(log_key, sequence))?
             .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
     }
 

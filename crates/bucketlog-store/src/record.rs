@@ -11,7 +11,11 @@ use bucketlog_proof::{BucketId, Digest, Entry, EntryHeader, SignedCheckpoint};
 use bucketlog_protocol::storage::BucketInfo;
 use bytes::Bytes;
 
-use crate::journal::frame::Location;
+use crate::index::BlobState;
+use crate::journal::frame::{HEADER_BYTES, Location};
+
+/// The length of an `Entry` record without blob and signature: the frame, an [`EntryHeader`] and the blob's length.
+pub(crate) const EMPTY_ENTRY_RECORD_BYTES: u32 = HEADER_BYTES as u32 + 117 + 4;
 
 /// One atomic change to a bucket.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -25,6 +29,8 @@ pub(crate) struct UpdateRecord<'a> {
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
     pub entries: Vec<EntrySummary>,
+    /// The effect of the delete entries among `entries`, in their order.
+    pub deletions: Vec<DeletedRange>,
     pub checkpoint: Option<Cow<'a, SignedCheckpoint>>,
     /// The encoded [`bucketlog_protocol::Pending`] after the update.
     pub pending: Option<Box<[u8]>>,
@@ -40,8 +46,16 @@ impl UpdateRecord<'_> {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntrySummary {
     pub id: Digest,
-    pub blob_length: u32,
+    pub blob: BlobState,
     pub location: Location,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct DeletedRange {
+    /// All are below `deleted_by`.
+    pub sequences: Range<u64>,
+    /// The delete entry's sequence number.
+    pub deleted_by: u64,
 }
 
 /// Points an entry at a new copy.

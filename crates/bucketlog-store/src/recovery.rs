@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bucketlog_proof::{Checkpoint, LogPosition};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
 
 use crate::StoreConfig;
-use crate::anchor::hash_checkpoint;
 use crate::directory::{Directory, DiskIdentity, Marker};
 use crate::index::{EntryRow, Head, HeadPrefix, Key, KeyHasher, Table, Tree, decode_row};
 use crate::journal::frame::{Location, RecordKind};
@@ -18,22 +18,24 @@ use crate::journal::verify_record;
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::state::{Snapshot, SnapshotId, State};
+use crate::update::PreparedUpdate;
 
-pub(crate) struct Recovery {
+pub(crate) struct Recovery<'a> {
     pub state: State,
     pub tree: Tree,
     /// The position at which the journal continues.
     pub end: u64,
     hasher: KeyHasher,
+    segments: &'a Segments,
 }
 
 /// Replays the journal, and drops its torn tail. Rebuilds the index if it is damaged or does not fit the journal.
-pub(crate) fn recover_state(
+pub(crate) fn recover_state<'a>(
     config: &StoreConfig,
     directory: &Directory,
-    segments: &Segments,
+    segments: &'a Segments,
     identity: &DiskIdentity,
-) -> Result<Recovery, StorageError> {
+) -> Result<Recovery<'a>, StorageError> {
     sync_tail(segments)?;
     if directory.has_marker(Marker::RebuildIndex)? {
         directory.remove_index()?;
@@ -56,12 +58,12 @@ pub(crate) fn recover_state(
 }
 
 /// Returns [`StorageError::Damaged`] only if the index must be discarded.
-fn replay_journal(
+fn replay_journal<'a>(
     config: &StoreConfig,
     directory: &Directory,
-    segments: &Segments,
+    segments: &'a Segments,
     identity: &DiskIdentity,
-) -> Result<Recovery, StorageError> {
+) -> Result<Recovery<'a>, StorageError> {
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
     let tree = Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?;
     let snapshot = match tree.get_value(&Key::for_table(Table::Snapshot))? {
@@ -78,13 +80,19 @@ fn replay_journal(
         None => Snapshot::default(),
     };
     let start = snapshot.id.location.get_end();
-    let mut recovery =
-        Recovery { state: State::new(snapshot, hasher, config.get_head_cache_bytes()), tree, end: start, hasher };
+    let mut recovery = Recovery {
+        state: State::new(snapshot, hasher, config.get_head_cache_bytes()),
+        tree,
+        end: start,
+        hasher,
+        segments,
+    };
     recovery.end = scan_journal(segments, seed, start, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
             ScanItem::Record { location, .. } => recovery.add_gap(location.position..location.get_end()),
             ScanItem::Gap(range) => recovery.add_gap(range),
+            ScanItem::Compacted => recovery.state.global.get_mut().summary.has_gaps = true,
         }
         Ok(())
     })?;
@@ -101,7 +109,7 @@ fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> R
     Ok(verify_record(&bytes, seed, id.location.position, RecordKind::IndexSnapshot) == Some(&id.nonce.to_le_bytes()))
 }
 
-impl Recovery {
+impl Recovery<'_> {
     /// Returns false if the record's effect is lost.
     fn replay_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> Result<bool, StorageError> {
         macro_rules! decode_body {
@@ -114,7 +122,8 @@ impl Recovery {
         }
         match kind {
             RecordKind::Identity | RecordKind::Commit | RecordKind::Entry => (),
-            // After a gap, updates that do not fit are expected, and that gap has reported the loss.
+            // After a gap, updates that do not fit are expected, and that gap has reported the loss. So are the
+            // updates of a deleted log whose earlier updates compaction has removed.
             RecordKind::Update => {
                 return Ok(
                     self.replay_update(decode_body!(), location)? || self.state.global.get_mut().summary.has_gaps
@@ -139,9 +148,9 @@ impl Recovery {
     /// Applies `record` if it continues the bucket's state, and returns whether it does.
     fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
-        let head_row = self.state.get_head_row(&self.tree, bucket_key)?;
-        let mut stripe = self.state.get_stripe(bucket_key).write();
-        let stored_head = head_row.map(|row| stripe.summary.providers.decode_head(record.bucket, &row)).transpose()?;
+        let stripe = self.state.get_stripe(bucket_key);
+        let decode_head = |row: Arc<[u8]>| stripe.read().summary.providers.decode_head(record.bucket, &row);
+        let stored_head = self.state.get_head_row(&self.tree, bucket_key)?.map(decode_head).transpose()?;
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
             prefix: HeadPrefix::default(),
@@ -150,28 +159,30 @@ impl Recovery {
             checkpoint: Checkpoint::initial(record.bucket),
         };
         let Some(head) = stored_head.or_else(|| record.info.as_deref().map(build_head)) else { return Ok(false) };
-        if (head.end.frontier.size(), head.checkpoint.round) != (record.previous_size, record.previous_round) {
+        let is_next =
+            (head.end.frontier.size(), head.checkpoint.round) == (record.previous_size, record.previous_round);
+        if !is_next && !record.is_log_deleted {
             return Ok(false);
         }
-
-        stripe.summary.bucket_count += u64::from(is_new);
         if record.is_pending_only() {
-            stripe.apply_pending(record.bucket, record.pending);
-        } else {
-            let anchor_leaf = record.checkpoint.as_deref().map(hash_checkpoint);
-            self.state.global.write().summary.anchors.open_leaves.extend(anchor_leaf);
-            self.state.head_cache.insert(bucket_key, stripe.apply_update(bucket_key, record, location, head).into());
+            stripe.write().apply_pending(record.bucket, record.pending);
+            return Ok(true);
         }
+        let update = PreparedUpdate::new(&self.state, &self.tree, bucket_key, record, head, is_new)?;
+        self.state.global.write().add_update(self.segments, &update, location);
+        self.state.apply_update(self.segments, &mut stripe.write(), update, location);
         Ok(true)
     }
 
     fn replay_repair(&mut self, record: RepairRecord) -> Result<(), StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
-        let key = Key::for_entry(bucket_key, record.sequence);
-        let row = self.state.read_row(&self.tree, bucket_key, &key, decode_row::<EntryRow>)?;
+        let Some(head_row) = self.state.get_head_row(&self.tree, bucket_key)? else { return Ok(()) };
+        let log_key = HeadPrefix::from_row(&head_row)?.get_log_key(bucket_key);
+        let key = Key::for_entry(log_key, record.sequence);
+        let row = self.state.read_row(&self.tree, log_key, &key, decode_row::<EntryRow>)?;
         if let Some(row) = row.filter(|row| row.id == record.id) {
-            let mut stripe = self.state.get_stripe(bucket_key).write();
-            stripe.memtables.active.insert_row(key, &EntryRow { location: record.location, ..row });
+            let mut stripe = self.state.get_stripe(log_key).write();
+            self.state.move_entry(self.segments, &mut stripe, key, row, record.location);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! Buckets are spread over stripes with a lock each, so that shards rarely wait for each other. A record is journaled
 //! and applied under one lock, so a snapshot that holds all locks matches a position in the journal. The lock order is
-//! stripes by index, the global state, then the journal's end.
+//! a row lock, stripes by index, the global state, then the journal's end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -11,13 +11,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_protocol::StorageError;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
+use crate::deleted_logs::DeletedLog;
 use crate::index::{BucketKey, HeadCache, Key, KeyHasher, Memtable, Memtables, Table, Tree, build_head_cache};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
+use crate::usage::JournalUsage;
 
 /// Part of the index's format.
 const STRIPE_COUNT: usize = 32;
@@ -27,6 +29,8 @@ const MAX_BOOT_COUNT: usize = 4096;
 pub(crate) struct State {
     /// In the order of their buckets' keys.
     pub stripes: Vec<RwLock<Stripe>>,
+    /// One for each stripe. It is held from reading an entry's row until that row is replaced.
+    row_locks: [Mutex<()>; STRIPE_COUNT],
     pub global: RwLock<GlobalState>,
     pub head_cache: HeadCache,
     /// The size of the rows that writes have added since the last snapshot.
@@ -50,7 +54,11 @@ pub(crate) struct GlobalSummary {
     pub anchors: AnchorState,
     /// Gaps that replay has found, and that no boot record has listed since.
     pub unreported_gaps: Vec<Range<u64>>,
+    /// True if replay has passed a gap or a compacted segment, after which an update may lack its predecessor.
     pub has_gaps: bool,
+    pub usage: JournalUsage,
+    /// Deleted logs whose index rows still exist.
+    pub deleted_logs: VecDeque<DeletedLog>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -80,6 +88,7 @@ impl State {
         Self {
             head_cache: build_head_cache(head_cache_bytes),
             stripes: snapshot.stripes.into_iter().map(|summary| RwLock::new(Stripe::new(summary, hasher))).collect(),
+            row_locks: Default::default(),
             global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
             unflushed_bytes: AtomicUsize::new(0),
             snapshot_position: AtomicU64::new(snapshot.id.location.get_end()),
@@ -89,6 +98,10 @@ impl State {
 
     pub fn get_stripe(&self, bucket: BucketKey) -> &RwLock<Stripe> {
         &self.stripes[bucket.get_partition(STRIPE_COUNT)]
+    }
+
+    pub fn lock_rows(&self, bucket: BucketKey) -> MutexGuard<'_, ()> {
+        self.row_locks[bucket.get_partition(STRIPE_COUNT)].lock()
     }
 
     /// Returns the newest value at `key`, which belongs to `bucket`.
@@ -101,7 +114,7 @@ impl State {
     ) -> Result<Option<T>, StorageError> {
         // A row leaves the memtables only after it has reached the tree, so this order cannot miss it.
         if let Some(value) = self.get_stripe(bucket).read().memtables.get_value(key) {
-            return decode_value(value).map(Some);
+            return (!value.is_empty()).then(|| decode_value(value)).transpose();
         }
         tree.get_value(key)?.as_deref().map(decode_value).transpose()
     }

@@ -13,7 +13,9 @@ use bucketlog_protocol::storage::JournalSequence;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::compaction::JournalCompactor;
 use crate::directory::{Directory, Marker};
+use crate::disks::open_disks;
 use crate::index::{KeyHasher, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -47,11 +49,19 @@ pub struct StoreStatistics {
     pub bucket_count: u64,
     pub pending_bucket_count: u64,
     pub entry_count: u64,
+    /// The total length of all entries' blobs, deleted ones included.
     pub blob_bytes: u64,
+    /// The sum of the checkpoints' `live_byte_count`.
+    pub live_blob_bytes: u64,
+    /// The bytes that were ever appended to the journal.
     pub journal_bytes: u64,
+    /// The length of the journal's files.
+    pub journal_file_bytes: u64,
+    /// The bytes that compaction has written since the store was opened.
+    pub compacted_bytes: u64,
     pub unsynced_bytes: u64,
     pub index_bytes: u64,
-    /// The file system's free space at the last check.
+    /// The free space of all disks at the last check.
     pub available_bytes: u64,
     /// Journal syncs since the store was opened.
     pub sync_count: u64,
@@ -63,7 +73,7 @@ impl Store {
     /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config.directory)?;
-        let segments = Segments::open(directory.get_journal_path())?;
+        let segments = Segments::open(open_disks(&config, &directory)?)?;
         let identity = directory.load_identity(&config, &segments)?;
         let Recovery { mut state, tree, end, .. } = recover_state(&config, &directory, &segments, &identity)?;
         let journal = Journal::new(segments, identity, end);
@@ -85,7 +95,7 @@ impl Store {
             state,
             flush_signal: Signal::default(),
             compaction_signal: Signal::default(),
-
+            journal_compactor: JournalCompactor::default(),
             is_compaction_behind: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
             config,
@@ -99,6 +109,7 @@ impl Store {
         store.sync_journal()?;
         store.shared.flush_signal.request_work();
         store.shared.compaction_signal.request_work();
+        store.shared.journal_compactor.signal.request_work();
         Ok(store)
     }
 
@@ -219,7 +230,10 @@ impl Store {
             pending_bucket_count: sum_stripes(|summary| summary.pending.len() as u64),
             entry_count: sum_stripes(|summary| summary.entry_count),
             blob_bytes: sum_stripes(|summary| summary.blob_bytes),
+            live_blob_bytes: sum_stripes(|summary| summary.live_blob_bytes),
             journal_bytes: journal.get_end(),
+            journal_file_bytes: journal.segments.count_bytes(journal.get_end()),
+            compacted_bytes: self.shared.journal_compactor.written_bytes.load(Ordering::Relaxed),
             unsynced_bytes: journal.get_unsynced_bytes(),
             index_bytes: tree.get_disk_bytes(),
             available_bytes: journal.available_bytes.load(Ordering::Relaxed),
@@ -245,7 +259,7 @@ pub(crate) struct Shared {
     pub state: State,
     pub flush_signal: Signal,
     pub compaction_signal: Signal,
-
+    pub journal_compactor: JournalCompactor,
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
     directory: Directory,
@@ -290,6 +304,7 @@ impl Workers {
         workers.spawn(SYNC_THREAD_NAME, |shared| SyncWorker::run(&shared.journal, &shared.config))?;
         workers.spawn("store-flush", Shared::run_flushes)?;
         workers.spawn("store-compact", Shared::run_compactions)?;
+        workers.spawn("store-reclaim", Shared::run_journal_compactions)?;
         Ok(workers)
     }
 
@@ -314,6 +329,7 @@ impl Workers {
         let mut threads = self.threads.lock();
         self.shared.flush_signal.request_stop();
         self.shared.compaction_signal.request_stop();
+        self.shared.journal_compactor.signal.request_stop();
         self.shared.journal.start_close();
         for thread in threads.drain(..) {
             // A worker catches its own panic.
@@ -321,6 +337,8 @@ impl Workers {
             // The sync thread is first. Once it has exited, the flush thread must not wait for it.
             self.shared.journal.set_failure(io::Error::other("the store is closed").into());
         }
+        // A caller of `compact_journal` must not replace a file after the directory has been opened again.
+        let _compaction_lock = self.shared.journal_compactor.lock.lock();
         self.shared.directory.unlock();
     }
 }

@@ -3,16 +3,16 @@
 use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::{BucketId, Entry, SignedEntry, encode};
+use bucketlog_proof::{BucketId, Deletion, Entry, EntryKind, SignedEntry, encode};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
-use crate::anchor::hash_checkpoint;
-use crate::index::{EntryRow, Head, Key};
+use crate::index::{BlobState, EntryRow, Head, Key};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::progress::build_input_error;
-use crate::record::{EntrySummary, RepairRecord, UpdateRecord};
+use crate::record::{DeletedRange, EntrySummary, RepairRecord, UpdateRecord};
+use crate::update::PreparedUpdate;
 
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
 const MAX_WRITE_ENTRIES: usize = 1 << 20;
@@ -58,7 +58,7 @@ impl Storage for Store {
     fn has_capacity(&self) -> bool {
         let (shared, journal) = (&*self.shared, &self.shared.journal);
 
-        journal.available_bytes.load(Ordering::Relaxed) >= shared.config.min_free_bytes
+        journal.has_free_space.load(Ordering::Relaxed)
             && journal.get_unsynced_bytes() <= shared.config.max_unsynced_bytes
             && !journal.is_disk_full.load(Ordering::Relaxed)
             && !shared.is_index_behind()
@@ -71,18 +71,23 @@ impl Store {
     /// `entry` is exactly the one that the log holds there.
     pub fn repair_entry(&self, bucket: &BucketId, sequence: u64, entry: &Entry) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let bucket_key = shared.hasher.hash_bucket(bucket);
-        let key = Key::for_entry(bucket_key, sequence);
-        let id = entry.header.id();
-        let row = shared.get_row::<EntryRow>(bucket_key, &key)?;
-        let Some(row) = row.filter(|row| row.id == id && entry.verify_blob().is_ok()) else { return Ok(false) };
-        let mut stripe = shared.state.get_stripe(bucket_key).write();
+        let _row_lock = shared.state.lock_rows(shared.hasher.hash_bucket(bucket));
+        let log_key = shared.get_log_key(bucket)?;
+        let (key, id) = (Key::for_entry(log_key, sequence), entry.header.id());
+        let Some(row) = shared.get_row::<EntryRow>(log_key, &key)?.filter(|row| row.id == id) else { return Ok(false) };
+        let blob: &[u8] = match row.blob.deleted_by {
+            Some(_) => &[],
+            None if entry.verify_blob().is_ok() => &entry.blob,
+            None => return Ok(false),
+        };
+        let mut stripe = shared.state.get_stripe(log_key).write();
         let mut appender = shared.journal.start_append()?;
-        let location = appender.append_record(RecordKind::Entry, entry);
+        let location = appender.append_record(RecordKind::Entry, &(&entry.header, blob));
         appender.append_record(RecordKind::Repair, &RepairRecord { bucket: *bucket, sequence, id, location });
         drop(appender);
-        let row_bytes = stripe.memtables.active.insert_row(key, &EntryRow { location, ..row }).len();
-        shared.schedule_flush(row_bytes);
+        let previous_byte_count = stripe.memtables.active.get_byte_count();
+        shared.state.move_entry(&shared.journal.segments, &mut stripe, key, row, location);
+        shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         Ok(true)
     }
 
@@ -122,6 +127,7 @@ impl Store {
             is_log_deleted,
             info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
             entries: self.summarize_entries(update.entries)?,
+            deletions: list_deletions(update.entries, update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
         };
@@ -133,6 +139,8 @@ impl Store {
             shared.schedule_flush(0);
             return Ok(location.get_end());
         }
+        let changes_rows = is_log_deleted || !record.deletions.is_empty();
+        let _row_lock = changes_rows.then(|| shared.state.lock_rows(bucket_key));
         let stored_prefix = shared.get_head_prefix(bucket_key)?;
         let head = Head {
             prefix: stored_prefix.unwrap_or_default(),
@@ -140,47 +148,56 @@ impl Store {
             end: update.previous_end.clone(),
             checkpoint: *update.previous_checkpoint,
         };
-        let anchor_leaf = update.checkpoint.map(hash_checkpoint);
+        let update =
+            PreparedUpdate::new(&shared.state, &shared.tree, bucket_key, record, head, stored_prefix.is_none())
+                .map_err(|error| shared.handle_index_error(error))?;
 
         let mut stripe = shared.state.get_stripe(bucket_key).write();
         let location = {
             // The anchor's leaves must be in journal order.
             let mut global = shared.state.global.write();
             let mut appender = shared.journal.start_append()?;
-            let location = appender.append_record(RecordKind::Update, &record);
-            global.summary.anchors.open_leaves.extend(anchor_leaf);
+            let location = appender.append_record(RecordKind::Update, &update.record);
+            global.add_update(&shared.journal.segments, &update, location);
             global.write_full_chunk(&mut appender);
             location
         };
-        stripe.summary.bucket_count += u64::from(stored_prefix.is_none());
         let previous_byte_count = stripe.memtables.active.get_byte_count();
-        let head_row = stripe.apply_update(bucket_key, record, location, head);
-        shared.state.head_cache.insert(bucket_key, head_row.into());
+        shared.state.apply_update(&shared.journal.segments, &mut stripe, update, location);
+        if changes_rows {
+            shared.journal_compactor.signal.request_work();
+        }
         shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         Ok(location.get_end())
     }
 
     /// Journals copied entries, and locates staged ones.
     fn summarize_entries(&self, entries: NewEntries<'_>) -> Result<Vec<EntrySummary>, StorageError> {
-        let summarize_entry = |entry: &Entry, location| EntrySummary {
+        let summarize_entry = |entry: &Entry, deleted_by, location| EntrySummary {
             id: entry.header.id(),
-            blob_length: entry.header.blob_length,
+            blob: BlobState {
+                length: entry.header.blob_length,
+                is_deletable: entry.header.kind == EntryKind::Blob,
+                deleted_by,
+            },
             location,
         };
         match entries {
             NewEntries::None => Ok(Vec::new()),
-            NewEntries::Copied(entries) => {
+            NewEntries::Copied { entries, deleted_by } => {
                 check_write_size(entries.iter())?;
                 let mut appender = self.shared.journal.start_append()?;
-                let append_entry = |entry| summarize_entry(entry, appender.append_record(RecordKind::Entry, entry));
-                Ok(entries.iter().map(append_entry).collect())
+                let append_entry = |(entry, &deleted_by)| {
+                    summarize_entry(entry, deleted_by, appender.append_record(RecordKind::Entry, entry))
+                };
+                Ok(entries.iter().zip(deleted_by).map(append_entry).collect())
             }
             NewEntries::Staged(staged, entries) => {
                 let mut summaries = Vec::with_capacity(entries.len());
                 let mut position = staged.position;
                 for signed in entries {
                     let length = (HEADER_BYTES + borsh::object_length(&(&signed.entry, &signed.signature))?) as u32;
-                    summaries.push(summarize_entry(&signed.entry, Location { position, length }));
+                    summaries.push(summarize_entry(&signed.entry, None, Location { position, length }));
                     position += u64::from(length);
                 }
                 let length = position - staged.position;
@@ -191,6 +208,18 @@ impl Store {
             }
         }
     }
+}
+
+/// Lists what the delete entries among `entries` cover, if the first has `first_sequence`.
+fn list_deletions(entries: NewEntries<'_>, first_sequence: u64) -> Vec<DeletedRange> {
+    let mut ranges = Vec::new();
+    for (deleted_by, entry) in (first_sequence..).zip(entries.iter()) {
+        if let Some(deletion) = Deletion::from_entry(entry) {
+            ranges
+                .extend(deletion.list_ranges_below(deleted_by).map(|sequences| DeletedRange { sequences, deleted_by }));
+        }
+    }
+    ranges
 }
 
 fn check_write_size<'a>(entries: impl ExactSizeIterator<Item = &'a Entry>) -> Result<(), StorageError> {

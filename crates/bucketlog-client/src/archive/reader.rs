@@ -115,7 +115,13 @@ impl Index {
             let frame = frames.read_entry_frame()?;
             let blob = frames.read_blob(&frame)?.unwrap_or_default();
             byte_count += blob.len();
-            entries.push(LogEntry { sequence, header: frame.header, blob, checkpoint: self.summary.checkpoint });
+            entries.push(LogEntry {
+                sequence,
+                header: frame.header,
+                blob,
+                deleted_by: None,
+                checkpoint: self.summary.checkpoint,
+            });
             if byte_count >= MAX_RANGE_BYTES {
                 break;
             }

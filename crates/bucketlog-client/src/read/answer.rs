@@ -153,8 +153,15 @@ fn verify_range(
     let end = range.verify(verified, query.first_sequence)?;
     prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
     let checkpoint = *verified.checkpoint();
-    let entries = range.entries.into_iter().zip(query.first_sequence..);
+    let deleting_sequences = range.list_deleting_sequences();
+    let entries = range.entries.into_iter().zip(deleting_sequences).zip(query.first_sequence..);
     Ok(entries
-        .map(|(entry, sequence)| LogEntry { sequence, header: entry.header, blob: entry.blob, checkpoint })
+        .map(|((entry, deleted_by), sequence)| LogEntry {
+            sequence,
+            header: entry.header,
+            blob: entry.blob,
+            deleted_by,
+            checkpoint,
+        })
         .collect())
 }

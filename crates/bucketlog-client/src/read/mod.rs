@@ -23,10 +23,12 @@ pub type EntryStream = BoxStream<'static, Result<LogEntry, Error>>;
 pub struct LogEntry {
     /// The entry's index in the log.
     pub sequence: u64,
-    /// The entry's header, whose `kind` distinguishes ciphertext from policies.
+    /// The entry's header, whose `kind` distinguishes ciphertext from policies and deletions.
     pub header: EntryHeader,
-    /// The bytes that were appended.
+    /// The bytes that were appended, or none if the entry is deleted.
     pub blob: Bytes,
+    /// The sequence number of a delete entry that is verified to have released the blob.
+    pub deleted_by: Option<u64>,
     /// A checkpoint that is verified to contain the entry.
     pub checkpoint: Checkpoint,
 }
@@ -93,7 +95,7 @@ impl Bucket {
     }
 
     /// Returns once the known checkpoint includes `sequence`. One primary's word that it does not is never enough.
-    async fn confirm_entry(&self, sequence: u64) -> Result<(), Error> {
+    pub(crate) async fn confirm_entry(&self, sequence: u64) -> Result<(), Error> {
         if sequence < self.get_known_checkpoint().size {
             return Ok(());
         }

@@ -29,6 +29,11 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::with_entries(|_| ())
+    }
+
+    /// Lets `change_entries` replace entries before the log is built.
+    pub fn with_entries(change_entries: impl FnOnce(&mut [Entry])) -> Self {
         let create_node =
             |seed| LedgerNode { key: derive_key(seed).public_key(), address: format!("ledger-{seed}:7000") };
         let genesis = Genesis {
@@ -43,7 +48,8 @@ impl Fixture {
             let blob = vec![index; usize::from(index)].into();
             Entry::new(bucket, EntryKind::Blob, WriteId([index; 16]), owner.public_key(), blob).unwrap()
         };
-        let entries: Vec<Entry> = (0..ENTRY_COUNT as u8).map(create_entry).collect();
+        let mut entries: Vec<Entry> = (0..ENTRY_COUNT as u8).map(create_entry).collect();
+        change_entries(&mut entries);
         let (mut end, mut positions, mut leaf_hashes) = (LogPosition::default(), Vec::new(), Vec::new());
         for Entry { header, .. } in &entries {
             positions.push(end.clone());
@@ -101,7 +107,12 @@ impl Fixture {
 
     pub fn prove_range(&self, start: usize, end: usize) -> LogRange {
         let Ok(path) = prove_consistency(end as u64, ENTRY_COUNT as u64, |node| self.tree.get_node(node));
-        LogRange { start: self.positions[start].clone(), entries: self.entries[start..end].to_vec(), path }
+        LogRange {
+            start: self.positions[start].clone(),
+            entries: self.entries[start..end].to_vec(),
+            deletions: Vec::new(),
+            path,
+        }
     }
 
     pub fn sign_receipt(&self, index: usize, proposer: &SigningKey) -> Receipt {

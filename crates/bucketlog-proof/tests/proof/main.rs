@@ -1,6 +1,7 @@
 //! Tests of the crate's public API.
 
 mod archive;
+mod deletions;
 mod files;
 mod fixture;
 mod formats;

@@ -8,7 +8,7 @@ use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
 use crate::context::{Context, HandlerError};
 use crate::message::Report;
-use crate::storage::Role;
+use crate::storage::{NewEntries, Role};
 use crate::{Message, Output, Storage, StorageError};
 
 /// A fetch is given up for the next source after this many retry intervals.
@@ -191,7 +191,8 @@ impl Bucket {
             let end = range.verify(&verified, size)?;
             bucketlog_proof::error::check_field("start of range", &self.end, &range.start)?;
             let is_complete = end.frontier.size() == verified.checkpoint().size;
-            self.commit_copied_entries(context, &range.entries, end, is_complete.then(|| verified.signed()))?;
+            let entries = NewEntries::Copied { entries: &range.entries, deleted_by: &range.list_deleting_sequences() };
+            self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
         }
         Ok(())
     }

@@ -80,7 +80,7 @@ impl Bucket {
             return self.commit_candidate(context, candidate, &signed);
         }
         if (signed.checkpoint.size, signed.checkpoint.root) == (self.end.frontier.size(), self.end.frontier.root()) {
-            return self.commit_copied_entries(context, &[], self.end.clone(), Some(&signed));
+            return self.commit_copied_entries(context, NewEntries::None, self.end.clone(), Some(&signed));
         }
         if self.target.as_ref().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
             self.target = Some(Box::new(signed));
@@ -124,17 +124,11 @@ impl Bucket {
     pub(super) fn commit_copied_entries(
         &mut self,
         context: &mut Context<impl Storage>,
-        entries: &[Entry],
+        entries: NewEntries<'_>,
         end: LogPosition,
         signed: Option<&SignedCheckpoint>,
     ) -> Result<(), StorageError> {
-        self.extend_log(
-            context,
-            NewEntries::Copied(entries),
-            end,
-            entries.iter().rev().find_map(decode_policy),
-            signed,
-        )?;
+        self.extend_log(context, entries, end, entries.iter().filter_map(decode_policy).last(), signed)?;
         if signed.is_none() {
             return Ok(());
         }

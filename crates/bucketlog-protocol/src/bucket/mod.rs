@@ -14,6 +14,7 @@ mod handover;
 mod membership;
 mod persistence;
 mod proposing;
+mod quota;
 mod recovery;
 mod reservation;
 mod settle;

@@ -71,8 +71,16 @@ impl Bucket {
         for (stored, staged) in pending.candidates.into_iter().zip(pending.staged) {
             let list = EntryList::new(context.storage.read_staged(staged)?.into());
             let proposer_index = primaries.get_index(&stored.proposal.proposer).map_err(to_damage)?;
-            let mut candidate =
-                Candidate::new(stored.proposal, proposer_index, stored.sender_index.into(), list, staged, &self.end);
+            let live_byte_count = self.count_live_bytes_after(context, &list)?;
+            let mut candidate = Candidate::new(
+                stored.proposal,
+                proposer_index,
+                stored.sender_index.into(),
+                list,
+                staged,
+                &self.end,
+                live_byte_count,
+            );
             for signature in stored.votes {
                 let index = primaries.get_index(&signature.signer).map_err(to_damage)?;
                 candidate.supports.insert(index, Support { kind: SupportKind::Vote, signature });

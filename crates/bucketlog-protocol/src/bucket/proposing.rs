@@ -1,9 +1,10 @@
 //! Moves queued entries into rounds: proposes them, or forwards them to the leader.
 
-use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRIES, RECEIPT_DEADLINE_MS};
+use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES, RECEIPT_DEADLINE_MS};
 use bucketlog_proof::{Canonical, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
+use super::quota::count_deleted_sequences;
 use crate::api::Refusal;
 use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
@@ -129,7 +130,9 @@ impl Bucket {
             time_ms: context.now.unix_ms,
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
-        let mut candidate = Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end);
+        let live_byte_count = self.count_live_bytes_after(context, &list)?;
+        let mut candidate =
+            Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
         candidate.own_kind = Some(SupportKind::Vote);
         let value = candidate.value;
         let round = self.round.get_or_insert_with(|| Round::new(context.now_us()));
@@ -217,12 +220,16 @@ impl Bucket {
 struct RoundBudget {
     entry_count: usize,
     byte_count: usize,
+    deleted_count: usize,
 }
 
 impl RoundBudget {
     fn try_add(&mut self, signed: &SignedEntry) -> bool {
         self.entry_count += 1;
         self.byte_count += signed.entry.blob.len();
-        self.entry_count <= MAX_ROUND_ENTRIES && self.byte_count <= MAX_ROUND_BYTES
+        self.deleted_count += count_deleted_sequences(&signed.entry);
+        self.entry_count <= MAX_ROUND_ENTRIES
+            && self.deleted_count <= MAX_ROUND_DELETION_SEQUENCES
+            && self.byte_count <= MAX_ROUND_BYTES
     }
 }

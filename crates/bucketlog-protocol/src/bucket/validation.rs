@@ -1,14 +1,15 @@
 //! The checks that entries and proposals pass before a primary supports them.
 
 use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRIES};
+use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES};
 use bucketlog_proof::mmr::check_root;
 use bucketlog_proof::{
-    Canonical, Digest, EntryHeader, EntryKind, Policy, Proposal, SignatureVerifier, SignedEntry, Statement,
+    Canonical, Deletion, Digest, EntryHeader, EntryKind, Policy, Proposal, SignatureVerifier, SignedEntry, Statement,
     StatementSignature, VerifyError,
 };
 
 use super::Bucket;
+use super::quota::count_deleted_sequences;
 use crate::candidate::EntryList;
 use crate::context::{Context, HandlerError};
 use crate::storage::Role;
@@ -18,7 +19,7 @@ impl Bucket {
     /// Returns true if the current policy lets the header's writer append it.
     pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
         match header.kind {
-            EntryKind::Blob => self.info.policy.may_write(&self.info.record.owner, &header.writer),
+            EntryKind::Blob | EntryKind::Delete => self.info.policy.may_write(&self.info.record.owner, &header.writer),
             EntryKind::Policy => header.writer == self.info.record.owner,
         }
     }
@@ -31,8 +32,10 @@ impl Bucket {
     ) -> Result<(), VerifyError> {
         check_field("bucket", self.id(), signed.entry.header.bucket)?;
         signed.entry.verify_blob()?;
-        if signed.entry.header.kind == EntryKind::Policy {
-            Policy::from_blob(&signed.entry.blob)?;
+        match signed.entry.header.kind {
+            EntryKind::Blob => (),
+            EntryKind::Policy => drop(Policy::from_blob(&signed.entry.blob)?),
+            EntryKind::Delete => drop(Deletion::from_blob(&signed.entry.blob)?),
         }
         context.verifier.verify_signature(&signed.to_signed_digest(&context.identity.network)?)
     }
@@ -42,10 +45,7 @@ impl Bucket {
         context: &Context<impl Storage>,
         id: &Digest,
     ) -> Result<Option<u64>, StorageError> {
-        let size = self.end.frontier.size();
-        let sequence = if size == 0 { None } else { context.storage.find_entry(&self.id(), id)? };
-        // The index may still list an entry of a log that was released and is being copied again.
-        Ok(sequence.filter(|sequence| *sequence < size))
+        if self.end.frontier.size() == 0 { Ok(None) } else { context.storage.find_entry(&self.id(), id) }
     }
 
     /// Checks that primary `signer_index` signed `statement`.
@@ -72,6 +72,8 @@ impl Bucket {
         check_field("entry count", proposal.entry_count as usize, list.entries.len())?;
         check_limit("entry count", list.entries.len(), MAX_ROUND_ENTRIES)?;
         check_limit("round bytes", list.count_blob_bytes(), MAX_ROUND_BYTES)?;
+        let deleted_count = list.entries.iter().map(|signed| count_deleted_sequences(&signed.entry)).sum();
+        check_limit("deleted sequence count", deleted_count, MAX_ROUND_DELETION_SEQUENCES)?;
         check_root(&proposal.entries_root, list.tree.root())?;
         let Some((_, leading_entries)) = list.entries.split_last() else {
             let may_seal = matches!(self.info.role, Role::Active { may_seal: true, .. });

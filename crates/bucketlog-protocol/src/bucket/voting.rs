@@ -78,6 +78,7 @@ impl Bucket {
 
         let list = EntryList::new(offer.entries);
         self.verify_proposal(context, &offer.proposal, &list)?;
+        let live_byte_count = self.count_live_bytes_after(context, &list)?;
         let round = self.round.get_or_insert_with(|| Round::new(context.now_us()));
         let index = round.find_candidate(&value).unwrap_or(round.candidates.len());
         if index == round.candidates.len() {
@@ -89,6 +90,7 @@ impl Bucket {
                 list,
                 staged,
                 &self.end,
+                live_byte_count,
             ));
         }
         round.ballot = ballot;

@@ -176,13 +176,23 @@ impl Wire for LogRange {
     fn into_proto(self) -> Self::Proto {
         let encode_entry = |entry: Entry| proto::Entry { header: encode_bytes(&entry.header), blob: entry.blob };
         let entries = self.entries.into_iter().map(encode_entry).collect();
-        proto::LogRange { start: encode_bytes(&self.start), entries, path: encode_list(&self.path) }
+        proto::LogRange {
+            start: encode_bytes(&self.start),
+            entries,
+            deletions: encode_list(&self.deletions),
+            path: encode_list(&self.path),
+        }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
         let decode_entry = |entry: proto::Entry| Ok(Entry { header: decode(&entry.header)?, blob: entry.blob });
         let entries = message.entries.into_iter().map(decode_entry).collect::<Result<_, VerifyError>>()?;
-        Ok(Self { start: decode(&message.start)?, entries, path: decode_list(message.path)? })
+        Ok(Self {
+            start: decode(&message.start)?,
+            entries,
+            deletions: decode_list(message.deletions)?,
+            path: decode_list(message.path)?,
+        })
     }
 }
 

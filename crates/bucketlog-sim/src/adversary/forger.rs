@@ -8,7 +8,7 @@ use bucketlog_proof::{
 use bucketlog_protocol::Message;
 use bucketlog_protocol::message::{Commit, Offer};
 
-use crate::checker::compute_log_root;
+use crate::checker::{compute_log_root, count_live_bytes};
 use crate::environment::Environment;
 use crate::ledger::LedgerNode;
 use crate::packet::{Envelope, Node, Packet};
@@ -61,7 +61,16 @@ impl<'a> Forger<'a> {
         let log: Vec<&Entry> = history.entries[..parent_size].iter().chain(new_entries).collect();
         let byte_count = log.iter().map(|entry| entry.blob.len() as u64).sum();
         let root = compute_log_root(&log);
-        Checkpoint { bucket, epoch, round, size: log.len() as u64, byte_count, root, is_sealed: false }
+        Checkpoint {
+            bucket,
+            epoch,
+            round,
+            size: log.len() as u64,
+            byte_count,
+            live_byte_count: count_live_bytes(&log),
+            root,
+            is_sealed: false,
+        }
     }
 
     pub fn sign_statement(&self, statement: Statement) -> StatementSignature {

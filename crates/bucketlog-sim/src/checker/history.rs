@@ -48,6 +48,8 @@ impl History {
         self.check_prefix(log.iter().copied());
         let byte_count: usize = log.iter().map(|entry| entry.blob.len()).sum();
         assert!(checkpoint.byte_count == byte_count as u64, "invalid checkpoint: expected {byte_count} bytes");
+        let live_bytes = count_live_bytes(log);
+        assert!(checkpoint.live_byte_count == live_bytes, "invalid checkpoint: expected {live_bytes} live bytes");
         for entry in log.iter().skip(self.entries.len()) {
             self.append_entry(entry, owner);
         }
@@ -80,13 +82,32 @@ impl History {
     fn append_entry(&mut self, entry: &Entry, owner: &PublicKey) {
         let header = &entry.header;
         assert!(self.find_entry(entry).is_none(), "duplicate: the log contains {header:?} twice");
-        let is_guest_allowed = header.kind == EntryKind::Blob && self.writers.contains(&header.writer);
+        let is_guest_allowed = header.kind != EntryKind::Policy && self.writers.contains(&header.writer);
         assert!(header.writer == *owner || is_guest_allowed, "invalid entry: {header:?} is not authorized");
         if header.kind == EntryKind::Policy {
             self.writers = borsh::from_slice::<Policy>(&entry.blob).expect("invalid entry: malformed policy").writers;
         }
         self.entries.push(entry.clone());
     }
+}
+
+/// Returns true if a later entry of `log` deletes the blob at `index`.
+pub fn is_deleted(log: &[&Entry], index: usize) -> bool {
+    let covers_index = |entry: &&Entry| {
+        let ranges: Vec<(u64, u64)> = borsh::from_slice(&entry.blob).unwrap_or_default();
+        ranges.iter().any(|&(start, end)| (start..end).contains(&(index as u64)))
+    };
+    log[index].header.kind == EntryKind::Blob
+        && log[index..]
+            .iter()
+            .copied()
+            .filter(|entry| entry.header.kind == EntryKind::Delete)
+            .any(|entry| covers_index(&entry))
+}
+
+pub fn count_live_bytes(log: &[&Entry]) -> u64 {
+    let is_live = |&index: &usize| log[index].header.kind == EntryKind::Blob && !is_deleted(log, index);
+    (0..log.len()).filter(is_live).map(|index| u64::from(log[index].header.blob_length)).sum()
 }
 
 /// Returns the root of the log that consists of `entries`.

@@ -12,10 +12,11 @@ use bucketlog_proof::{
     StatementSignature,
 };
 use bucketlog_protocol::Message;
+use bucketlog_protocol::storage::StoredEntry;
 use foldhash::{HashMap, HashSet};
 
-use self::history::compute_entries_root;
-pub use self::history::{History, compute_log_root};
+pub use self::history::{History, compute_log_root, count_live_bytes};
+use self::history::{compute_entries_root, is_deleted};
 use crate::disk::{Disk, Image};
 use crate::packet::Packet;
 use crate::topology::Topology;
@@ -88,8 +89,22 @@ impl Checker {
         let checkpoint = signed.checkpoint;
         self.check_packet(holder, &Packet::Peer(Message::Checkpoint(signed)), disk, transcript);
         self.check_verified_checkpoint(&checkpoint);
-        let log = disk.current.buckets[&checkpoint.bucket].entries.iter().map(|stored| &stored.entry);
-        self.get_history(&checkpoint.bucket).check_prefix(log);
+        let (stored, history) =
+            (&disk.current.buckets[&checkpoint.bucket].entries, self.get_history(&checkpoint.bucket));
+        history.check_prefix(self.restore_blobs(stored).iter());
+        let log: Vec<&Entry> = history.entries.iter().collect();
+        for (index, end) in stored.iter().enumerate().filter_map(|(index, each)| Some((index, each.deleted_by?))) {
+            let is_released = log.get(..=end as usize).is_some_and(|log| index < log.len() && is_deleted(log, index));
+            assert!(is_released, "lost write: the blob at {index} is gone, but entry {end} does not delete it");
+        }
+    }
+
+    /// Returns the entries as their writers signed them, with the blobs of those that are marked as deleted.
+    fn restore_blobs(&self, stored: &[StoredEntry]) -> Vec<Entry> {
+        let restore_blob = |each: &StoredEntry| {
+            each.deleted_by.and_then(|_| self.issued_entries.get(&each.entry.header)).unwrap_or(&each.entry).clone()
+        };
+        stored.iter().map(restore_blob).collect()
     }
 
     /// Checks a saved reply that a client has verified.
@@ -142,10 +157,11 @@ impl Checker {
 
     fn check_cosignature(&mut self, checkpoint: Checkpoint, durable: &Image) {
         let stored = durable.buckets.get(&checkpoint.bucket).map_or(&[][..], |stored| &stored.entries);
+        let stored = self.restore_blobs(stored);
         let candidates = durable.list_candidates(&checkpoint.bucket);
         let suffixes = [&[][..]].into_iter().chain(candidates.iter().map(|entries| &entries[..]));
         let mut logs = suffixes.map(|suffix| {
-            let entries = stored.iter().map(|each| &each.entry).chain(suffix.iter().map(|each| &each.entry));
+            let entries = stored.iter().chain(suffix.iter().map(|each| &each.entry));
             entries.take(checkpoint.size as usize).collect::<Vec<_>>()
         });
         let log = logs.find(|log| log.len() as u64 == checkpoint.size && compute_log_root(log) == checkpoint.root);

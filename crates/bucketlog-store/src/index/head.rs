@@ -36,9 +36,24 @@ pub(crate) struct HeadPrefix {
     entry_filter: [u8; 32],
     /// The update that holds the latest checkpoint's signatures.
     pub checkpoint_location: Option<Location>,
+    /// The position of the update that deleted the bucket's previous log, if it had one.
+    pub log_start: Option<u64>,
 }
 
 impl HeadPrefix {
+    pub fn for_new_log(log_start: u64) -> Self {
+        Self { log_start: Some(log_start), ..Self::default() }
+    }
+
+    pub fn get_log_key(&self, bucket: BucketKey) -> BucketKey {
+        bucket.to_log_key(self.log_start.unwrap_or(0))
+    }
+
+    /// Returns the journal position before which no record belongs to an undecided round of the bucket.
+    pub fn get_round_start(&self) -> u64 {
+        self.checkpoint_location.map(|location| location.position).or(self.log_start).unwrap_or(0)
+    }
+
     pub fn from_row(mut row: &[u8]) -> Result<Self, StorageError> {
         Self::deserialize(&mut row).map_err(|error| StorageError::Damaged(format!("index: head row: {error}")))
     }
@@ -75,6 +90,7 @@ pub(crate) struct HeadRow<'a> {
     round: u64,
     size: u64,
     byte_count: u64,
+    live_byte_count: u64,
     root: Digest,
     is_sealed: bool,
 }
@@ -96,7 +112,16 @@ impl ProviderTable {
     ) -> HeadRow<'a> {
         let BucketInfo { record, ref role, latest_epoch, ref policy, incarnation } = *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
-        let Checkpoint { bucket: _, epoch: checkpoint_epoch, round, size, byte_count, root, is_sealed } = checkpoint;
+        let Checkpoint {
+            bucket: _,
+            epoch: checkpoint_epoch,
+            round,
+            size,
+            byte_count,
+            live_byte_count,
+            root,
+            is_sealed,
+        } = checkpoint;
         let (primaries, policy) = (primaries.0.map(|provider| self.add_provider(provider)), Cow::Borrowed(policy));
         HeadRow {
             prefix,
@@ -112,6 +137,7 @@ impl ProviderTable {
             round,
             size,
             byte_count,
+            live_byte_count,
             root,
             is_sealed,
         }
@@ -123,11 +149,33 @@ impl ProviderTable {
         else {
             return Err(StorageError::Damaged(format!("index: unknown provider numbers {:?}", row.primaries)));
         };
-        let HeadRow { prefix, owner, epoch, incarnation, end, round, size, byte_count, root, is_sealed, .. } = row;
+        let HeadRow {
+            prefix,
+            owner,
+            epoch,
+            incarnation,
+            end,
+            round,
+            size,
+            byte_count,
+            live_byte_count,
+            root,
+            is_sealed,
+            ..
+        } = row;
         let record = BucketRecord { bucket, owner, epoch, primaries: Primaries([*first, *second, *third]) };
         let (role, policy) = (row.role.into_owned(), row.policy.into_owned());
         let info = Cow::Owned(BucketInfo { record, role, latest_epoch: row.latest_epoch, policy, incarnation });
-        let checkpoint = Checkpoint { bucket, epoch: row.checkpoint_epoch, round, size, byte_count, root, is_sealed };
+        let checkpoint = Checkpoint {
+            bucket,
+            epoch: row.checkpoint_epoch,
+            round,
+            size,
+            byte_count,
+            live_byte_count,
+            root,
+            is_sealed,
+        };
         Ok(Head { prefix, info, end, checkpoint })
     }
 

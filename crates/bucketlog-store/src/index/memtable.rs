@@ -22,6 +22,7 @@ pub(crate) struct Memtables {
 }
 
 impl Memtables {
+    /// An empty value is a deleted row.
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {
         self.list_memtables().find_map(|memtable| memtable.get_value(key))
     }
@@ -71,6 +72,10 @@ impl Memtable {
         value.serialize(&mut self.arena).expect("writing to memory cannot fail");
         self.tables[key.get_table_index()].insert(key, (offset, (self.arena.len() - offset) as u32));
         &self.arena[offset..]
+    }
+
+    pub fn delete_row(&mut self, key: Key) {
+        self.insert_row(key, &());
     }
 
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {

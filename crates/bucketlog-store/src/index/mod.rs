@@ -10,5 +10,5 @@ mod tree;
 
 pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
 pub(crate) use memtable::{Memtable, Memtables};
-pub(crate) use rows::{BucketKey, EntryIdKey, EntryRow, Key, KeyHasher, Table, decode_row};
+pub(crate) use rows::{BlobState, BucketKey, EntryIdKey, EntryRow, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;

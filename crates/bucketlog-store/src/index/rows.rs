@@ -5,6 +5,7 @@ use bucketlog_proof::{BucketId, Digest};
 use bucketlog_protocol::StorageError;
 
 use crate::journal::frame::Location;
+use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
 /// 96 bits of a keyed hash. Without the key, nobody can search for a collision.
 const HASH_BYTES: usize = 12;
@@ -16,11 +17,11 @@ pub(crate) enum Table {
     Buckets,
     /// Bucket to [`super::Head`].
     Heads,
-    /// Bucket and sequence number to [`EntryRow`].
+    /// Log and sequence number to [`EntryRow`].
     Entries,
-    /// Bucket and entry ID to sequence number.
+    /// Log and entry ID to sequence number.
     EntryIds,
-    /// Bucket and size to the update's [`Location`], for a checkpoint that covers entries of earlier updates.
+    /// Log and size to the update's [`Location`], for a checkpoint that covers entries of earlier updates.
     CatchUpCheckpoints,
     /// Journal position to the anchor record's [`Location`].
     Anchors,
@@ -32,13 +33,20 @@ impl Table {
     pub const COUNT: usize = Self::Snapshot as usize + 1;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BucketKey([u8; HASH_BYTES]);
 
 impl BucketKey {
     /// Returns which of `partition_count` equal key ranges contains the bucket. Requires `partition_count <= 256`.
     pub fn get_partition(self, partition_count: usize) -> usize {
         usize::from(self.0[0]) * partition_count / 256
+    }
+
+    /// Returns the key of the rows of the bucket's log that began at journal position `log_start`. It lies in the
+    /// bucket's partition, and differs for each log, so deleting a log hides all of its rows at once.
+    pub fn to_log_key(mut self, log_start: u64) -> Self {
+        self.0[HASH_BYTES - 8..].iter_mut().zip(log_start.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        self
     }
 }
 
@@ -78,6 +86,11 @@ impl Key {
 
     pub fn for_bucket(bucket: BucketKey) -> Self {
         Self::new(Table::Buckets, &bucket.0, &[])
+    }
+
+    /// Returns the key that follows all others of `table`.
+    pub fn for_table_end(table: Table) -> Self {
+        Self::new(table, &[0xff; HASH_BYTES], &[0xff; HASH_BYTES])
     }
 
     pub fn for_entry_id(bucket: BucketKey, entry_id: EntryIdKey) -> Self {
@@ -123,11 +136,32 @@ pub(crate) fn decode_row<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Storage
     bucketlog_proof::decode(bytes).map_err(|error| StorageError::Damaged(format!("index: {error}")))
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlobState {
+    pub length: u32,
+    /// False for policy and delete entries.
+    pub is_deletable: bool,
+    /// The sequence number of the delete entry that released the blob. During catch-up it may be beyond the log.
+    pub deleted_by: Option<u64>,
+}
+
+impl BlobState {
+    pub fn get_stored_length(self) -> u32 {
+        if self.deleted_by.is_some() { 0 } else { self.length }
+    }
+
+    /// Returns the length of the entry's record after compaction.
+    pub fn get_record_length(self) -> u32 {
+        EMPTY_ENTRY_RECORD_BYTES + self.get_stored_length()
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntryRow {
     pub id: Digest,
     pub byte_offset: u64,
     pub location: Location,
+    pub blob: BlobState,
     /// The update that appended the entry, if it has a checkpoint.
     pub checkpoint_location: Option<Location>,
     /// The MMR nodes that this entry completes, from level 1 up.

@@ -66,7 +66,11 @@ impl Tree {
                 rows.extend(memtable.list_rows(table_index));
                 rows.sort_unstable_by_key(|row| row.0);
                 for (key, value) in rows.drain(..) {
-                    ingestion.write(key.as_slice(), value).map_err(convert_error)?;
+                    let result = match value {
+                        [] => ingestion.write_tombstone(key.as_slice()),
+                        _ => ingestion.write(key.as_slice(), value),
+                    };
+                    result.map_err(convert_error)?;
                 }
             }
         }

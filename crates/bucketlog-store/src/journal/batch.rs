@@ -31,6 +31,14 @@ impl AlignedBuffer {
         self.storage.resize(self.storage.len() + length, 0);
     }
 
+    pub fn pad_to_block(&mut self) {
+        self.append_zeros(self.as_slice().len().wrapping_neg() % BLOCK_BYTES);
+    }
+
+    pub fn remove_prefix(&mut self, length: usize) {
+        self.storage.drain(self.offset..self.offset + length);
+    }
+
     #[inline]
     fn reserve(&mut self, additional_bytes: usize) {
         if self.storage.capacity() - self.storage.len() < additional_bytes {
@@ -92,7 +100,7 @@ impl Batch {
         let start = self.start;
         self.append_frame(seed, RecordKind::Commit, |buffer| {
             start.serialize(buffer).expect("writing to memory cannot fail");
-            buffer.append_zeros(buffer.as_slice().len().wrapping_neg() % BLOCK_BYTES);
+            buffer.pad_to_block();
         });
     }
 

@@ -4,6 +4,7 @@
 //! position of its end.
 
 mod batch;
+pub(crate) mod compacted;
 pub(crate) mod file;
 pub(crate) mod frame;
 pub(crate) mod scan;
@@ -32,12 +33,14 @@ pub(crate) struct Journal {
     pub progress: Progress,
     pub seed: u64,
     pub sync_count: AtomicU64,
-    /// The file system's free space at the last check.
+    /// The free space of all disks at the last check.
     pub available_bytes: AtomicU64,
+    /// True if the last check found enough free space for new entries.
+    pub has_free_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
     pub is_disk_full: AtomicBool,
     identity: EncodedIdentity,
-    segments: Segments,
+    pub segments: Segments,
     end: AtomicU64,
     queue: Mutex<Queue>,
     /// Wakes the sync thread.
@@ -52,6 +55,8 @@ struct Queue {
     /// The batch that the sync thread is writing.
     closed_batch: Option<Arc<Batch>>,
     is_sync_requested: bool,
+    /// True if the open batch must be the last of its segment.
+    is_segment_ending: bool,
     /// True while the sync thread has nothing to write, so that an append must start its timer.
     is_idle: bool,
     is_closing: bool,
@@ -63,6 +68,7 @@ impl Journal {
         let (seed, identity) = (identity.get_frame_seed(), identity.to_bytes());
         let mut open_batch = Batch { start: end, segment_start: end, buffer: AlignedBuffer::default() };
         open_batch.append_record(seed, RecordKind::Identity, &identity);
+        segments.add_segment(end, 0);
         let progress = Progress::default();
         progress.set_durable_sequence(end);
         Self {
@@ -70,6 +76,7 @@ impl Journal {
             seed,
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
+            has_free_space: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             identity,
             segments,
@@ -78,6 +85,7 @@ impl Journal {
                 open_batch,
                 closed_batch: None,
                 is_sync_requested: false,
+                is_segment_ending: false,
                 is_idle: false,
                 is_closing: false,
             }),
@@ -121,6 +129,17 @@ impl Journal {
             self.sync_completed.wait(&mut queue);
         }
         Ok(())
+    }
+
+    /// Starts a new segment, and waits until its file is durable.
+    pub fn end_segment(&self) -> Result<(), StorageError> {
+        let mut appender = self.start_append()?;
+        appender.queue.is_segment_ending = true;
+        // The sync thread ends a segment only after a batch with records.
+        let end = appender.append_record(RecordKind::Identity, &self.identity).get_end();
+        drop(appender);
+        self.block_until_durable(end)?;
+        self.block_until_durable(self.get_end())
     }
 
     /// Makes the sync thread write the remaining records and exit.

@@ -1,16 +1,15 @@
-//! Reads the journal at startup, and tells a torn tail from damage.
+//! Reads the journal sequentially, and tells a torn tail from damage.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use bucketlog_protocol::StorageError;
 
 use super::batch::BLOCK_BYTES;
 use super::file::sync_and_evict;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
-use super::segments::Segments;
+use super::segments::{SegmentReader, Segments};
 use crate::progress::is_data_unreadable;
 
 const WINDOW_BYTES: usize = 2 << 20;
@@ -25,6 +24,8 @@ pub(crate) enum ScanItem<'a> {
     },
     /// Durable bytes that are damaged or missing, and that may have changed the store's state.
     Gap(Range<u64>),
+    /// The following records are those that a compaction kept.
+    Compacted,
 }
 
 /// Makes the last segment's contents durable, and makes later reads return what the disk holds.
@@ -39,23 +40,71 @@ pub(crate) fn scan_journal(
     mut position: u64,
     mut visit_item: impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
 ) -> Result<u64, StorageError> {
-    let starts = segments.list_starts();
-    for (index, &start) in starts.iter().enumerate() {
-        let next_start = starts.get(index + 1).copied();
-        if next_start.is_some_and(|next_start| next_start <= position) {
+    for start in segments.list_starts() {
+        if segments.find_next_start(start).is_some_and(|next_start| next_start <= position) {
             continue;
         }
         if position < start {
             visit_item(ScanItem::Gap(position..start))?;
             position = start;
         }
-        let file = File::open(segments.get_path(start))?;
-        let end = (start + file.metadata()?.len()).min(next_start.unwrap_or(u64::MAX));
-        let mut reader = SegmentReader { file, seed, start, end, window: Vec::new(), window_start: start };
+        position = match segments.open_reader(start) {
+            // Neither copy of a compacted segment's table is intact.
+            Err(error) if is_data_unreadable(&error) => {
+                let end = segments.find_next_start(start).unwrap_or(position + BLOCK_BYTES as u64);
+                visit_item(ScanItem::Gap(position..end)).map(|()| end)?
+            }
+            _ => scan_segment(segments, seed, position, &mut visit_item)?,
+        };
+    }
+    Ok(position)
+}
+
+/// Visits one segment from the record at `position` on, and returns the position at which its records end.
+pub(crate) fn scan_segment(
+    segments: &Segments,
+    seed: u64,
+    position: u64,
+    visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
+) -> Result<u64, StorageError> {
+    let (file, offset) = segments.open_reader(position)?;
+    let (start, next_start) = (position - offset, segments.find_next_start(position));
+    let end = (start + file.get_length()?).min(next_start.unwrap_or(u64::MAX));
+    let may_be_torn = next_start.is_none() && !file.is_compacted();
+    if file.is_compacted() {
+        visit_item(ScanItem::Compacted)?;
+    }
+    let mut scanner = Scanner { file: &file, seed, start, end, window: Vec::new(), window_start: start };
+    for extent in file.list_extents()? {
+        let range = position.max(start + extent.start)..end.min(start + extent.end);
+        if let Some(torn_position) = scanner.scan_extent(range, may_be_torn, visit_item)? {
+            return Ok(torn_position);
+        }
+    }
+    Ok(end.max(position))
+}
+
+struct Scanner<'a> {
+    file: &'a SegmentReader,
+    seed: u64,
+    start: u64,
+    end: u64,
+    window: Vec<u8>,
+    window_start: u64,
+}
+
+impl Scanner<'_> {
+    /// Visits the records at `range`. Returns the position of a torn write, at which the journal ends.
+    fn scan_extent(
+        &mut self,
+        Range { start: mut position, end }: Range<u64>,
+        may_be_torn: bool,
+        visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
+    ) -> Result<Option<u64>, StorageError> {
         while position < end {
-            let header = reader.read_header(position)?;
+            let header = self.read_header(position)?;
             if let Some(header) = header
-                && let Some(body) = header.verify_body(reader.read_bytes(position, header.get_record_length())?)
+                && let Some(body) = header.verify_body(self.read_bytes(position, header.get_record_length())?)
             {
                 let location = Location { position, length: header.get_record_length() as u32 };
                 visit_item(ScanItem::Record { kind: header.kind, location, body })?;
@@ -64,10 +113,10 @@ pub(crate) fn scan_journal(
             }
             let damage_end = match header {
                 Some(header) => end.min(position + header.get_record_length() as u64),
-                None => reader.find_header(position)?.map_or(end, |(next_position, _)| next_position),
+                None => self.find_header(position..end)?.map_or(end, |(next_position, _)| next_position),
             };
-            if next_start.is_none() && reader.is_torn(position..damage_end)? {
-                return Ok(position);
+            if may_be_torn && self.is_torn(position..damage_end)? {
+                return Ok(Some(position));
             }
             // An entry is repaired when it is read, and the other two kinds carry no state.
             use RecordKind::{Commit, Entry, Identity};
@@ -76,20 +125,9 @@ pub(crate) fn scan_journal(
             }
             position = damage_end;
         }
+        Ok(None)
     }
-    Ok(position)
-}
 
-struct SegmentReader {
-    file: File,
-    seed: u64,
-    start: u64,
-    end: u64,
-    window: Vec<u8>,
-    window_start: u64,
-}
-
-impl SegmentReader {
     /// Returns true if the invalid bytes at `range` of the last segment belong to a write that never completed.
     ///
     /// A batch is written only after the previous one is durable, so they do not if any later batch has left a
@@ -97,7 +135,7 @@ impl SegmentReader {
     fn is_torn(&mut self, range: Range<u64>) -> io::Result<bool> {
         let mut has_commit = false;
         let mut position = range.start;
-        while let Some((record_position, header)) = self.find_header(position)? {
+        while let Some((record_position, header)) = self.find_header(position..self.end)? {
             if has_commit {
                 return Ok(false);
             }
@@ -122,9 +160,9 @@ impl SegmentReader {
         Ok(false)
     }
 
-    /// Returns the first valid header at or after `first_position`.
-    fn find_header(&mut self, first_position: u64) -> io::Result<Option<(u64, Header)>> {
-        for position in first_position..self.end {
+    /// Returns the first valid header that starts in `range`.
+    fn find_header(&mut self, range: Range<u64>) -> io::Result<Option<(u64, Header)>> {
+        for position in range {
             if let Some(header) = self.read_header(position)? {
                 return Ok(Some((position, header)));
             }

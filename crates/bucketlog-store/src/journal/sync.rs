@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -21,12 +22,21 @@ const SPACE_CHECK_BYTES: u64 = 32 << 20;
 /// Zero fill doubles the bytes written, so it is used only while the mean batch is at most this large.
 const MAX_ZERO_FILL_BATCH_BYTES: u64 = 32 << 10;
 const MIN_ZERO_FILL_BYTES: u64 = 64 << 10;
+/// A segment holds this fraction of the journal, within `MIN_SEGMENT_BYTES` and the configured limit. Compaction
+/// replaces whole segments, so a small journal needs small ones.
+const SEGMENT_FRACTION: u64 = 16;
+const MIN_SEGMENT_BYTES: u64 = 16 << 20;
 
 pub(crate) struct SyncWorker<'a> {
     journal: &'a Journal,
     config: &'a StoreConfig,
     file: Option<Box<dyn SegmentFile>>,
     file_length: u64,
+    /// The length at which the current segment ends.
+    segment_bytes: u64,
+    /// The disk of the current segment, and the disk with the most free space.
+    directory_index: usize,
+    emptiest_directory_index: usize,
     spare_buffer: AlignedBuffer,
     zeros: AlignedBuffer,
     mean_batch_bytes: u64,
@@ -45,6 +55,9 @@ impl<'a> SyncWorker<'a> {
             config,
             file: None,
             file_length: 0,
+            segment_bytes: config.segment_bytes,
+            directory_index: 0,
+            emptiest_directory_index: 0,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
@@ -79,7 +92,7 @@ impl<'a> SyncWorker<'a> {
                 queue.open_batch.buffer = AlignedBuffer::default();
                 (self.spare_buffer, self.zeros) = Default::default();
                 queue.is_idle = true;
-                if journal.available_bytes.load(Ordering::Relaxed) < self.config.min_free_bytes {
+                if !journal.has_free_space.load(Ordering::Relaxed) {
                     journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
                     MutexGuard::unlocked(&mut queue, || self.check_space());
                 } else {
@@ -93,7 +106,8 @@ impl<'a> SyncWorker<'a> {
         queue.open_batch.append_commit(journal.seed);
         let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
         let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
-        if has_records && start - segment_start >= self.config.segment_bytes {
+        if has_records && (mem::take(&mut queue.is_segment_ending) || start - segment_start >= self.segment_bytes) {
+            journal.segments.add_segment(start, 0);
             next_batch.segment_start = start;
             next_batch.append_record(journal.seed, RecordKind::Identity, &journal.identity);
         }
@@ -107,6 +121,10 @@ impl<'a> SyncWorker<'a> {
         let journal = self.journal;
         if batch.start == batch.segment_start {
             (self.file, self.file_length) = (None, 0);
+            self.directory_index = self.emptiest_directory_index;
+            journal.segments.add_segment(batch.segment_start, self.directory_index);
+            let share_bytes = journal.segments.count_bytes(batch.start) / SEGMENT_FRACTION;
+            self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
         }
         self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
         // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
@@ -142,11 +160,7 @@ impl<'a> SyncWorker<'a> {
         let segments = &self.journal.segments;
         let file = match &mut self.file {
             Some(file) => file,
-            None => {
-                let file = self.config.file_layer.create_segment(&segments.get_path(batch.segment_start))?;
-                segments.add_segment(batch.segment_start);
-                self.file.insert(file)
-            }
+            None => self.file.insert(self.config.file_layer.create_segment(&segments.get_path(batch.segment_start))?),
         };
         file.write_at(batch.buffer.as_slice(), batch.start - batch.segment_start)?;
         let end_offset = batch.get_end() - batch.segment_start;
@@ -154,7 +168,7 @@ impl<'a> SyncWorker<'a> {
             return Ok(());
         }
         self.file_length = end_offset;
-        let remaining_bytes = self.config.segment_bytes.saturating_sub(end_offset);
+        let remaining_bytes = self.segment_bytes.saturating_sub(end_offset);
         let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
         let fill_length = (fill_bytes as usize).next_multiple_of(BLOCK_BYTES);
         if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
@@ -170,8 +184,19 @@ impl<'a> SyncWorker<'a> {
 
     fn check_space(&mut self) {
         (self.space_check_time, self.space_check_position) = (Instant::now(), self.journal.get_end());
-        let available_bytes = self.config.file_layer.get_available_bytes(self.journal.segments.directory());
-        let available_bytes = available_bytes.inspect_err(|error| tracing::warn!(%error, "cannot read the free space"));
-        self.journal.available_bytes.store(available_bytes.unwrap_or(0), Ordering::Relaxed);
+        let (journal, min_free_bytes) = (self.journal, self.config.min_free_bytes);
+        let read_space = |directory: &PathBuf| {
+            let available_bytes = self.config.file_layer.get_available_bytes(directory);
+            available_bytes.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0)
+        };
+        let spaces: Vec<u64> = journal.segments.directories().iter().map(read_space).collect();
+        self.emptiest_directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
+        // The first disk also holds the index, which grows after that disk has stopped taking segments.
+        let has_free_space = spaces[self.emptiest_directory_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
+        if has_free_space && spaces[self.directory_index] < min_free_bytes {
+            self.segment_bytes = 0;
+        }
+        journal.has_free_space.store(has_free_space, Ordering::Relaxed);
+        journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 }

@@ -20,6 +20,8 @@ pub struct Faults {
     pub is_sync_blocked: bool,
     pub write_error: Option<io::ErrorKind>,
     pub available_bytes: Option<u64>,
+    /// The directory whose disk has half of the required free space.
+    pub full_disk: Option<PathBuf>,
 }
 
 /// Holds writes in memory until they are synced.
@@ -31,8 +33,10 @@ impl FileLayer for FaultLayer {
         Ok(Box::new(FaultFile { file: DiskLayer.create_segment(path)?, faults: self.0.clone(), writes: Vec::new() }))
     }
 
-    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
-        Ok(self.0.lock().unwrap().available_bytes.unwrap_or(u64::MAX))
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
+        let faults = self.0.lock().unwrap();
+        let is_full = faults.full_disk.as_ref().is_some_and(|path| directory.starts_with(path));
+        Ok(if is_full { 1 << 29 } else { faults.available_bytes.unwrap_or(u64::MAX) })
     }
 }
 
@@ -95,6 +99,28 @@ impl TestDisk {
         let mut disk = Self::new();
         (disk.config.segment_bytes, disk.config.memtable_bytes) = (1 << 30, 1 << 30);
         disk
+    }
+
+    /// Compacts even a small journal, which is spread over two disks.
+    pub fn with_eager_compaction() -> Self {
+        let mut disk = Self::new();
+        (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (16 << 10, 16 << 10);
+        disk.add_disk("second");
+        disk
+    }
+
+    /// Creates an extra directory, and returns its path.
+    pub fn add_disk(&mut self, name: &str) -> PathBuf {
+        let path = self.config.directory.with_file_name(name);
+        fs::create_dir(&path).unwrap();
+        self.config.extra_directories.push(path.clone());
+        path
+    }
+
+    /// Lists the journal's files on all disks.
+    pub fn list_segments(&self) -> Vec<PathBuf> {
+        let directories = self.config.extra_directories.iter().chain([&self.config.directory]);
+        directories.flat_map(|directory| list_files(&directory.join("journal"))).collect()
     }
 
     /// Clears all faults and opens the store.

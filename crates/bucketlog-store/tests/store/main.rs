@@ -1,7 +1,9 @@
 //! Tests of the store through its public API, on real files.
 
+mod compaction;
 mod damage;
 mod disk;
+mod disks;
 mod faults;
 mod features;
 mod model;

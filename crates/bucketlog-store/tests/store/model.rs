@@ -1,8 +1,12 @@
 //! An in-memory model of a bucket. It applies each change to itself and to a store, and compares the two.
 
+use std::ops::Range;
+
 use bucketlog_proof::mmr::{prove_inclusion, verify_inclusion};
 use bucketlog_proof::*;
-use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId};
+use bucketlog_protocol::storage::{
+    BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry,
+};
 use bucketlog_protocol::{LogReader, Pending, Storage, StorageError};
 use bucketlog_store::Store;
 
@@ -43,9 +47,34 @@ impl ModelBucket {
     }
 
     pub fn vote(&mut self, store: &mut Store, blob_lengths: &[usize]) -> Result<(), StorageError> {
+        self.vote_entries(store, self.build_entries(blob_lengths))
+    }
+
+    /// Saves a round of one delete entry.
+    pub fn delete(&mut self, store: &mut Store, sequences: Range<u64>) -> Result<(), StorageError> {
+        self.vote_entries(store, vec![self.build_deletion(sequences)])?;
+        self.commit(store)
+    }
+
+    pub fn build_deletion(&self, sequences: Range<u64>) -> Entry {
+        let (write_id, blob) =
+            (WriteId((self.entries.len() as u128).to_le_bytes()), Deletion::split_ranges([sequences])[0].to_blob());
+        Entry::new(self.id, EntryKind::Delete, write_id, self.state.info.record.owner, blob).unwrap()
+    }
+
+    pub fn delete_log(&mut self, store: &mut Store) -> Result<(), StorageError> {
+        store.delete_log(&self.state.info)?;
+        self.sequence = store.get_statistics().journal_bytes;
+        let is_created = self.is_created;
+        self.roll_back(None);
+        self.is_created = is_created;
+        Ok(())
+    }
+
+    pub fn vote_entries(&mut self, store: &mut Store, entries: Vec<Entry>) -> Result<(), StorageError> {
         let signature = WriterSignature { inclusion: build_path(1), signature: Signature([5; 64]) };
         let sign_entry = |entry| SignedEntry { entry, signature: signature.clone() };
-        let entries: Vec<_> = self.build_entries(blob_lengths).into_iter().map(sign_entry).collect();
+        let entries: Vec<_> = entries.into_iter().map(sign_entry).collect();
         let staged = store.stage_entries(&self.id, &entries)?;
         self.write_update(store, None, NewEntries::None, false, Some((staged, entries)))
     }
@@ -68,7 +97,8 @@ impl ModelBucket {
         blob_lengths: &[usize],
         has_checkpoint: bool,
     ) -> Result<(), StorageError> {
-        self.write_update(store, None, NewEntries::Copied(&self.build_entries(blob_lengths)), has_checkpoint, None)
+        let (entries, deleted_by) = (&self.build_entries(blob_lengths), &vec![None; blob_lengths.len()]);
+        self.write_update(store, None, NewEntries::Copied { entries, deleted_by }, has_checkpoint, None)
     }
 
     pub fn set_incarnation(&mut self, store: &mut Store, incarnation: u32) -> Result<(), StorageError> {
@@ -103,9 +133,12 @@ impl ModelBucket {
         while (stored_entries.len() as u64) < size {
             stored_entries.extend(store.read_entries(&self.id, stored_entries.len() as u64..size, 20_000)?);
         }
-        let mut byte_offset = 0;
+        let (mut byte_offset, deleting_sequences) = (0, list_deleting_sequences(&self.entries));
+        assert_eq!(store.count_live_bytes(&self.id, 0..size)?, count_live_bytes(&self.entries));
         for (sequence, (entry, stored)) in (0..).zip(self.entries.iter().zip(stored_entries)) {
-            assert_eq!((&stored.entry, stored.byte_offset), (entry, byte_offset));
+            let deleted_by = deleting_sequences[sequence as usize];
+            let blob = if deleted_by.is_some() { Default::default() } else { entry.blob.clone() };
+            assert_eq!(stored, StoredEntry { byte_offset, entry: Entry { blob, ..entry.clone() }, deleted_by });
             let entry_id = entry.header.id();
             assert_eq!(store.find_entry(&self.id, &entry_id)?, Some(sequence));
             let leaf_hash = Leaf { bucket: self.id, sequence, byte_offset, entry_id }.hash();
@@ -132,19 +165,22 @@ impl ModelBucket {
         has_checkpoint: bool,
         staged: Option<(StagedId, Vec<SignedEntry>)>,
     ) -> Result<(), StorageError> {
-        let new_entries = match entries {
-            NewEntries::None => Vec::new(),
-            NewEntries::Staged(_, entries) => entries.iter().map(|signed| signed.entry.clone()).collect(),
-            NewEntries::Copied(entries) => entries.to_vec(),
-        };
+        let new_entries: Vec<_> = entries.iter().cloned().collect();
         let mut state = self.state.clone();
         for entry in &new_entries {
             state.end.append_entry(self.id, entry.header.id(), entry.header.blob_length, |_, _| ());
         }
         if has_checkpoint {
             let (size, byte_count, root) = (state.end.frontier.size(), state.end.byte_count, state.end.frontier.root());
-            state.checkpoint =
-                Checkpoint { round: state.checkpoint.round + 1, size, byte_count, root, ..state.checkpoint };
+            let live_byte_count = count_live_bytes(&[&self.entries[..], &new_entries].concat());
+            state.checkpoint = Checkpoint {
+                round: state.checkpoint.round + 1,
+                size,
+                byte_count,
+                live_byte_count,
+                root,
+                ..state.checkpoint
+            };
         }
         let checkpoint = has_checkpoint.then(|| build_signed_checkpoint(state.checkpoint));
         let is_info_changed = new_info.is_some() || !self.is_created;
@@ -178,6 +214,24 @@ pub fn fill_buckets(store: &mut Store, bucket_count: u32, round_count: usize) ->
 
 pub fn verify_buckets(buckets: &[ModelBucket], store: &Store) -> Result<(), StorageError> {
     buckets.iter().try_for_each(|bucket| bucket.verify(store))
+}
+
+/// Returns, for each entry, the first later one that deletes it.
+fn list_deleting_sequences(entries: &[Entry]) -> Vec<Option<u64>> {
+    let mut sequences = vec![None; entries.len()];
+    for (sequence, entry) in (0..).zip(entries) {
+        for index in Deletion::from_entry(entry).unwrap_or_default().list_ranges_below(sequence).flatten() {
+            if entries[index as usize].header.kind == EntryKind::Blob {
+                sequences[index as usize].get_or_insert(sequence);
+            }
+        }
+    }
+    sequences
+}
+
+fn count_live_bytes(entries: &[Entry]) -> u64 {
+    let live = entries.iter().zip(list_deleting_sequences(entries)).filter(|(_, deleted_by)| deleted_by.is_none());
+    live.filter(|(entry, _)| entry.header.kind == EntryKind::Blob).map(|(entry, _)| entry.blob.len() as u64).sum()
 }
 
 /// The store does not verify signatures. These repeat the root, so that a test can find them in the journal.

@@ -44,6 +44,22 @@ impl Model {
         Ok(())
     }
 
+    /// Deletes blobs, deletes a log, compacts the journal, or applies one of the other operations.
+    fn apply_with_deletions(&mut self, store: &mut Store, random: &mut StdRng) -> Result<(), StorageError> {
+        let bucket_index = random.random_range(0..self.buckets.len());
+        let bucket = &mut self.buckets[bucket_index];
+        let start = random.random_range(0..=bucket.entries.len() as u64);
+        match random.random_range(0..50) {
+            0..12 => bucket.vote_entries(store, vec![bucket.build_deletion(start / 2..start + 2)])?,
+            12..20 if bucket.staged.is_some() => bucket.commit(store)?,
+            20 => bucket.delete_log(store)?,
+            21..25 => store.compact_journal()?,
+            _ => return self.apply_random_operation(store, random),
+        }
+        self.sequence = self.sequence.max(bucket.sequence);
+        Ok(())
+    }
+
     fn is_state_of(&self, store: &Store) -> bool {
         let is_stored = |bucket: &ModelBucket| {
             store.load_bucket(&bucket.id).unwrap() == bucket.is_created.then(|| bucket.state.clone())
@@ -80,10 +96,11 @@ fn sort_values<T: Ord>(mut values: Vec<T>) -> Vec<T> {
     values
 }
 
-fn run_seed(seed: u64) {
+type ApplyOperation = fn(&mut Model, &mut Store, &mut StdRng) -> Result<(), StorageError>;
+
+fn run_seed(seed: u64, mut disk: TestDisk, apply_operation: ApplyOperation) {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
-    let mut disk = TestDisk::new();
     disk.config.memtable_bytes = [4 << 10, 24 << 10, 1 << 20][random.random_range(0..3)];
     disk.config.cache_bytes = [0, 2000, 1 << 20][random.random_range(0..3)];
     let mut model = Model { buckets: (0..8).map(ModelBucket::new).collect(), metadata: BTreeMap::new(), sequence: 0 };
@@ -98,7 +115,7 @@ fn run_seed(seed: u64) {
         model.sequence = 0;
         model.buckets.iter_mut().for_each(|bucket| bucket.sequence = 0);
         let mut history = vec![model.clone()];
-        while history.len() < 150 && model.apply_random_operation(&mut store, &mut random).is_ok() {
+        while history.len() < 150 && apply_operation(&mut model, &mut store, &mut random).is_ok() {
             history.push(model.clone());
         }
         if is_power_lost {
@@ -129,12 +146,23 @@ fn run_seed(seed: u64) {
 }
 
 /// `STORE_TEST_SEEDS` sets the number of seeds.
-#[test]
-fn random_operations_match_the_model_across_power_losses() {
+fn run_seeds(build_disk: fn() -> TestDisk, apply_operation: ApplyOperation) {
     let seed_count = std::env::var("STORE_TEST_SEEDS").map_or(16, |count| count.parse().unwrap());
     std::thread::scope(|scope| {
         for first_seed in 0..8 {
-            scope.spawn(move || (first_seed..seed_count).step_by(8).for_each(run_seed));
+            scope.spawn(move || {
+                (first_seed..seed_count).step_by(8).for_each(|seed| run_seed(seed, build_disk(), apply_operation))
+            });
         }
     });
+}
+
+#[test]
+fn random_operations_match_the_model_across_power_losses() {
+    run_seeds(TestDisk::new, Model::apply_random_operation);
+}
+
+#[test]
+fn deletions_and_compactions_match_the_model_across_power_losses() {
+    run_seeds(TestDisk::with_eager_compaction, Model::apply_with_deletions);
 }

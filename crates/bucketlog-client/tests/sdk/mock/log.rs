@@ -77,6 +77,7 @@ impl Log {
         let start = request.first_sequence;
         let end = start.saturating_add(request.max_count.min(MAX_PAGE_LENGTH)).min(size);
         let range = (start < end).then(|| LogRange {
+            deletions: Vec::new(),
             start: LogPosition {
                 frontier: Frontier::load(start, get_node).unwrap(),
                 byte_count: self.byte_offsets[start as usize],

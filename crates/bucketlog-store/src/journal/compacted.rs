@@ -1,0 +1,222 @@
+//! The file of a compacted segment: the records that are still needed, and a table of their original offsets.
+//!
+//! Records keep their journal positions, so compaction changes nothing outside this file. The layout, in blocks:
+//! summary, records, table, table again, summary again. A table is pages of extents, then each page's first offset.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::encode;
+
+use super::batch::{AlignedBuffer, BLOCK_BYTES};
+use crate::SegmentFile;
+use crate::progress::is_data_unreadable;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// A page is one block: a count, the extents and a checksum.
+const PAGE_EXTENT_COUNT: usize = (BLOCK_BYTES - 8) / size_of::<Extent>();
+const WRITE_BYTES: usize = 1 << 20;
+
+/// A run of whole records.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Extent {
+    /// The offset in the original segment.
+    offset: u32,
+    file_offset: u32,
+    length: u32,
+}
+
+impl Extent {
+    fn to_range(self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Summary {
+    /// The length of the original segment.
+    length: u32,
+    page_count: u32,
+    /// The file offset of each copy of the table.
+    table_offsets: [u32; 2],
+}
+
+/// Maps offsets in the original segment to offsets in the compacted file.
+pub(crate) struct ExtentTable {
+    summary: Summary,
+    first_offsets: Vec<u32>,
+}
+
+impl ExtentTable {
+    pub fn load(file: &File) -> io::Result<Self> {
+        let file_length = file.metadata()?.len();
+        let summary: Summary = read_either_copy(file, [0, file_length.saturating_sub(BLOCK)], BLOCK)?;
+        let page_count = u64::from(summary.page_count).min(file_length / BLOCK);
+        let first_offsets = read_either_copy(file, summary.locate_page(page_count), 4 * page_count + 8)?;
+        Ok(Self { summary, first_offsets })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.summary.length.into()
+    }
+
+    /// Lists the segment's offsets that hold records. A page without an intact copy is listed as one extent, whose
+    /// reads fail.
+    pub fn list_extents(&self, file: &File) -> io::Result<Vec<Range<u64>>> {
+        let mut extents = Vec::new();
+        for (page_index, &first_offset) in self.first_offsets.iter().enumerate() {
+            match self.read_page(file, page_index) {
+                Err(error) if is_data_unreadable(&error) => {
+                    let end = self.first_offsets.get(page_index + 1).unwrap_or(&self.summary.length);
+                    extents.push(first_offset.into()..u64::from(*end));
+                }
+                page => extents.extend(page?.into_iter().map(Extent::to_range)),
+            }
+        }
+        Ok(extents)
+    }
+
+    /// Fills `bytes` as a read of the original segment at `offset` would, with zeros for the records that are gone.
+    pub fn read_exact_at(&self, file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let parts = self.list_parts(file, offset..offset + bytes.len() as u64)?;
+        // The parts are adjacent in the file. They are read at once, then moved to their offsets, the last first.
+        let mut packed_length: usize = parts.iter().map(|part| part.length as usize).sum();
+        let packed = bytes.get_mut(..packed_length).ok_or(io::ErrorKind::InvalidData)?;
+        file.read_exact_at(packed, parts.first().map_or(0, |part| part.file_offset.into()))?;
+        let mut filled_start = bytes.len();
+        for part in parts.iter().rev() {
+            let (start, length) = ((u64::from(part.offset) - offset) as usize, part.length as usize);
+            packed_length -= length;
+            bytes.get_mut(start + length..filled_start).ok_or(io::ErrorKind::InvalidData)?.fill(0);
+            bytes.copy_within(packed_length..packed_length + length, start);
+            filled_start = start;
+        }
+        bytes[..filled_start].fill(0);
+        Ok(())
+    }
+
+    /// Returns the file offset and the length of the bytes that a read of `range` fetches.
+    pub fn locate_range(&self, file: &File, range: Range<u64>) -> io::Result<Option<(u64, u32)>> {
+        let parts = self.list_parts(file, range)?;
+        let length = parts.iter().fold(0u32, |sum, part| sum.saturating_add(part.length));
+        Ok(parts.first().map(|part| (part.file_offset.into(), length)))
+    }
+
+    /// Lists the intersections of the extents with `range`.
+    fn list_parts(&self, file: &File, range: Range<u64>) -> io::Result<Vec<Extent>> {
+        let count_pages = |end| self.first_offsets.partition_point(|&first_offset| u64::from(first_offset) < end);
+        let mut parts = Vec::new();
+        for page_index in count_pages(range.start + 1).saturating_sub(1)..count_pages(range.end) {
+            for extent in self.read_page(file, page_index)? {
+                let (start, end) = (range.start.max(extent.offset.into()), range.end.min(extent.to_range().end));
+                if let Some(offset) = u32::try_from(start).ok().filter(|_| start < end) {
+                    let file_offset = extent.file_offset.saturating_add(offset - extent.offset);
+                    parts.push(Extent { offset, file_offset, length: (end - start) as u32 });
+                }
+            }
+        }
+        Ok(parts)
+    }
+
+    fn read_page(&self, file: &File, page_index: usize) -> io::Result<Vec<Extent>> {
+        read_either_copy(file, self.summary.locate_page(page_index as u64), BLOCK)
+    }
+}
+
+impl Summary {
+    fn locate_page(&self, page_index: u64) -> [u64; 2] {
+        self.table_offsets.map(|table_offset| u64::from(table_offset) + page_index * BLOCK)
+    }
+}
+
+/// Reads a value and its CRC-32 from the first of `offsets` at which they agree.
+fn read_either_copy<T: BorshDeserialize>(file: &File, offsets: [u64; 2], length: u64) -> io::Result<T> {
+    let mut bytes = vec![0; length as usize];
+    for offset in offsets {
+        match file.read_exact_at(&mut bytes, offset) {
+            Err(error) if is_data_unreadable(&error) => continue,
+            result => result?,
+        }
+        let mut rest = &bytes[..];
+        let Ok((value, checksum)) = <(T, u32)>::deserialize(&mut rest) else { continue };
+        if crc32fast::hash(&bytes[..bytes.len() - rest.len() - 4]) == checksum {
+            return Ok(value);
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidData, format!("both table copies at offsets {offsets:?} are damaged")))
+}
+
+/// Writes a compacted file.
+pub(crate) struct CompactedWriter {
+    file: Box<dyn SegmentFile>,
+    buffer: AlignedBuffer,
+    /// The file offset of `buffer`.
+    buffer_offset: u64,
+    extents: Vec<Extent>,
+}
+
+impl CompactedWriter {
+    pub fn new(file: Box<dyn SegmentFile>) -> Self {
+        Self { file, buffer: AlignedBuffer::default(), buffer_offset: BLOCK, extents: Vec::new() }
+    }
+
+    /// Adds the bytes that belong at `offset` of the original segment, after all that were added before.
+    pub fn append_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file_offset, length) = (to_offset(self.get_file_length())?, to_offset(bytes.len() as u64)?);
+        match self.extents.last_mut() {
+            Some(last) if last.to_range().end == offset => last.length += length,
+            _ => self.extents.push(Extent { offset: to_offset(offset)?, file_offset, length }),
+        }
+        self.buffer.write_all(bytes)?;
+        if self.buffer.as_slice().len() >= WRITE_BYTES { self.write_blocks() } else { Ok(()) }
+    }
+
+    /// Writes the table for an original segment of `length` bytes, syncs the file, and returns its length.
+    pub fn finish(mut self, length: u64) -> io::Result<u64> {
+        let extents = std::mem::take(&mut self.extents);
+        let first_offsets: Vec<u32> = extents.chunks(PAGE_EXTENT_COUNT).map(|page| page[0].offset).collect();
+        self.buffer.pad_to_block();
+        let mut table_offsets = [0; 2];
+        for table_offset in &mut table_offsets {
+            *table_offset = to_offset(self.get_file_length())?;
+            extents.chunks(PAGE_EXTENT_COUNT).try_for_each(|page| self.write_checked(&page))?;
+            self.write_checked(&first_offsets)?;
+        }
+        let summary = Summary { length: to_offset(length)?, page_count: first_offsets.len() as u32, table_offsets };
+        self.write_checked(&summary)?;
+        self.write_blocks()?;
+        let file_length = std::mem::take(&mut self.buffer_offset);
+        self.write_checked(&summary)?;
+        self.write_blocks()?;
+        self.file.sync().map(|()| file_length)
+    }
+
+    fn get_file_length(&self) -> u64 {
+        self.buffer_offset + self.buffer.as_slice().len() as u64
+    }
+
+    /// Adds `value`, its CRC-32 and padding.
+    fn write_checked(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
+        let bytes = encode(value);
+        self.buffer.write_all(&bytes)?;
+        self.buffer.write_all(&crc32fast::hash(&bytes).to_le_bytes())?;
+        self.buffer.pad_to_block();
+        Ok(())
+    }
+
+    /// Writes the buffer's complete blocks.
+    fn write_blocks(&mut self) -> io::Result<()> {
+        let length = self.buffer.as_slice().len() / BLOCK_BYTES * BLOCK_BYTES;
+        self.file.write_at(&self.buffer.as_slice()[..length], self.buffer_offset)?;
+        self.buffer_offset += length as u64;
+        self.buffer.remove_prefix(length);
+        Ok(())
+    }
+}
+
+fn to_offset(offset: u64) -> io::Result<u32> {
+    offset.try_into().map_err(|_| io::Error::other(format!("segment offset {offset} exceeds 32 bits")))
+}

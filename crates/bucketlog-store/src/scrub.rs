@@ -1,0 +1,121 @@
+//! Reads all entries in steps, to find damage before a reader or a challenge does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::BucketId;
+use bucketlog_protocol::{LogReader, StorageError};
+
+use crate::Store;
+use crate::index::{Key, Table, decode_row};
+
+const BUCKET_PAGE_LENGTH: usize = 256;
+const MAX_READ_BYTES: u64 = 1 << 20;
+/// Each bucket and each entry counts as at least one block, so that a step also bounds the number of disk reads.
+const MIN_ITEM_BYTES: u64 = 4096;
+
+/// Where the next step of a scrub begins. It stays valid across restarts. The default is the start of a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScrubCursor {
+    /// The last bucket that is complete.
+    previous_bucket: Option<BucketId>,
+    /// The bucket in progress, and its next sequence number.
+    current: Option<(BucketId, u64)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScrubStep {
+    /// The bucket and sequence number of each damaged entry, for [`Store::repair_entry`].
+    pub damaged: Vec<(BucketId, u64)>,
+    pub byte_count: u64,
+    /// True if the step reached the last bucket. The cursor is then at the start again.
+    pub is_pass_complete: bool,
+}
+
+impl Store {
+    /// Verifies about `max_bytes` of entries, and each of their buckets' latest checkpoint. Blocks.
+    pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
+        let (mut step, mut page) = (ScrubStep::default(), Vec::new().into_iter());
+        loop {
+            if let Some((bucket, sequence)) = &mut cursor.current {
+                if !self.scrub_bucket(bucket, sequence, &mut step, max_bytes)? {
+                    return Ok(step);
+                }
+                *cursor = ScrubCursor { previous_bucket: Some(*bucket), current: None };
+            }
+            if page.len() == 0 {
+                page = self.list_buckets(cursor.previous_bucket.as_ref(), BUCKET_PAGE_LENGTH)?.into_iter();
+            }
+            let Some(bucket) = page.next() else {
+                *cursor = ScrubCursor::default();
+                return Ok(ScrubStep { is_pass_complete: true, ..step });
+            };
+            cursor.current = Some((bucket, 0));
+            if step.byte_count >= max_bytes.max(1) {
+                return Ok(step);
+            }
+        }
+    }
+
+    /// Lists up to `max_count` buckets that follow `after`, in an order that is fixed for this disk. Blocks.
+    pub fn list_buckets(&self, after: Option<&BucketId>, max_count: usize) -> Result<Vec<BucketId>, StorageError> {
+        let shared = &*self.shared;
+        let build_key = |bucket: &BucketId| Key::for_bucket(shared.hasher.hash_bucket(bucket));
+        let keys = after.map_or(Key::for_table(Table::Buckets), build_key)..=Key::for_table_end(Table::Buckets);
+        let decode_bucket = |value: &[u8]| decode_row::<(BucketId, u32)>(value).map(|(bucket, _)| bucket);
+        let mut buckets = Vec::new();
+        // The stripes are in the order of their keys.
+        for stripe in &shared.state.stripes {
+            for (_, value) in
+                stripe.read().memtables.list_rows(Table::Buckets as usize).filter(|row| row.0 > *keys.start())
+            {
+                buckets.push(decode_bucket(value)?);
+            }
+            // A bucket may be in both of a stripe's memtables.
+            if buckets.len() >= max_count.saturating_mul(2) {
+                break;
+            }
+        }
+        for row in shared.tree.list_rows(&keys).take(max_count.saturating_add(1)) {
+            let bucket = row.and_then(|(_, value)| decode_bucket(&value));
+            buckets.push(bucket.map_err(|error| shared.handle_index_error(error))?);
+        }
+        buckets.retain(|bucket| Some(bucket) != after);
+        buckets.sort_by_cached_key(build_key);
+        buckets.dedup();
+        buckets.truncate(max_count);
+        Ok(buckets)
+    }
+
+    /// Advances `sequence`, and returns true if it has reached the end of the bucket's log.
+    fn scrub_bucket(
+        &self,
+        bucket: &BucketId,
+        sequence: &mut u64,
+        step: &mut ScrubStep,
+        max_bytes: u64,
+    ) -> Result<bool, StorageError> {
+        let get_size =
+            || Ok::<_, StorageError>(self.get_checkpoint(bucket)?.map_or(0, |signed| signed.checkpoint.size));
+        let size = get_size()?;
+        step.byte_count += MIN_ITEM_BYTES;
+        while *sequence < size {
+            let read_bytes = max_bytes.saturating_sub(step.byte_count).clamp(MIN_ITEM_BYTES, MAX_READ_BYTES);
+            let sequences = *sequence..size.min(*sequence + read_bytes / MIN_ITEM_BYTES);
+            let lengths = match self.read_entries(bucket, sequences, read_bytes as usize) {
+                Ok(entries) => entries.iter().map(|stored| stored.entry.blob.len() as u64).collect(),
+                // The log was deleted meanwhile.
+                Err(_) if get_size()? < size => return Ok(true),
+                Err(StorageError::DamagedEntry { .. }) => {
+                    step.damaged.push((*bucket, *sequence));
+                    vec![0]
+                }
+                Err(error) => return Err(error),
+            };
+            *sequence += lengths.len() as u64;
+            step.byte_count += lengths.into_iter().map(|length: u64| length.max(MIN_ITEM_BYTES)).sum::<u64>();
+            if step.byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(*sequence >= size)
+    }
+}

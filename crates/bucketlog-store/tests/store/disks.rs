@@ -1,0 +1,71 @@
+//! A journal on several disks.
+
+use std::fs;
+use std::path::PathBuf;
+
+use bucketlog_protocol::Storage;
+use bucketlog_store::{OpenError, Store};
+
+use crate::disk::{TestDisk, wait_until};
+use crate::model::{ModelBucket, fill_buckets, verify_buckets};
+
+/// Returns a closed store with segments on two disks, the second disk's directory, and the buckets.
+fn fill_two_disks() -> (TestDisk, PathBuf, Vec<ModelBucket>) {
+    let mut disk = TestDisk::new();
+    let second = disk.add_disk("second");
+    let mut store = disk.open_store();
+    let mut buckets = fill_buckets(&mut store, 4, 10);
+    for full_disk in [second.clone(), disk.config.directory.clone()] {
+        disk.lock_faults().full_disk = Some(full_disk.clone());
+        let count_other_segments = || disk.list_segments().iter().filter(|path| !path.starts_with(&full_disk)).count();
+        let previous_count = count_other_segments();
+        wait_until(|| {
+            buckets[0].save(&mut store, &[100]);
+            store.sync_journal().unwrap();
+            count_other_segments() > previous_count
+        });
+        assert!(store.has_capacity());
+    }
+    (disk, second, buckets)
+}
+
+#[test]
+fn segments_go_to_the_disk_with_free_space() {
+    let (disk, _, buckets) = fill_two_disks();
+    fs::remove_dir_all(disk.get_path("index")).unwrap();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn unmounted_disk_is_refused_without_loss() {
+    let (disk, second, buckets) = fill_two_disks();
+    fs::rename(&second, second.with_extension("unmounted")).unwrap();
+    let error = Store::open(disk.config.clone()).unwrap_err();
+    assert!(error.to_string().contains("mount its disk"), "{error}");
+    fs::rename(second.with_extension("unmounted"), &second).unwrap();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn removed_disk_is_lost_state_and_cannot_return() {
+    let (mut disk, second, _) = fill_two_disks();
+    disk.config.extra_directories.clear();
+    assert!(disk.open_store().has_lost_state());
+    disk.config.extra_directories.push(second);
+    assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::ExtraDirectory { .. })));
+}
+
+#[test]
+fn directory_is_accepted_only_once() {
+    let mut disk = TestDisk::new();
+    let second = disk.add_disk("second");
+    for repeated in [second.clone(), disk.config.directory.clone()] {
+        disk.config.extra_directories = vec![second.clone(), repeated];
+        let error = Store::open(disk.config.clone()).unwrap_err();
+        assert!(error.to_string().contains("configured twice"), "{error}");
+    }
+}
