@@ -34,7 +34,7 @@ pub use file::{AnchorProof, FileSummary, ProofFile, ReceiptFile, verify_file};
 pub use genesis::{Genesis, LedgerNode, WindowConfig};
 pub use ids::{BucketId, Digest, NetworkId, ProviderId, PublicKey, Signature, WriteId};
 pub use keys::{CachingVerifier, DirectVerifier, SignatureVerifier, SignedDigest, SigningKey};
-pub use migration::{MigrationRecord, MigrationStep};
+pub use migration::{MigrationOperation, MigrationRecord, MigrationRequest, MigrationStep};
 pub use mmr::{Frontier, InclusionPath, MerkleTree, NodeId};
 pub use policy::{Policy, ReadGrant};
 pub use proposal::{Proposal, Receipt, RoundValue, Support, SupportKind};

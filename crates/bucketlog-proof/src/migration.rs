@@ -3,7 +3,85 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, BucketRecord, Checkpoint, ProviderId, SignedCheckpoint};
+use crate::encoding::hash_tagged;
+use crate::{
+    BucketId, BucketRecord, Checkpoint, Digest, NetworkId, Primaries, ProviderId, PublicKey, Signature,
+    SignedCheckpoint, SignedDigest, SigningKey,
+};
+
+/// The most owners' requests in one ledger transaction.
+pub const MAX_MIGRATIONS_PER_TRANSACTION: usize = 1024;
+/// The most providers' steps in one ledger transaction.
+pub const MAX_MIGRATION_STEPS_PER_TRANSACTION: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MigrationOperation {
+    /// Anyone may submit owners' requests.
+    Request(Vec<MigrationRequest>),
+    /// The sender is a provider.
+    Report(Vec<MigrationStep>),
+}
+
+/// An owner's request to move its bucket, or to cancel a move.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MigrationRequest {
+    pub owner: PublicKey,
+    pub bucket: BucketId,
+    /// The target epoch. A new migration must name the one after the bucket's latest, which prevents replay.
+    pub epoch: u32,
+    /// `None` cancels the migration to `epoch`.
+    pub primaries: Option<Primaries>,
+    pub signature: Signature,
+}
+
+impl MigrationRequest {
+    pub fn sign(
+        owner: &SigningKey,
+        network: &NetworkId,
+        bucket: BucketId,
+        epoch: u32,
+        primaries: Option<Primaries>,
+    ) -> Self {
+        let signature = owner.sign_digest(&hash_request(network, &bucket, epoch, &primaries));
+        Self { owner: owner.public_key(), bucket, epoch, primaries, signature }
+    }
+
+    pub fn to_signed_digest(&self, network: &NetworkId) -> SignedDigest {
+        let digest = hash_request(network, &self.bucket, self.epoch, &self.primaries);
+        SignedDigest { signer: self.owner, digest, signature: self.signature }
+    }
+}
+
+fn hash_request(network: &NetworkId, bucket: &BucketId, epoch: u32, primaries: &Option<Primaries>) -> Digest {
+    hash_tagged("bucketlog/migration-request/1", &(network, bucket, epoch, primaries))
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortReason {
+    #[error("the owner cancelled or replaced it")]
+    Cancelled,
+    #[error("destination {0} is offline or leaving the network")]
+    DestinationUnavailable(ProviderId),
+    #[error("destination {0} has no space for the bucket")]
+    DestinationFull(ProviderId),
+    #[error("the destinations did not finish their copies in time")]
+    CopyTimeout,
+    #[error("the destinations did not co-sign the sealed log in time")]
+    SealTimeout,
+}
+
+impl AbortReason {
+    /// Returns the destination that caused the abort, if it is known.
+    pub fn get_provider(self) -> Option<ProviderId> {
+        match self {
+            Self::DestinationUnavailable(provider) | Self::DestinationFull(provider) => Some(provider),
+            Self::Cancelled | Self::CopyTimeout | Self::SealTimeout => None,
+        }
+    }
+}
 
 /// One event in a bucket's migration. Epoch numbers are never reused, so a target epoch identifies a migration.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -12,7 +90,7 @@ pub enum MigrationRecord {
     /// The primaries of `target` start to copy from those of `source`, the active epoch.
     Opened { source: BucketRecord, target: BucketRecord },
     /// `epoch` will never be active.
-    Aborted { bucket: BucketId, epoch: u32 },
+    Aborted { bucket: BucketId, epoch: u32, reason: AbortReason },
     /// `target` is the active epoch. `first_checkpoint` has exactly the size and root of `seal`.
     /// The record before this one is `Record::Bucket(target)`. The two signers count as confirmed.
     Activated { target: BucketRecord, seal: Box<SignedCheckpoint>, first_checkpoint: Box<SignedCheckpoint> },
@@ -43,6 +121,15 @@ pub enum MigrationStep {
     Confirm { bucket: BucketId, epoch: u32 },
     /// The sender, a primary of the target `epoch`, has no space for the bucket.
     Decline { bucket: BucketId, epoch: u32 },
+}
+
+impl MigrationStep {
+    pub fn bucket(&self) -> BucketId {
+        match self {
+            Self::PostSeal(seal) | Self::Activate { seal, .. } => seal.checkpoint.bucket,
+            Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } => *bucket,
+        }
+    }
 }
 
 impl Checkpoint {

@@ -11,8 +11,8 @@ use crate::market::AgreementRecord;
 use crate::mmr::verify_inclusion;
 use crate::verdict::Verdict;
 use crate::{
-    BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, ProviderId, PublicKey, RoundValue, Signature,
-    SignatureVerifier, SignedDigest, VerifyError,
+    BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, MigrationRecord, ProviderId, PublicKey,
+    RoundValue, Signature, SignatureVerifier, SignedDigest, VerifyError,
 };
 
 /// The three providers that hold a bucket during one epoch.
@@ -106,6 +106,7 @@ pub enum Record {
     Agreement(AgreementRecord),
     Verdict(Box<Verdict>),
     Dispute(DisputeRecord),
+    Migration(MigrationRecord),
 }
 
 impl Record {

@@ -6,8 +6,8 @@ use crate::dispute::DisputeOperation;
 use crate::encoding::hash_tagged;
 use crate::market::MarketOperation;
 use crate::{
-    AnchorRecord, BucketId, Canonical, Digest, NetworkId, Primaries, ProviderId, PublicKey, RoundValue, Signature,
-    SignedCheckpoint, SignedDigest, SigningKey, Support,
+    AnchorRecord, BucketId, Canonical, Digest, MigrationOperation, NetworkId, Primaries, ProviderId, PublicKey,
+    RoundValue, Signature, SignedCheckpoint, SignedDigest, SigningKey, Support,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,7 @@ pub enum Operation {
     PostCheckpoint(Box<SignedCheckpoint>),
     Market(MarketOperation),
     Dispute(DisputeOperation),
+    Migration(MigrationOperation),
 }
 
 impl Canonical for Operation {

@@ -79,7 +79,7 @@ pub enum Output {
     Submit(Box<Submission>),
     /// Posts a migration step to the ledger. The driver may drop it; the shard repeats it.
     Migrate(MigrationStep),
-    /// A new checkpoint of `bucket` is readable.
+    /// A new checkpoint of `bucket` is readable, or the provider has left the bucket.
     Committed {
         bucket: BucketId,
     },

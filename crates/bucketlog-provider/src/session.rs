@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::{BatchPosition, ProviderId};
+use bucketlog_proof::{BatchPosition, MigrationStep, ProviderId};
 use bucketlog_protocol::{Identity, Input};
 use bucketlog_rpc::{Routes, bind_listener, serve};
 use bucketlog_store::Store;
@@ -41,6 +41,7 @@ pub(crate) struct Session {
     pub feed: FeedState,
     pub ledger_witness: LedgerWitness,
     pub submissions: SubmissionQueue,
+    pub migration_steps: mpsc::Sender<MigrationStep>,
     pub counters: Counters,
     is_started: AtomicBool,
     cancellation: CancellationToken,
@@ -59,6 +60,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
     let (error_sender, mut error_receiver) = mpsc::channel(1);
     let (submissions, submission_receiver) = SubmissionQueue::new();
+    let (migration_steps, step_receiver) = mpsc::channel(ledger::MAX_QUEUED_STEPS);
     let session = Arc::new(Session {
         node: node.clone(),
         identity: Identity {
@@ -75,6 +77,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         feed: FeedState::default(),
         ledger_witness: LedgerWitness::default(),
         submissions,
+        migration_steps,
         counters: Counters::default(),
         is_started: AtomicBool::new(false),
         cancellation: CancellationToken::new(),
@@ -112,6 +115,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         ledger::follow_feed(feed_session).await
     });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
+    session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
     session.is_started.store(true, Ordering::Relaxed);

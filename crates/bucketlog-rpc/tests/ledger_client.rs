@@ -78,6 +78,10 @@ impl LedgerService for ScriptedNode {
         self.answer_call(Vec::new()).await
     }
 
+    async fn prove_epoch(&self, _: BucketId, _: u32) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
     async fn prove_anchor(&self, _: ProviderId, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(None).await
     }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{CachingVerifier, NetworkId, Operation, Transaction};
+use bucketlog_proof::{CachingVerifier, MigrationOperation, NetworkId, Operation, Transaction};
 use bucketlog_rpc::LedgerError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -22,7 +22,7 @@ const MAX_REGULAR_ITEM_COUNT: usize = 65_536;
 const MAX_BULK_ITEM_COUNT: usize = 1 << 20;
 /// The most bulk transactions in Raft at once, and so ahead of a decision.
 const MAX_BULK_PROPOSAL_COUNT: usize = 2;
-/// A `CreateBuckets` with more requests than this is a bulk transaction.
+/// A transaction with more bucket or migration requests than this is a bulk transaction.
 const MAX_REGULAR_CREATION_COUNT: usize = 16;
 /// The most threads for each kind of blocking work.
 const MAX_THREAD_COUNT: usize = 8;
@@ -88,6 +88,12 @@ impl Admission {
                 (&self.bulk_queue, requests.len())
             }
             Operation::SubmitRounds(submissions) => (&self.regular_queue, submissions.len().max(1)),
+            Operation::Migration(MigrationOperation::Request(requests))
+                if requests.len() > MAX_REGULAR_CREATION_COUNT =>
+            {
+                (&self.bulk_queue, requests.len())
+            }
+            Operation::Migration(MigrationOperation::Report(steps)) => (&self.regular_queue, steps.len().max(1)),
             _ => (&self.regular_queue, 1),
         };
         let items = acquire_permits(&queue.items, item_count, "transactions")?;

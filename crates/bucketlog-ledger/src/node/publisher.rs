@@ -70,13 +70,10 @@ impl Publisher {
             return published.waiting_feeds.clear();
         };
         for record in &records {
-            match record.audience {
-                Audience::Nobody => {}
-                Audience::Primaries(primaries) => {
-                    primaries.0.iter().for_each(|provider| drop(published.waiting_feeds.remove(provider)));
-                }
-                Audience::AllProviders => published.waiting_feeds.clear(),
+            if record.audience == Audience::AllProviders {
+                published.waiting_feeds.clear();
             }
+            record.audience.list_named().for_each(|provider| drop(published.waiting_feeds.remove(provider)));
         }
         let recent_records = &mut published.recent_records;
         let excess_count = (recent_records.len() + records.len()).saturating_sub(RECENT_RECORD_COUNT);

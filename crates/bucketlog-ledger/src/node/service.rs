@@ -141,6 +141,10 @@ impl LedgerService for Service {
         self.0.prove_found_record(Consistency::Linearizable, find_index).await
     }
 
+    async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
+        self.0.prove_immutable_record(move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index))).await
+    }
+
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.0.prove_immutable_record(move |view| view.find_anchor(&provider, &root)).await
     }

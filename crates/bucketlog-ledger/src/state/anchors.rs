@@ -31,7 +31,8 @@ impl<S: Store> Ledger<S> {
         signers: &[ProviderId; 2],
     ) -> Result<Outcome, ApplyError> {
         let bucket = checkpoint.bucket;
-        let record = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        let (active, _) = self.view().find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
+        let record = self.view().find_epoch(&bucket, checkpoint.epoch)?.map_or(active, |(record, _)| record);
         check_field("epoch", record.epoch, checkpoint.epoch).map_err(Rejection::from)?;
         record.primaries.check_majority(signers.each_ref()).map_err(Rejection::from)?;
         let key = (bucket, checkpoint.epoch, checkpoint.round);

@@ -25,12 +25,12 @@ struct BucketRow {
 }
 
 impl BucketRow {
-    fn to_entry(&self, bucket: BucketId) -> BucketEntry {
-        BucketEntry {
-            record: BucketRecord { bucket, owner: self.owner, epoch: self.epoch, primaries: self.primaries },
-            record_index: self.record_index,
-            decision: self.decision.map(|(epoch, round, proposal)| RoundValue { bucket, epoch, round, proposal }),
-        }
+    fn to_record(&self, bucket: BucketId) -> BucketRecord {
+        BucketRecord { bucket, owner: self.owner, epoch: self.epoch, primaries: self.primaries }
+    }
+
+    fn to_decision(&self, bucket: BucketId) -> Option<RoundValue> {
+        self.decision.map(|(epoch, round, proposal)| RoundValue { bucket, epoch, round, proposal })
     }
 }
 
@@ -59,7 +59,7 @@ impl<S: Store> Ledger<S> {
         let &VerifiedBucketRequest { owner, bucket_index, primaries } = request;
         let bucket = BucketId::derive(&owner, bucket_index);
         match BUCKETS.get(&self.store, &bucket)? {
-            Some(row) if row.primaries == primaries => return Ok(row.to_entry(bucket).record),
+            Some(row) if row.primaries == primaries => return Ok(row.to_record(bucket)),
             Some(_) => return Err(Rejection::BucketExists { bucket }.into()),
             None => self.check_operators(&primaries)?,
         }
@@ -70,8 +70,15 @@ impl<S: Store> Ledger<S> {
         Ok(record)
     }
 
+    /// Makes `record`, at `record_index` of the history, the active epoch, with `decision` as its first round.
+    pub(super) fn replace_active_epoch(&mut self, record: &BucketRecord, record_index: u64, decision: RoundValue) {
+        let &BucketRecord { bucket, owner, epoch, primaries } = record;
+        let decision = Some((decision.epoch, decision.round, decision.proposal));
+        BUCKETS.put(&mut self.store, &bucket, &BucketRow { owner, epoch, primaries, record_index, decision });
+    }
+
     /// Checks that `primaries` are registered providers of three different operators, and not evicted.
-    fn check_operators(&self, primaries: &Primaries) -> Result<(), Rejection> {
+    pub(super) fn check_operators(&self, primaries: &Primaries) -> Result<(), Rejection> {
         let is_evicted =
             |provider: &ProviderId| self.get_provider_row(provider).is_ok_and(|row| row.standing.is_evicted);
         if let Some(provider) = primaries.0.into_iter().find(is_evicted) {
@@ -116,7 +123,7 @@ impl<S: Store> Ledger<S> {
             }
             BUCKETS.put(&mut self.store, &value.bucket, &row);
         }
-        Ok(row.to_entry(value.bucket).decision)
+        Ok(row.to_decision(value.bucket))
     }
 
     fn is_decidable(&self, row: &BucketRow, sender: &ProviderId, submission: &VerifiedSubmission) -> bool {
@@ -131,7 +138,15 @@ impl<S: Store> Ledger<S> {
 
 impl<S: Store> View<'_, S> {
     pub fn get_bucket(&self, bucket: &BucketId) -> Result<Option<BucketEntry>, StoreError> {
-        Ok(BUCKETS.get(self.store, bucket)?.map(|row| row.to_entry(*bucket)))
+        let Some(row) = BUCKETS.get(self.store, bucket)? else { return Ok(None) };
+        let (record, decision) = (row.to_record(*bucket), row.to_decision(*bucket));
+        let migration = self.get_migration_status(record)?;
+        Ok(Some(BucketEntry { record, record_index: row.record_index, decision, migration }))
+    }
+
+    /// Returns the record of the bucket's active epoch and its history index.
+    pub(super) fn find_active_epoch(&self, bucket: &BucketId) -> Result<Option<(BucketRecord, u64)>, StoreError> {
+        Ok(BUCKETS.get(self.store, bucket)?.map(|row| (row.to_record(*bucket), row.record_index)))
     }
 }
 
@@ -145,6 +160,7 @@ pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
         Command::SubmitRounds { submissions, .. } => {
             submissions.iter().map(|submission| BUCKETS.encode_key(&submission.value.bucket)).collect()
         }
+        Command::Migration(command) => command.list_buckets().iter().map(|bucket| BUCKETS.encode_key(bucket)).collect(),
         _ => Vec::new(),
     }
 }

@@ -14,7 +14,7 @@ use bucketlog_proof::{
     Transaction, VerifyError,
 };
 
-use super::{DisputeCommand, Rejection};
+use super::{DisputeCommand, MigrationCommand, Rejection};
 
 /// The longest provider address: a DNS name, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 253 + 6;
@@ -46,6 +46,7 @@ pub enum Command {
         operation: MarketOperation,
     },
     Dispute(DisputeCommand),
+    Migration(MigrationCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -99,6 +100,9 @@ impl Command {
             Operation::PostAnchor(anchor) => {
                 check_field("anchor provider", sender, anchor.provider)?;
                 Ok(Self::PostAnchor(*anchor))
+            }
+            Operation::Migration(operation) => {
+                Ok(Self::Migration(MigrationCommand::verify(sender, operation, network, verifier)?))
             }
             Operation::PostCheckpoint(signed) => Ok(verify_checkpoint(signed, network, verifier)?),
             Operation::Dispute(operation) => {

@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, ProviderId};
 
+use bucketlog_proof::BucketId;
+
 use super::store::{OrderedIndex, Table, TableId};
 use super::{Ledger, Store, StoreError};
 
@@ -24,6 +26,9 @@ pub(super) enum Deadline {
     SuspensionEnd(ProviderId),
     /// The end of the time to answer the receipt dispute with this ID.
     Dispute(Digest),
+    /// Each names a bucket and the target epoch of its migration.
+    MigrationCheck(BucketId, u32),
+    SealTimeout(BucketId, u32),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -70,6 +75,8 @@ impl<S: Store> Ledger<S> {
 
     fn handle_deadline(&mut self, deadline: Deadline) -> Result<(), StoreError> {
         match deadline {
+            Deadline::MigrationCheck(bucket, epoch) => self.check_migration(&bucket, epoch)?,
+            Deadline::SealTimeout(bucket, epoch) => self.expire_seal(&bucket, epoch)?,
             Deadline::SuspensionEnd(provider) => self.end_suspension(&provider),
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }

@@ -23,16 +23,26 @@ const FEEDS: Table<(Option<ProviderId>, OrderedIndex), Vec<u64>> = Table::new(Ta
 pub enum Audience {
     Nobody,
     Primaries(Primaries),
+    /// The primaries of a migration's source and target.
+    Handover([Primaries; 2]),
+    Provider(ProviderId),
     AllProviders,
 }
 
 impl Audience {
     pub fn contains(&self, provider: &ProviderId) -> bool {
-        match self {
-            Self::Nobody => false,
-            Self::Primaries(primaries) => primaries.0.contains(provider),
-            Self::AllProviders => true,
-        }
+        *self == Self::AllProviders || self.list_named().any(|named| named == provider)
+    }
+
+    /// Lists, once each, the providers that the audience names. `AllProviders` names none.
+    pub fn list_named(&self) -> impl Iterator<Item = &ProviderId> {
+        let (first, second): (&[ProviderId], &[ProviderId]) = match self {
+            Self::Nobody | Self::AllProviders => (&[], &[]),
+            Self::Primaries(primaries) => (&primaries.0, &[]),
+            Self::Handover([source, target]) => (&source.0, &target.0),
+            Self::Provider(provider) => (std::slice::from_ref(provider), &[]),
+        };
+        first.iter().chain(second.iter().filter(|provider| !first.contains(provider)))
     }
 }
 
@@ -62,11 +72,9 @@ impl<S: Store> Ledger<S> {
     pub(super) fn index_feeds(&mut self) {
         let mut feeds: BTreeMap<Option<ProviderId>, Vec<u64>> = BTreeMap::new();
         for AppendedRecord { record, audience } in &self.appended {
-            let mut add_index = |feed| feeds.entry(feed).or_default().push(record.index);
-            match audience {
-                Audience::Nobody => {}
-                Audience::Primaries(primaries) => primaries.0.into_iter().map(Some).for_each(add_index),
-                Audience::AllProviders => add_index(None),
+            let shared_feed = (*audience == Audience::AllProviders).then_some(None);
+            for feed in audience.list_named().copied().map(Some).chain(shared_feed) {
+                feeds.entry(feed).or_default().push(record.index);
             }
         }
         for (feed, indexes) in feeds {

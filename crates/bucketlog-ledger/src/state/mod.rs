@@ -12,6 +12,7 @@ mod disputes;
 mod history;
 #[allow(dead_code, reason = "verdicts and migrations call the remaining methods")]
 mod market;
+mod migration;
 mod outages;
 mod providers;
 mod rejection;
@@ -32,6 +33,10 @@ use self::deadlines::DeadlineQueue;
 pub use self::disputes::{DisputeCommand, DisputeRejection};
 pub use self::history::{AppendedRecord, Audience};
 pub use self::market::{MarketRejection, MarketSummary, Supply};
+use self::migration::CustodyTable;
+pub use self::migration::{
+    MAX_OPEN_REPAIRS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS, VerifiedMigrationRequest,
+};
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
 pub use self::rejection::Rejection;
@@ -50,6 +55,7 @@ pub struct Ledger<S> {
     /// A copy of the provider table, which nearly every command reads.
     providers: BTreeMap<ProviderId, ProviderRow>,
     deadlines: DeadlineQueue,
+    custody: CustodyTable,
     /// The records of the command in progress.
     appended: Vec<AppendedRecord>,
 }
@@ -95,7 +101,7 @@ impl<S: Store> Ledger<S> {
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
         let summary = Summary { frontier, clock, history_bytes, decision_count, market };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
-        Ok(Self { providers, deadlines, summary, store, appended: Vec::new() })
+        Ok(Self { providers, deadlines, custody: CustodyTable::load(&store)?, summary, store, appended: Vec::new() })
     }
 
     /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch.
@@ -106,6 +112,8 @@ impl<S: Store> Ledger<S> {
         let result = split_error(self.execute_command(command))?;
         self.expire_heartbeats();
         self.handle_due_deadlines()?;
+        self.index_memberships();
+        self.advance_repairs()?;
         self.index_feeds();
         self.save_summary();
         Ok(Applied { result, records: std::mem::take(&mut self.appended) })
@@ -132,6 +140,7 @@ impl<S: Store> Ledger<S> {
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
             Command::Dispute(command) => Ok(self.execute_dispute_command(command)?),
             Command::Market { sender, operation } => self.execute_market_operation(sender, operation),
+            Command::Migration(command) => Ok(self.execute_migration_command(command)?),
         }
     }
 

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
+use bucketlog_rpc::ledger::Custody;
 
 use super::standing::Standing;
 use super::store::{Table, TableId};
@@ -27,7 +28,7 @@ pub(super) struct ProviderRow {
     record_index: u64,
     /// The highest position in any of the provider's anchors and heartbeats.
     position: Option<BatchPosition>,
-    heartbeat_uptime_ms: u64,
+    pub heartbeat_uptime_ms: u64,
     /// Stays set while the provider has another status.
     pub is_exiting: bool,
     pub is_offline: bool,
@@ -65,8 +66,8 @@ impl ProviderRow {
         }
     }
 
-    fn into_entry(self) -> ProviderEntry {
-        ProviderEntry { record: self.record, record_index: self.record_index, position: self.position }
+    fn into_entry(self, custody: Custody) -> ProviderEntry {
+        ProviderEntry { record: self.record, record_index: self.record_index, position: self.position, custody }
     }
 }
 
@@ -172,7 +173,8 @@ impl<S: Store> Ledger<S> {
 
 impl<S: Store> View<'_, S> {
     pub fn get_provider(&self, provider: &ProviderId) -> Result<Option<ProviderEntry>, StoreError> {
-        Ok(PROVIDERS.get(self.store, provider)?.map(ProviderRow::into_entry))
+        let custody = self.get_custody(provider)?;
+        Ok(PROVIDERS.get(self.store, provider)?.map(|row| row.into_entry(custody)))
     }
 
     /// Returns all providers in the order of their IDs.

@@ -3,7 +3,7 @@
 use bucketlog_proof::{BucketId, ProviderId, PublicKey, VerifyError};
 use bucketlog_rpc::LedgerError;
 
-use super::{DisputeRejection, MarketRejection};
+use super::{DisputeRejection, MarketRejection, MigrationRejection};
 
 /// Why the ledger refused a transaction or one of its items. The refused part changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +14,8 @@ pub enum Rejection {
     Market(#[from] MarketRejection),
     #[error(transparent)]
     Dispute(#[from] DisputeRejection),
+    #[error(transparent)]
+    Migration(#[from] MigrationRejection),
     #[error("address {address:?} is not of the form host:port")]
     InvalidAddress { address: String },
     #[error("provider {provider} is not registered")]

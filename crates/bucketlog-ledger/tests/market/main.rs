@@ -4,3 +4,4 @@ mod accounts;
 mod agreements;
 mod conservation;
 mod harness;
+mod migration;

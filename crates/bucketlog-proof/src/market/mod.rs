@@ -45,6 +45,8 @@ pub struct MarketConfig {
     pub grace_period_ms: u64,
     /// How long an exiting provider's stake can be slashed after its last bucket has left.
     pub unbonding_period_ms: u64,
+    /// How long a provider may be offline before its buckets move to others.
+    pub repair_delay_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl MarketConfig {
             billing_period_ms: NonZeroU32::new(3_600_000).expect("the period is positive"),
             grace_period_ms: MONTH_MS,
             unbonding_period_ms: 7 * DAY_MS,
+            repair_delay_ms: 30 * 60_000,
         }
     }
 
@@ -78,6 +81,7 @@ impl MarketConfig {
             initial_plan: Plan { quota_bytes: 100 * GIB, monthly_write_bytes: 500 * GIB },
             billing_period_ms: NonZeroU32::new(10_000).expect("the period is positive"),
             unbonding_period_ms: 10_000,
+            repair_delay_ms: 5 * 60_000,
             ..Self::with_allocations(Vec::new())
         }
     }

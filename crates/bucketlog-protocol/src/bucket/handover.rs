@@ -49,7 +49,10 @@ impl Bucket {
         let handover = self.handover.get_or_insert_default();
         handover.is_ready[sender_index] = true;
         let mut members = successor.primaries.0.iter().zip(handover.is_ready);
-        if members.all(|(next, is_ready)| is_ready || self.info.record.primaries.0.contains(next)) {
+        // Writes wait from the seal until the ledger activates the next epoch.
+        if context.is_ledger_connected
+            && members.all(|(next, is_ready)| is_ready || self.info.record.primaries.0.contains(next))
+        {
             handover.all_ready.get_or_insert((context.now_us(), self.checkpoint.round));
         }
         Ok(())

@@ -10,7 +10,7 @@ use super::persistence::Change;
 use crate::api::Refusal;
 use crate::context::Context;
 use crate::storage::Role;
-use crate::{Message, Storage, StorageError};
+use crate::{Message, Output, Storage, StorageError};
 
 impl Bucket {
     pub fn handle_migration_record(
@@ -117,6 +117,8 @@ impl Bucket {
             false
         });
         self.early_offers.clear();
+        // Subscribers then read again, and learn that the bucket has moved.
+        context.outputs.push(Output::Committed { bucket: self.id() });
         self.enter_epoch(context, self.info.record, Role::Retired);
     }
 

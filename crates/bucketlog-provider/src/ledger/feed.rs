@@ -61,6 +61,7 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
         match &item.record {
             Record::Provider(record) => providers.push(record.clone()),
             Record::Bucket(record) => inputs.push(Input::Bucket(*record)),
+            Record::Migration(record) => inputs.push(Input::Migration(record.clone())),
             Record::Decision(value) => inputs.push(Input::Decision(*value)),
             Record::Anchor(_)
             | Record::Checkpoint(_)

@@ -7,7 +7,7 @@ use bucketlog_proof::mmr::prove_consistency;
 use bucketlog_proof::{BucketId, PublicKey, ReadGrant, SignatureVerifier};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
-use bucketlog_protocol::storage::BucketState;
+use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_rpc::provider::{AnchorPath, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse};
 use bucketlog_rpc::{ConnectionBudget, ResponsePermits};
 
@@ -133,7 +133,12 @@ impl ReadCall {
 
 impl Access {
     fn check_state(&self, session: &Session, state: &BucketState) -> Result<(), Refusal> {
-        if state.info.incarnation < session.identity.incarnation || state.checkpoint.round < self.min_round {
+        // The shard decides whether a provider that is not an active primary refuses the read or holds it.
+        let is_active = matches!(state.info.role, Role::Active { .. });
+        if !is_active
+            || state.info.incarnation < session.identity.incarnation
+            || state.checkpoint.round < self.min_round
+        {
             return Err(Refusal::CatchingUp);
         }
         if !session.is_disk_confirmed(&state.info.record.primaries) {

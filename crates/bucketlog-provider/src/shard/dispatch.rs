@@ -49,7 +49,7 @@ impl Dispatcher {
                 Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
                 Output::Fetch { peer, request } => peer::start_fetch(&self.session, peer, request),
                 Output::Submit(submission) => self.session.submissions.add_submission(*submission),
-                Output::Migrate(_) => {}
+                Output::Migrate(step) => drop(self.session.migration_steps.try_send(step)),
                 Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),
             }
         }

@@ -81,6 +81,12 @@ impl LedgerClient {
         decode_proof(self.call(request, |mut node, request| async move { node.prove_bucket(request).await }).await?)
     }
 
+    /// Proves the record of an epoch that is or was active. After epoch 0, the next record is its activation.
+    pub async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::ProveEpochRequest { bucket: encode_bytes(&bucket), epoch };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_epoch(request).await }).await?)
+    }
+
     pub async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
         let request = proto::ProveAnchorRequest { provider: encode_bytes(&provider), root: encode_bytes(&root) };
         decode_proof(self.call(request, |mut node, request| async move { node.prove_anchor(request).await }).await?)

@@ -91,12 +91,22 @@ impl Wire for BucketEntry {
 
     fn into_proto(self) -> Self::Proto {
         let decision = self.decision.as_ref().map(encode_bytes);
-        proto::BucketEntry { record: encode_bytes(&self.record), record_index: self.record_index, decision }
+        proto::BucketEntry {
+            record: encode_bytes(&self.record),
+            record_index: self.record_index,
+            decision,
+            migration: encode_bytes(&self.migration),
+        }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
         let decision = decode_optional(message.decision)?;
-        Ok(Self { record: decode(&message.record)?, record_index: message.record_index, decision })
+        Ok(Self {
+            record: decode(&message.record)?,
+            record_index: message.record_index,
+            decision,
+            migration: decode(&message.migration)?,
+        })
     }
 }
 
@@ -105,12 +115,22 @@ impl Wire for ProviderEntry {
 
     fn into_proto(self) -> Self::Proto {
         let position = self.position.as_ref().map(encode_bytes);
-        proto::ProviderEntry { record: encode_bytes(&self.record), record_index: self.record_index, position }
+        proto::ProviderEntry {
+            record: encode_bytes(&self.record),
+            record_index: self.record_index,
+            position,
+            custody: encode_bytes(&self.custody),
+        }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
         let position = decode_optional(message.position)?;
-        Ok(Self { record: decode(&message.record)?, record_index: message.record_index, position })
+        Ok(Self {
+            record: decode(&message.record)?,
+            record_index: message.record_index,
+            position,
+            custody: decode(&message.custody)?,
+        })
     }
 }
 

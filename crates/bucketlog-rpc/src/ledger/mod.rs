@@ -5,6 +5,7 @@ mod convert;
 mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
 
 pub use client::LedgerClient;
@@ -29,6 +30,7 @@ pub enum Outcome {
     /// The result of an operation that has no items.
     Applied,
     /// For each request of `CreateBuckets`: the bucket's record, new or existing, or the reason for its rejection.
+    /// For each migration request: its target, the active record after a cancellation, or the reason.
     Buckets(Vec<Result<BucketRecord, String>>),
     /// For each submission of `SubmitRounds`: the latest decision of its bucket.
     Decisions(Vec<Option<RoundValue>>),
@@ -41,8 +43,49 @@ pub struct BucketEntry {
     pub record: BucketRecord,
     /// The index of `record` in the ledger's history.
     pub record_index: u64,
-    /// The latest round that the ledger decided.
+    /// The latest round that the ledger decided. An activation decides its epoch's first round.
     pub decision: Option<RoundValue>,
+    pub migration: MigrationStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MigrationStatus {
+    /// The highest epoch that was ever opened. The next request must name the one after it.
+    pub latest_epoch: u32,
+    /// The target of the open migration.
+    pub target: Option<BucketRecord>,
+    /// The latest epoch that was aborted.
+    pub last_abort: Option<(u32, AbortReason)>,
+    /// The active primaries that are known to hold the log.
+    pub confirmed_count: u8,
+    /// The former primaries that have not been released.
+    pub retained_count: u32,
+}
+
+/// The status of a bucket that has never had a migration.
+impl Default for MigrationStatus {
+    fn default() -> Self {
+        Self { latest_epoch: 0, target: None, last_abort: None, confirmed_count: 3, retained_count: 0 }
+    }
+}
+
+/// A provider's buckets, counted by its role in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Custody {
+    pub primary_count: u64,
+    /// The provider is a destination of the open migration.
+    pub joining_count: u64,
+    /// The provider is a former primary that has not been released.
+    pub retained_count: u64,
+    /// Those of `primary_count` whose open repair replaces the provider.
+    pub repair_count: u64,
+}
+
+impl Custody {
+    /// Returns true if no bucket depends on the provider.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,6 +95,7 @@ pub struct ProviderEntry {
     pub record_index: u64,
     /// The position in the provider's latest anchor or heartbeat.
     pub position: Option<BatchPosition>,
+    pub custody: Custody,
 }
 
 /// One message of a provider's feed. A node with a live leader sends one, possibly empty, about twice a second.

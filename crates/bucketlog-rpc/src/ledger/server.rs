@@ -38,6 +38,13 @@ pub trait LedgerService: Send + Sync + 'static {
     /// Proves the bucket's latest [`bucketlog_proof::BucketRecord`].
     fn prove_bucket(&self, bucket: BucketId) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
 
+    /// Proves the [`bucketlog_proof::BucketRecord`] of an epoch that is or was active.
+    fn prove_epoch(
+        &self,
+        bucket: BucketId,
+        epoch: u32,
+    ) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
     fn prove_anchor(
         &self,
         provider: ProviderId,
@@ -93,6 +100,11 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn prove_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::RecordProofResponse> {
         Ok(encode_proof(self.0.prove_bucket(decode_argument(&request.get_ref().bucket)?).await?))
+    }
+
+    async fn prove_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::RecordProofResponse> {
+        let proto::ProveEpochRequest { bucket, epoch } = request.into_inner();
+        Ok(encode_proof(self.0.prove_epoch(decode_argument(&bucket)?, epoch).await?))
     }
 
     async fn prove_anchor(&self, request: Request<proto::ProveAnchorRequest>) -> Reply<proto::RecordProofResponse> {

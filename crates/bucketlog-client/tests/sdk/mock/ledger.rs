@@ -50,7 +50,13 @@ impl LedgerService for World {
     async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
         let round = self.decided_round.load(Ordering::SeqCst);
         let decision = (round > 0).then_some(RoundValue { bucket, epoch: 0, round, proposal: Digest([0; 32]) });
-        self.answer_call(self.find_bucket(bucket).map(|record| BucketEntry { record, record_index: 0, decision })).await
+        self.answer_call(self.find_bucket(bucket).map(|record| BucketEntry {
+            record,
+            record_index: 0,
+            decision,
+            migration: Default::default(),
+        }))
+        .await
     }
 
     async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
@@ -67,6 +73,10 @@ impl LedgerService for World {
 
     async fn list_verdicts(&self, _: u64) -> Result<Vec<bucketlog_rpc::ledger::FeedRecord>, LedgerError> {
         reject_call()
+    }
+
+    async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
+        if epoch == 0 { self.prove_bucket(bucket).await } else { self.answer_call(None).await }
     }
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {

@@ -194,9 +194,7 @@ impl<S: Store> Ledger<S> {
     }
 
     fn get_epoch_primaries(&self, bucket: &BucketId, epoch: u32) -> Result<Primaries, ApplyError> {
-        match self.get_bucket_primaries(bucket)? {
-            (current_epoch, primaries) if current_epoch == epoch => Ok(primaries),
-            _ => Err(DisputeRejection::UnknownEpoch { bucket: *bucket, epoch }.into()),
-        }
+        let found = self.view().find_epoch(bucket, epoch)?;
+        Ok(found.ok_or(DisputeRejection::UnknownEpoch { bucket: *bucket, epoch })?.0.primaries)
     }
 }

@@ -1,0 +1,93 @@
+//! Verifies the signatures of migration operations.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::keys::is_batch_valid;
+use bucketlog_proof::migration::{MAX_MIGRATION_STEPS_PER_TRANSACTION, MAX_MIGRATIONS_PER_TRANSACTION};
+use bucketlog_proof::{
+    BucketId, CachingVerifier, DirectVerifier, MigrationOperation, MigrationRequest, MigrationStep, NetworkId,
+    Primaries, ProviderId, PublicKey, SignatureVerifier, SignedDigest, Statement, VerifyError,
+};
+
+use crate::state::InvalidOwner;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum MigrationCommand {
+    /// An item is an error if its request failed verification.
+    Request(Vec<Result<VerifiedMigrationRequest, InvalidOwner>>),
+    /// Holds only the steps whose signatures are valid. The signers' membership is not checked yet.
+    Report { sender: ProviderId, steps: Vec<MigrationStep> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct VerifiedMigrationRequest {
+    pub owner: PublicKey,
+    pub bucket: BucketId,
+    pub epoch: u32,
+    pub primaries: Option<Primaries>,
+}
+
+impl MigrationCommand {
+    pub(crate) fn verify(
+        sender: ProviderId,
+        operation: &MigrationOperation,
+        network: &NetworkId,
+        verifier: &CachingVerifier,
+    ) -> Result<Self, VerifyError> {
+        match operation {
+            MigrationOperation::Request(requests) => {
+                check_limit("migration request count", requests.len(), MAX_MIGRATIONS_PER_TRANSACTION)?;
+                Ok(Self::Request(verify_requests(requests, network)))
+            }
+            MigrationOperation::Report(steps) => {
+                check_limit("migration step count", steps.len(), MAX_MIGRATION_STEPS_PER_TRANSACTION)?;
+                Ok(Self::Report { sender, steps: select_valid_steps(steps, network, verifier) })
+            }
+        }
+    }
+
+    pub(crate) fn list_buckets(&self) -> Vec<BucketId> {
+        match self {
+            Self::Request(requests) => requests.iter().flatten().map(|request| request.bucket).collect(),
+            Self::Report { steps, .. } => steps.iter().map(MigrationStep::bucket).collect(),
+        }
+    }
+}
+
+fn verify_requests(
+    requests: &[MigrationRequest],
+    network: &NetworkId,
+) -> Vec<Result<VerifiedMigrationRequest, InvalidOwner>> {
+    let signatures: Vec<SignedDigest> = requests.iter().map(|request| request.to_signed_digest(network)).collect();
+    let are_all_valid = is_batch_valid(&signatures);
+    let verify_request = |(request, signed): (&MigrationRequest, &SignedDigest)| {
+        let &MigrationRequest { owner, bucket, epoch, primaries, .. } = request;
+        let is_valid = are_all_valid || DirectVerifier.verify_signature(signed).is_ok();
+        is_valid.then_some(VerifiedMigrationRequest { owner, bucket, epoch, primaries }).ok_or(InvalidOwner(owner))
+    };
+    requests.iter().zip(&signatures).map(verify_request).collect()
+}
+
+fn select_valid_steps(steps: &[MigrationStep], network: &NetworkId, verifier: &CachingVerifier) -> Vec<MigrationStep> {
+    let signatures: Vec<Option<Vec<SignedDigest>>> = steps.iter().map(|step| list_signatures(step, network)).collect();
+    verifier.preload_signatures(&mut signatures.iter().flatten().flatten().copied().collect());
+    let are_valid =
+        |signatures: &Vec<SignedDigest>| signatures.iter().all(|item| verifier.verify_signature(item).is_ok());
+    let valid_steps =
+        steps.iter().zip(&signatures).filter(|(_, signatures)| signatures.as_ref().is_some_and(are_valid));
+    valid_steps.map(|(step, _)| step.clone()).collect()
+}
+
+/// Returns `None` if a signature is malformed.
+fn list_signatures(step: &MigrationStep, network: &NetworkId) -> Option<Vec<SignedDigest>> {
+    let checkpoints = match step {
+        MigrationStep::PostSeal(seal) => vec![seal],
+        MigrationStep::Activate { seal, first_checkpoint } => vec![seal, first_checkpoint],
+        MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } => Vec::new(),
+    };
+    let signatures = checkpoints.into_iter().flat_map(|signed| {
+        let statement = Statement::Checkpoint(signed.checkpoint);
+        signed.signatures.iter().map(move |signature| signature.to_signed_digest(&statement, network).ok())
+    });
+    signatures.collect()
+}

@@ -1,0 +1,245 @@
+//! Moves buckets between sets of primaries.
+//!
+//! A bucket has one active epoch and at most one open migration. `requests` opens one for an owner and `repair` for a
+//! provider that is leaving. `steps` activates it on the primaries' reports, and `custody` counts each provider's share.
+
+mod command;
+mod custody;
+mod repair;
+mod requests;
+mod steps;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, Record};
+use bucketlog_rpc::ledger::MigrationStatus;
+
+pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
+pub(super) use self::custody::CustodyTable;
+pub use self::repair::MAX_OPEN_REPAIRS;
+pub use self::requests::MigrationRejection;
+use super::deadlines::Deadline;
+use super::store::{Table, TableId};
+use super::{Audience, Ledger, Outcome, Store, StoreError, View};
+
+/// The ledger uptime from a posted seal until the bucket resumes on its old primaries, unless the target is activated.
+pub const SEAL_TIMEOUT_MS: u64 = 3_000;
+/// A migration that has not reached its seal after this time is aborted.
+const COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+/// The interval between checks of an open migration's destinations. It grows with the migration's age.
+const MIN_CHECK_INTERVAL_MS: u64 = 5_000;
+const MAX_CHECK_INTERVAL_MS: u64 = 60_000;
+
+/// Only buckets that have had a migration have a row.
+const MIGRATIONS: Table<BucketId, MigrationRow> = Table::new(TableId::Migrations);
+/// The `Record::Bucket` of each epoch that has ended, and its history index.
+const PAST_EPOCHS: Table<(BucketId, u32), (BucketRecord, u64)> = Table::new(TableId::PastEpochs);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct MigrationRow {
+    /// The highest epoch that was ever opened.
+    latest_epoch: u32,
+    open: Option<OpenMigration>,
+    last_abort: Option<(u32, AbortReason)>,
+    /// True once the active epoch's seal has been posted.
+    is_sealed: bool,
+    /// The active primaries that have not confirmed their copy.
+    unconfirmed: Vec<ProviderId>,
+    /// Former primaries, which keep their copies until `unconfirmed` is empty.
+    retained: Vec<ProviderId>,
+    /// Destinations of an aborted migration. They are released before the row is saved, unless they join the next one.
+    #[borsh(skip)]
+    abandoned: Vec<ProviderId>,
+}
+
+/// The migration to epoch `latest_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct OpenMigration {
+    primaries: Primaries,
+    cause: Cause,
+    start_uptime_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Cause {
+    Owner,
+    /// The migration replaces this provider.
+    Repair(ProviderId),
+    /// The epoch is sealed and its migration failed, so the same primaries continue in a later epoch.
+    Resumption,
+}
+
+/// One bucket's state while a command changes it.
+#[derive(Clone)]
+struct Migration {
+    active: BucketRecord,
+    active_index: u64,
+    row: MigrationRow,
+}
+
+impl Migration {
+    fn get_target(&self) -> Option<BucketRecord> {
+        self.row.open.map(|open| BucketRecord {
+            epoch: self.row.latest_epoch,
+            primaries: open.primaries,
+            ..self.active
+        })
+    }
+
+    /// Lists the target's primaries that are not active ones.
+    fn list_joining(&self) -> Vec<ProviderId> {
+        let primaries = self.row.open.iter().flat_map(|open| open.primaries.0);
+        primaries.filter(|provider| !self.active.primaries.0.contains(provider)).collect()
+    }
+
+    fn is_open(&self, epoch: u32) -> bool {
+        self.row.open.is_some() && self.row.latest_epoch == epoch
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn execute_migration_command(&mut self, command: &MigrationCommand) -> Result<Outcome, StoreError> {
+        match command {
+            MigrationCommand::Request(requests) => self.handle_migration_requests(requests),
+            MigrationCommand::Report { sender, steps } => {
+                steps.iter().try_for_each(|step| self.handle_migration_step(sender, step))?;
+                Ok(Outcome::Applied)
+            }
+        }
+    }
+
+    /// Aborts the migration to `epoch` if a destination is gone or the copy has taken too long.
+    pub(super) fn check_migration(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
+        self.update_migration(bucket, |ledger, migration| {
+            let Some(open) = migration.row.open.filter(|_| migration.is_open(epoch)) else { return Ok(()) };
+            let uptime_ms = ledger.summary.clock.uptime_ms;
+            let age_ms = uptime_ms - open.start_uptime_ms;
+            if let Some(provider) = migration.list_joining().into_iter().find(|id| !ledger.can_stay(id)) {
+                ledger.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
+            } else if age_ms >= COPY_TIMEOUT_MS {
+                ledger.abort_migration(migration, AbortReason::CopyTimeout);
+            } else {
+                let interval_ms = (age_ms / 4).clamp(MIN_CHECK_INTERVAL_MS, MAX_CHECK_INTERVAL_MS);
+                ledger.schedule_deadline(uptime_ms + interval_ms, Deadline::MigrationCheck(*bucket, epoch));
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Aborts the migration to `epoch` if the seal is still waiting for it.
+    pub(super) fn expire_seal(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
+        self.update_migration(bucket, |ledger, migration| {
+            if migration.is_open(epoch) {
+                ledger.abort_migration(migration, AbortReason::SealTimeout);
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Runs `update` on the bucket's state, takes the steps that follow from the result, and saves it.
+    /// Returns `None` if the bucket does not exist.
+    fn update_migration<T>(
+        &mut self,
+        bucket: &BucketId,
+        update: impl FnOnce(&mut Self, &mut Migration) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let Some(previous) = self.view().load_migration(bucket)? else { return Ok(None) };
+        let mut migration = previous.clone();
+        let result = update(self, &mut migration)?;
+        if previous.row.open.is_some() && migration.row.open.is_none() {
+            self.move_agreement(&previous.active, &migration.active.primaries)?;
+        }
+        if migration.row.is_sealed && migration.row.open.is_none() {
+            let primaries = migration.active.primaries;
+            self.open_migration(&mut migration, primaries, Cause::Resumption);
+        }
+        self.release_copies(&mut migration);
+        if migration.row != previous.row {
+            MIGRATIONS.put(&mut self.store, bucket, &migration.row);
+            self.custody.replace_shares(&mut self.store, &previous, &migration);
+        }
+        Ok(Some(result))
+    }
+
+    /// Opens a migration to `primaries`, and returns its target. None may be open.
+    fn open_migration(&mut self, migration: &mut Migration, primaries: Primaries, cause: Cause) -> BucketRecord {
+        let (source, uptime_ms) = (migration.active, self.summary.clock.uptime_ms);
+        migration.row.latest_epoch += 1;
+        migration.row.open = Some(OpenMigration { primaries, cause, start_uptime_ms: uptime_ms });
+        let target = BucketRecord { epoch: migration.row.latest_epoch, primaries, ..source };
+        self.append_handover_record(MigrationRecord::Opened { source, target }, source, target);
+        if cause != Cause::Resumption {
+            let deadline = Deadline::MigrationCheck(source.bucket, target.epoch);
+            self.schedule_deadline(uptime_ms + MIN_CHECK_INTERVAL_MS, deadline);
+        }
+        target
+    }
+
+    fn abort_migration(&mut self, migration: &mut Migration, reason: AbortReason) {
+        let Some(target) = migration.get_target() else { return };
+        migration.row.abandoned = migration.list_joining();
+        (migration.row.open, migration.row.last_abort) = (None, Some((target.epoch, reason)));
+        let record = MigrationRecord::Aborted { bucket: target.bucket, epoch: target.epoch, reason };
+        self.append_handover_record(record, migration.active, target);
+    }
+
+    /// Releases each provider whose copy is no longer needed and that is not joining.
+    fn release_copies(&mut self, migration: &mut Migration) {
+        let joining = migration.list_joining();
+        let row = &mut migration.row;
+        let mut released = std::mem::take(&mut row.abandoned);
+        released.retain(|provider| !joining.contains(provider) && !row.retained.contains(provider));
+        if row.unconfirmed.is_empty() {
+            released.extend(row.retained.extract_if(.., |provider| !joining.contains(provider)));
+        }
+        for provider in released {
+            let record =
+                MigrationRecord::Released { bucket: migration.active.bucket, epoch: row.latest_epoch, provider };
+            self.append_record(Record::Migration(record), Audience::Provider(provider));
+        }
+    }
+
+    fn append_handover_record(&mut self, record: MigrationRecord, source: BucketRecord, target: BucketRecord) {
+        self.append_record(Record::Migration(record), Audience::Handover([source.primaries, target.primaries]));
+    }
+
+    /// Returns true if `provider` is online and not leaving the network.
+    fn can_stay(&self, provider: &ProviderId) -> bool {
+        self.get_provider_row(provider).is_ok_and(|row| !row.is_offline && !self.needs_repair(row))
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    /// Returns the record of `epoch` and its history index, if that epoch is or was active.
+    pub fn find_epoch(&self, bucket: &BucketId, epoch: u32) -> Result<Option<(BucketRecord, u64)>, StoreError> {
+        match self.find_active_epoch(bucket)? {
+            Some((record, _)) if epoch < record.epoch => PAST_EPOCHS.get(self.store, &(*bucket, epoch)),
+            active => Ok(active.filter(|(record, _)| record.epoch == epoch)),
+        }
+    }
+
+    /// Returns true if `provider` is a primary of `bucket`, or a former one that has not been released.
+    pub fn has_custody(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
+        Ok(self.load_migration(bucket)?.is_some_and(|migration| {
+            migration.active.primaries.0.contains(provider) || migration.row.retained.contains(provider)
+        }))
+    }
+
+    pub(super) fn get_migration_status(&self, active: BucketRecord) -> Result<MigrationStatus, StoreError> {
+        let row = MIGRATIONS.get(self.store, &active.bucket)?.unwrap_or_default();
+        Ok(MigrationStatus {
+            latest_epoch: row.latest_epoch,
+            target: row.open.map(|open| BucketRecord { epoch: row.latest_epoch, primaries: open.primaries, ..active }),
+            last_abort: row.last_abort,
+            confirmed_count: 3 - row.unconfirmed.len() as u8,
+            retained_count: row.retained.len() as u32,
+        })
+    }
+
+    fn load_migration(&self, bucket: &BucketId) -> Result<Option<Migration>, StoreError> {
+        let Some((active, active_index)) = self.find_active_epoch(bucket)? else { return Ok(None) };
+        Ok(Some(Migration { active, active_index, row: MIGRATIONS.get(self.store, bucket)?.unwrap_or_default() }))
+    }
+}

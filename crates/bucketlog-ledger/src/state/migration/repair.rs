@@ -1,0 +1,132 @@
+//! Moves the buckets of a provider that is evicted, exiting or offline for too long, without their owners.
+//!
+//! The ledger passes over the provider's buckets a few at a time, and repeats the pass while any remain.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{Primaries, ProviderId, ProviderStatus, PublicKey, Record};
+
+use super::{Cause, Migration};
+use crate::state::history::get_record;
+use crate::state::providers::ProviderRow;
+use crate::state::{Ledger, MarketRejection, Rejection, Store, StoreError, split_error};
+
+/// The most repairs that are open at once for one leaving provider.
+pub const MAX_OPEN_REPAIRS: u64 = 1024;
+/// The most buckets that one step examines, which bounds the delay to the next command.
+const MAX_STEP_BUCKETS: u64 = 128;
+/// The uptime between two steps, of all providers together.
+const STEP_INTERVAL_MS: u64 = 40;
+/// The uptime between the end of one pass and the next.
+const PASS_INTERVAL_MS: u64 = 5_000;
+
+/// The progress of the pass over one provider's buckets.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct RepairScan {
+    /// The history index at which the pass continues.
+    next_index: u64,
+    last_step_uptime_ms: Option<u64>,
+}
+
+impl RepairScan {
+    fn has_step_within(&self, interval_ms: u64, uptime_ms: u64) -> bool {
+        self.last_step_uptime_ms.is_some_and(|step_ms| uptime_ms < step_ms + interval_ms)
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Takes one step for the leaving provider that has waited longest.
+    pub(crate) fn advance_repairs(&mut self) -> Result<(), StoreError> {
+        let uptime_ms = self.summary.clock.uptime_ms;
+        let leaving = self.providers.values().filter(|row| self.needs_repair(row));
+        let rows = leaving.map(|row| (row.record.provider, self.custody.get_row(&row.record.provider)));
+        let rows: Vec<_> = rows.filter(|(_, row)| row.counts.primary_count > row.counts.repair_count).collect();
+        if rows.iter().any(|(_, row)| row.scan.has_step_within(STEP_INTERVAL_MS, uptime_ms)) {
+            return Ok(());
+        }
+        let due_rows = rows.into_iter().filter(|(_, row)| {
+            let is_pass_due = row.scan.next_index > 0 || !row.scan.has_step_within(PASS_INTERVAL_MS, uptime_ms);
+            is_pass_due && row.counts.repair_count + MAX_STEP_BUCKETS <= MAX_OPEN_REPAIRS
+        });
+        let Some((provider, row)) = due_rows.min_by_key(|(_, row)| row.scan.last_step_uptime_ms) else { return Ok(()) };
+        let indexes = self.view().list_memberships(provider, row.scan.next_index, MAX_STEP_BUCKETS as usize)?;
+        for index in &indexes {
+            let Record::Bucket(record) = get_record(&self.store, *index)?.record else { continue };
+            self.update_migration(&record.bucket, |ledger, migration| {
+                let is_due = migration.active.epoch == record.epoch && migration.row.open.is_none();
+                if is_due { ledger.open_repair(migration, provider) } else { Ok(()) }
+            })?;
+        }
+        let next_index = indexes.get(MAX_STEP_BUCKETS as usize - 1).map_or(0, |index| index + 1);
+        self.custody.update_row(&mut self.store, provider, |row| {
+            row.scan = RepairScan { next_index, last_step_uptime_ms: Some(uptime_ms) };
+        });
+        Ok(())
+    }
+
+    /// Returns true if the provider's buckets must move to others.
+    pub(super) fn needs_repair(&self, row: &ProviderRow) -> bool {
+        let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
+        row.is_exiting
+            || row.record.status == ProviderStatus::Evicted
+            || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
+    }
+
+    /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.
+    fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
+        let mut ineligible = Vec::new();
+        while let Some(primaries) = self.plan_repair(migration, &ineligible) {
+            match split_error(self.reserve_target(&migration.active, &primaries))? {
+                Ok(()) => {
+                    self.open_migration(migration, primaries, Cause::Repair(provider));
+                    break;
+                }
+                Err(Rejection::Market(MarketRejection::Ineligible { provider, .. }))
+                    if !ineligible.contains(&provider) =>
+                {
+                    ineligible.push(provider);
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the primaries with each leaving one replaced, as far as replacements exist. Returns `None` if there is
+    /// none, or if too few primaries are online to seal the epoch.
+    fn plan_repair(&self, migration: &Migration, ineligible: &[ProviderId]) -> Option<Primaries> {
+        let rows = migration.active.primaries.0.each_ref().map(|provider| self.providers.get(provider));
+        let mut rows = [rows[0]?, rows[1]?, rows[2]?];
+        if rows.iter().filter(|row| row.is_offline).count() > 1 {
+            return None;
+        }
+        for index in 0..rows.len() {
+            let other_operators = [1, 2].map(|offset| rows[(index + offset) % 3].record.operator);
+            if self.needs_repair(rows[index]) {
+                rows[index] = self.select_replacement(migration, &other_operators, ineligible).unwrap_or(rows[index]);
+            }
+        }
+        Some(Primaries(rows.map(|row| row.record.provider))).filter(|target| *target != migration.active.primaries)
+    }
+
+    /// Prefers the provider with the fewest copies in progress, so one that is slow or stalls gets few.
+    fn select_replacement(
+        &self,
+        migration: &Migration,
+        excluded_operators: &[PublicKey],
+        ineligible: &[ProviderId],
+    ) -> Option<&ProviderRow> {
+        let seed = hash_tagged("bucketlog/repair/1", &(migration.active.bucket, migration.row.latest_epoch));
+        let failed_provider = migration.row.last_abort.and_then(|(_, reason)| reason.get_provider());
+        let candidates = self.providers.values().filter(|row| {
+            row.record.status == ProviderStatus::Active
+                && !excluded_operators.contains(&row.record.operator)
+                && !ineligible.contains(&row.record.provider)
+        });
+        candidates.min_by_key(|row| {
+            let provider: ProviderId = row.record.provider;
+            let distance: [u8; 8] = std::array::from_fn(|index| provider.0[index] ^ seed.0[index]);
+            (Some(provider) == failed_provider, self.custody.get_row(&provider).counts.joining_count, distance)
+        })
+    }
+}

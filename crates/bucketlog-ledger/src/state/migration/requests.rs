@@ -1,0 +1,109 @@
+//! Opens and cancels migrations at their owners' request.
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{BucketRecord, Primaries, ProviderId, ProviderStatus, VerifyError};
+
+use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
+use crate::state::{ApplyError, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError, split_error};
+
+/// An owner cannot add destinations while this many former primaries await their release.
+const MAX_RETAINED_COUNT: usize = 12;
+/// The highest epoch that an owner may request, which leaves numbers for repairs and resumptions.
+const MAX_REQUESTED_EPOCH: u32 = u32::MAX / 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MigrationRejection {
+    #[error("the request is for epoch {actual}, but the next epoch is {expected}; another migration came first")]
+    WrongEpoch { expected: u32, actual: u32 },
+    #[error("the migration to epoch {epoch} is still open; wait for it or cancel it")]
+    AlreadyOpen { epoch: u32 },
+    #[error("epoch {epoch} is not the target of an open migration that the owner requested")]
+    NotCancellable { epoch: u32 },
+    #[error("the bucket already has these primaries")]
+    SamePrimaries,
+    #[error("provider {provider} takes no buckets, because its status is {status:?}; choose another")]
+    UnavailableProvider { provider: ProviderId, status: ProviderStatus },
+    #[error("{count} former primaries await their release; retry after all three primaries have copied the bucket")]
+    TooManyRetained { count: usize },
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn handle_migration_requests(
+        &mut self,
+        requests: &[Result<VerifiedMigrationRequest, InvalidOwner>],
+    ) -> Result<Outcome, StoreError> {
+        let mut results = Vec::with_capacity(requests.len());
+        for request in requests {
+            let result = match request {
+                Ok(request @ VerifiedMigrationRequest { bucket, .. }) => self
+                    .update_migration(bucket, |ledger, migration| {
+                        split_error(ledger.apply_request(migration, request))
+                    })?
+                    .unwrap_or(Err(Rejection::UnknownBucket { bucket: *bucket })),
+                Err(InvalidOwner(signer)) => Err(VerifyError::InvalidSignature { signer: *signer }.into()),
+            };
+            results.push(result.map_err(|rejection| rejection.to_string()));
+        }
+        Ok(Outcome::Buckets(results))
+    }
+
+    /// Returns the requested target, or the active record after a cancellation.
+    fn apply_request(
+        &mut self,
+        migration: &mut Migration,
+        request: &VerifiedMigrationRequest,
+    ) -> Result<BucketRecord, ApplyError> {
+        let &VerifiedMigrationRequest { owner, epoch, primaries, .. } = request;
+        check_field("owner", migration.active.owner, owner).map_err(Rejection::from)?;
+        let Some(primaries) = primaries else { return Ok(self.cancel_migration(migration, epoch)?) };
+        let target = BucketRecord { epoch, primaries, ..migration.active };
+        if target == migration.active || Some(target) == migration.get_target() {
+            return Ok(target);
+        }
+        check_next_epoch(&migration.row, epoch).map_err(Rejection::from)?;
+        self.check_target(&migration.active.primaries, &primaries)?;
+        self.reserve_target(&migration.active, &primaries)?;
+        self.abort_migration(migration, AbortReason::Cancelled);
+        Ok(self.open_migration(migration, primaries, Cause::Owner))
+    }
+
+    fn cancel_migration(&mut self, migration: &mut Migration, epoch: u32) -> Result<BucketRecord, Rejection> {
+        if migration.is_open(epoch) && migration.row.open.is_some_and(|open| open.cause == Cause::Owner) {
+            self.abort_migration(migration, AbortReason::Cancelled);
+        } else if migration.row.last_abort.is_none_or(|(aborted_epoch, _)| aborted_epoch != epoch) {
+            return Err(MigrationRejection::NotCancellable { epoch }.into());
+        }
+        Ok(migration.active)
+    }
+
+    /// Checks that each new primary is active, and that no continuing one has to be replaced.
+    fn check_target(&self, source: &Primaries, target: &Primaries) -> Result<(), Rejection> {
+        for provider in target.0 {
+            let row = self.get_provider_row(&provider)?;
+            let is_available = source.0.contains(&provider) || row.record.status == ProviderStatus::Active;
+            if !is_available || self.needs_repair(row) {
+                return Err(MigrationRejection::UnavailableProvider { provider, status: row.record.status }.into());
+            }
+        }
+        self.check_operators(target)?;
+        if target.0.iter().all(|provider| source.0.contains(provider)) {
+            return Err(MigrationRejection::SamePrimaries.into());
+        }
+        Ok(())
+    }
+}
+
+/// Checks that the owner may open `epoch` now. Its migration replaces an open repair.
+fn check_next_epoch(row: &MigrationRow, epoch: u32) -> Result<(), MigrationRejection> {
+    if epoch != row.latest_epoch + 1 || epoch > MAX_REQUESTED_EPOCH {
+        return Err(MigrationRejection::WrongEpoch { expected: row.latest_epoch + 1, actual: epoch });
+    }
+    if row.is_sealed || row.open.is_some_and(|open| open.cause == Cause::Owner) {
+        return Err(MigrationRejection::AlreadyOpen { epoch: row.latest_epoch });
+    }
+    if row.retained.len() >= MAX_RETAINED_COUNT {
+        return Err(MigrationRejection::TooManyRetained { count: row.retained.len() });
+    }
+    Ok(())
+}

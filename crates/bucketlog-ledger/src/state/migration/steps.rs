@@ -1,0 +1,99 @@
+//! Applies the providers' reports. A step that is invalid or outdated has no effect.
+
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{
+    BucketRecord, Canonical, MigrationRecord, MigrationStep, ProviderId, Record, RoundValue, SignedCheckpoint,
+};
+
+use super::{Cause, Migration, PAST_EPOCHS, SEAL_TIMEOUT_MS};
+use crate::state::deadlines::Deadline;
+use crate::state::{Audience, Ledger, Store, StoreError};
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn handle_migration_step(
+        &mut self,
+        sender: &ProviderId,
+        step: &MigrationStep,
+    ) -> Result<(), StoreError> {
+        self.update_migration(&step.bucket(), |ledger, migration| {
+            match step {
+                MigrationStep::Activate { seal, first_checkpoint }
+                    if ledger.is_activation(migration, seal, first_checkpoint) =>
+                {
+                    ledger.activate_epoch(migration, seal, first_checkpoint);
+                }
+                MigrationStep::PostSeal(seal) | MigrationStep::Activate { seal, .. } => {
+                    ledger.record_seal(migration, seal);
+                }
+                MigrationStep::Confirm { epoch, .. } if *epoch == migration.active.epoch => {
+                    ledger.confirm_copy(migration, sender);
+                }
+                MigrationStep::Decline { epoch, .. }
+                    if migration.is_open(*epoch) && migration.list_joining().contains(sender) =>
+                {
+                    ledger.abort_migration(migration, AbortReason::DestinationFull(*sender));
+                }
+                MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } => {}
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Starts the open migration's timeout. If none is open, `update_migration` resumes the bucket at once.
+    fn record_seal(&mut self, migration: &mut Migration, seal: &SignedCheckpoint) {
+        if migration.row.is_sealed || !is_seal_of(&migration.active, seal) {
+            return;
+        }
+        migration.row.is_sealed = true;
+        if migration.row.open.is_some_and(|open| open.cause != Cause::Resumption) {
+            let deadline = Deadline::SealTimeout(migration.active.bucket, migration.row.latest_epoch);
+            self.schedule_deadline(self.summary.clock.uptime_ms + SEAL_TIMEOUT_MS, deadline);
+        }
+    }
+
+    fn is_activation(&self, migration: &Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) -> bool {
+        let Some(target) = migration.get_target() else { return false };
+        is_seal_of(&migration.active, seal)
+            && seal.checkpoint.to_successor(target.epoch) == Some(first.checkpoint)
+            && is_signed_by(&target, first)
+            // A signer that has lost its disk since no longer holds the log.
+            && first.signatures.iter().all(|item| self.check_incarnation(&item.signer, item.position.incarnation).is_ok())
+    }
+
+    fn activate_epoch(&mut self, migration: &mut Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) {
+        let (source, Some(target)) = (migration.active, migration.get_target()) else { return };
+        let BucketRecord { bucket, epoch, primaries, .. } = target;
+        PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
+        migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);
+        migration.active = target;
+        let (seal, first_checkpoint) = (Box::new(seal.clone()), Box::new(first.clone()));
+        self.append_handover_record(MigrationRecord::Activated { target, seal, first_checkpoint }, source, target);
+        // A fresh read then refuses a primary that has not reached this epoch, and may have missed whole earlier ones.
+        let decision = RoundValue { bucket, epoch, round: first.checkpoint.round, proposal: first.checkpoint.digest() };
+        self.replace_active_epoch(&target, migration.active_index, decision);
+
+        let row = &mut migration.row;
+        (row.open, row.is_sealed) = (None, false);
+        let has_signed = |provider: &ProviderId| first.signatures.iter().any(|item| item.signer == *provider);
+        row.unconfirmed = primaries.0.into_iter().filter(|provider| !has_signed(provider)).collect();
+        row.retained.extend(source.primaries.0);
+        row.retained.retain(|provider| !primaries.0.contains(provider));
+    }
+
+    fn confirm_copy(&mut self, migration: &mut Migration, provider: &ProviderId) {
+        let Some(index) = migration.row.unconfirmed.iter().position(|other| other == provider) else { return };
+        migration.row.unconfirmed.remove(index);
+        let BucketRecord { bucket, epoch, .. } = migration.active;
+        let record = MigrationRecord::Confirmed { bucket, epoch, provider: *provider };
+        self.append_record(Record::Migration(record), Audience::Provider(*provider));
+    }
+}
+
+fn is_seal_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
+    signed.checkpoint.is_sealed && signed.checkpoint.epoch == record.epoch && is_signed_by(record, signed)
+}
+
+fn is_signed_by(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
+    record.primaries.check_majority(signed.signatures.each_ref().map(|signature| &signature.signer)).is_ok()
+}

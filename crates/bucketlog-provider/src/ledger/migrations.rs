@@ -1,0 +1,34 @@
+//! Reports migration steps to the ledger, batched across buckets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::migration::MAX_MIGRATION_STEPS_PER_TRANSACTION;
+use bucketlog_proof::{MigrationOperation, MigrationStep, Operation};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::submit_operation;
+use crate::error::SessionError;
+use crate::session::Session;
+
+/// The shortest interval between two transactions, of which one is in flight at a time. Writes wait for an activation.
+const TRANSACTION_INTERVAL: Duration = Duration::from_millis(10);
+/// A step that does not fit the queue is dropped. Its shard repeats it.
+pub(crate) const MAX_QUEUED_STEPS: usize = 16 * MAX_MIGRATION_STEPS_PER_TRANSACTION;
+
+pub(crate) async fn post_migration_steps(
+    session: Arc<Session>,
+    mut receiver: mpsc::Receiver<MigrationStep>,
+) -> Result<(), SessionError> {
+    let mut steps = Vec::new();
+    while receiver.recv_many(&mut steps, MAX_MIGRATION_STEPS_PER_TRANSACTION).await > 0 {
+        let start_time = Instant::now();
+        let operation = Operation::Migration(MigrationOperation::Report(std::mem::take(&mut steps)));
+        if let Err(error) = submit_operation(&session.node, operation).await {
+            tracing::warn!(%error, "cannot report migration steps");
+        }
+        sleep_until(start_time + TRANSACTION_INTERVAL).await;
+    }
+    Ok(())
+}
