@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::limits::MAX_RANGE_DELETIONS;
+use bucketlog_proof::market::LimitError;
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
 use bucketlog_proof::{
     BucketId, DeletionProof, Entry, EntryHeader, EntryProof, Frontier, LogPosition, LogRange, Receipt, SignedCheckpoint,
@@ -44,6 +45,8 @@ pub enum Refusal {
     Moved,
     #[error("the provider is still copying this bucket for a migration, and has {size} entries of {byte_count} bytes")]
     Copying { size: u64, byte_count: u64 },
+    #[error(transparent)]
+    Limit(#[from] LimitError),
 }
 
 /// A primary's request for the entries that it lacks.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Digest, Entry, LogPosition, NodeId, Policy, ProviderId, SignedCheckpoint,
     SignedEntry,
@@ -39,6 +40,8 @@ pub struct BucketInfo {
     pub latest_epoch: u32,
     /// The policy in force at the end of the log.
     pub policy: Policy,
+    /// The paid limits in the ledger's latest agreement record. There are none before the first.
+    pub limits: Option<Limits>,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
     /// The bucket needs recovery while this is below the current incarnation.
     pub incarnation: u32,
@@ -47,7 +50,14 @@ pub struct BucketInfo {
 impl BucketInfo {
     /// Returns the state of a bucket that was created on this provider, in `incarnation`.
     pub fn new(record: BucketRecord, incarnation: u32) -> Self {
-        Self { record, role: Role::FOUNDING, latest_epoch: record.epoch, policy: Policy::default(), incarnation }
+        Self {
+            record,
+            role: Role::FOUNDING,
+            latest_epoch: record.epoch,
+            policy: Policy::default(),
+            limits: None,
+            incarnation,
+        }
     }
 
     /// Returns the target of the open migration.

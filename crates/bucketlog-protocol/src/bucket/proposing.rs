@@ -55,6 +55,7 @@ impl Bucket {
     pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.leadership.last_visit_us = context.now_us();
         self.expire_entries(context);
+        self.refuse_entries_over_limits(context);
         if !self.has_unproposed_work() || !self.is_active() || self.is_sealed() {
             return Ok(());
         }
@@ -110,8 +111,15 @@ impl Bucket {
     pub(super) fn propose_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let mut budget = RoundBudget::default();
         let is_seal = self.get_seal_request().is_some();
+        self.refuse_entries_over_limits(context);
+        if self.queue.is_empty() && !is_seal {
+            return Ok(());
+        }
+        let mut allowance = self.get_round_allowance(context.now.unix_ms);
+        let mut is_admitted =
+            |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
         let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
-        for queued in self.queue.values_mut().take_while(|queued| !is_seal && budget.try_add(&queued.entry)) {
+        for queued in self.queue.values_mut().take_while(|queued| !is_seal && is_admitted(&queued.entry)) {
             queued.is_promised = true;
             entries.push(queued.entry.clone());
             if queued.entry.entry.header.kind == EntryKind::Policy {

@@ -1,14 +1,72 @@
-//! Counts a bucket's live bytes, which each checkpoint states.
+//! Counts a bucket's live bytes, which each checkpoint states, and enforces its paid limits.
+//!
+//! A round's validity depends only on its parent checkpoint, its proposal and the ledger's limits, so primaries that
+//! have the same agreement record agree on it.
 
 use bucketlog_proof::deletion::merge_ranges;
-use bucketlog_proof::{Deletion, Entry, EntryKind, SignedEntry};
+use bucketlog_proof::market::{LimitError, Limits};
+use bucketlog_proof::{Deletion, Entry, EntryHeader, EntryKind, SignedEntry};
 
 use super::Bucket;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::{Storage, StorageError};
 
+/// Entries that were admitted before the paid term ended may be proposed for this long, which honors their receipts.
+const PROPOSAL_GRACE_MS: u64 = 600_000;
+
+/// Adds up entries that would extend the latest checkpoint, and checks each against the limits.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    limits: Option<Limits>,
+    live_bytes: u64,
+    written_bytes: u64,
+    time_ms: u64,
+}
+
+impl Allowance {
+    /// Policy and delete entries are always allowed. A deletion frees quota from the next round on.
+    pub fn add_entry(&mut self, header: &EntryHeader) -> Result<(), LimitError> {
+        if header.kind == EntryKind::Blob {
+            return self.add_blob_bytes(header.blob_length.into());
+        }
+        self.written_bytes += u64::from(header.blob_length);
+        Ok(())
+    }
+
+    fn add_blob_bytes(&mut self, byte_count: u64) -> Result<(), LimitError> {
+        self.live_bytes += byte_count;
+        self.written_bytes += byte_count;
+        self.limits.map_or(Ok(()), |limits| limits.check_append(self.live_bytes, self.written_bytes, self.time_ms))
+    }
+}
+
 impl Bucket {
+    /// Returns the allowance for entries that arrive at `time_ms`.
+    pub(super) fn get_allowance(&self, time_ms: u64) -> Allowance {
+        let (live_bytes, written_bytes) = (self.checkpoint.live_byte_count, self.checkpoint.byte_count);
+        Allowance { limits: self.info.limits, live_bytes, written_bytes, time_ms }
+    }
+
+    /// Returns the allowance for the entries of a proposal that is dated `time_ms`.
+    pub(super) fn get_round_allowance(&self, time_ms: u64) -> Allowance {
+        self.get_allowance(time_ms.saturating_sub(PROPOSAL_GRACE_MS))
+    }
+
+    /// Refuses the queued entries that a round could not contain even alone, such as the loser of a race for the last
+    /// of the quota. The latest checkpoint proves this to the holder of a receipt.
+    pub(super) fn refuse_entries_over_limits(&mut self, context: &mut Context<impl Storage>) {
+        let allowance = self.get_round_allowance(context.now.unix_ms);
+        if { allowance }.add_blob_bytes(self.queue.byte_count() as u64).is_ok() || self.is_lagging(context) {
+            return;
+        }
+        self.queue.retain(|_, queued| {
+            let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
+            queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
+            false
+        });
+    }
+
     /// Returns the log's live bytes after `list`, which extends the latest checkpoint.
     pub(super) fn count_live_bytes_after(
         &self,

@@ -85,10 +85,12 @@ impl Bucket {
         if !leading_entries.is_empty() && list.ids.iter().collect::<foldhash::HashSet<_>>().len() < list.ids.len() {
             return Err(reject_proposal("it lists an entry twice"));
         }
+        let mut allowance = self.get_round_allowance(proposal.time_ms);
         for (signed, id) in list.entries.iter().zip(&list.ids) {
             if !self.is_authorized(&signed.entry.header) {
                 return Err(reject_proposal("a writer is not authorized"));
             }
+            allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
             self.verify_entry(context, signed)?;
             if self.find_in_log(context, id)?.is_some() {
                 return Err(reject_proposal("an entry is already in the log"));

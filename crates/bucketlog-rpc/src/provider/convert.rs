@@ -1,5 +1,6 @@
 //! The protobuf forms of a provider's types.
 
+use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{Entry, LogRange, SignedEntry, VerifyError, decode};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use prost::Message;
@@ -24,7 +25,7 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
         Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
-        Refusal::Moved => Code::FailedPrecondition,
+        Refusal::Moved | Refusal::Limit(_) => Code::FailedPrecondition,
     };
     let mut status = Status::new(code, refusal.to_string());
     status.metadata_mut().insert_bin(REFUSAL_KEY, MetadataValue::from_bytes(&refusal.into_proto().encode_to_vec()));
@@ -53,6 +54,16 @@ impl Wire for Refusal {
             Self::NoQuorum => (Reason::NoQuorum, String::new()),
             Self::CatchingUp => (Reason::CatchingUp, String::new()),
             Self::Moved => (Reason::Moved, String::new()),
+            Self::Limit(error) => {
+                let (reason, limit_bytes) = match error {
+                    LimitError::Unpaid => (Reason::Unpaid, 0),
+                    LimitError::QuotaExceeded { quota_bytes } => (Reason::QuotaExceeded, quota_bytes),
+                    LimitError::WriteLimitExceeded { write_limit_bytes } => {
+                        (Reason::WriteLimitExceeded, write_limit_bytes)
+                    }
+                };
+                return proto::Refusal { reason: reason.into(), limit_bytes, ..Default::default() };
+            }
             Self::Copying { size, byte_count } => {
                 let reason = Reason::Copying.into();
                 return proto::Refusal {
@@ -75,6 +86,11 @@ impl Wire for Refusal {
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,
             Reason::Moved => Self::Moved,
+            Reason::Unpaid => LimitError::Unpaid.into(),
+            Reason::QuotaExceeded => LimitError::QuotaExceeded { quota_bytes: message.limit_bytes }.into(),
+            Reason::WriteLimitExceeded => {
+                LimitError::WriteLimitExceeded { write_limit_bytes: message.limit_bytes }.into()
+            }
             Reason::Copying => Self::Copying { size: message.copied_size, byte_count: message.copied_byte_count },
         })
     }

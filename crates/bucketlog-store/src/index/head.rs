@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Digest, LogPosition, Policy, Primaries, ProviderId, PublicKey,
 };
@@ -84,6 +85,7 @@ pub(crate) struct HeadRow<'a> {
     role: Cow<'a, Role>,
     latest_epoch: u32,
     policy: Cow<'a, Policy>,
+    limits: Option<Limits>,
     incarnation: u32,
     end: LogPosition,
     checkpoint_epoch: u32,
@@ -110,7 +112,7 @@ impl ProviderTable {
         end: LogPosition,
         checkpoint: Checkpoint,
     ) -> HeadRow<'a> {
-        let BucketInfo { record, ref role, latest_epoch, ref policy, incarnation } = *info;
+        let BucketInfo { record, ref role, latest_epoch, ref policy, limits, incarnation } = *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
         let Checkpoint {
             bucket: _,
@@ -131,6 +133,7 @@ impl ProviderTable {
             role: Cow::Borrowed(role),
             latest_epoch,
             policy,
+            limits,
             incarnation,
             end,
             checkpoint_epoch,
@@ -165,7 +168,14 @@ impl ProviderTable {
         } = row;
         let record = BucketRecord { bucket, owner, epoch, primaries: Primaries([*first, *second, *third]) };
         let (role, policy) = (row.role.into_owned(), row.policy.into_owned());
-        let info = Cow::Owned(BucketInfo { record, role, latest_epoch: row.latest_epoch, policy, incarnation });
+        let info = Cow::Owned(BucketInfo {
+            record,
+            role,
+            latest_epoch: row.latest_epoch,
+            policy,
+            limits: row.limits,
+            incarnation,
+        });
         let checkpoint = Checkpoint {
             bucket,
             epoch: row.checkpoint_epoch,
