@@ -11,12 +11,12 @@ const GENESIS: &str = include_str!("../data/network.json");
 const PROOF: &str = include_str!("../data/proof.json");
 const RECEIPT: &str = include_str!("../data/receipt.json");
 
-fn verify_text(text: &str) -> Result<FileSummary, VerifyError> {
+pub fn verify_text(text: &str) -> Result<FileSummary, VerifyError> {
     verify_file(text.as_bytes(), &serde_json::from_str(GENESIS).unwrap())
 }
 
 /// Returns every variant of `value` that has one alteration, at any depth.
-fn list_alterations(value: &Value) -> Vec<Value> {
+pub fn list_alterations(value: &Value) -> Vec<Value> {
     let mut variants = Vec::new();
     match value {
         Value::Null => variants.extend([json!({}), json!(0)]),

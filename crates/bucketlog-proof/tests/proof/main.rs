@@ -2,6 +2,7 @@
 
 mod archive;
 mod deletions;
+mod evidence;
 mod files;
 mod fixture;
 mod formats;
