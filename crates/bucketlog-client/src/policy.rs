@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::{EntryKind, Policy, PublicKey, encode};
 use futures::TryStreamExt;
 
@@ -28,31 +29,40 @@ impl Bucket {
 
     /// Lets `key` append and read.
     pub async fn grant_writer(&self, key: PublicKey) -> Result<Saved, Error> {
-        self.set_access(key, |policy| policy.writers.push(key)).await
+        self.set_access(key, Some(KeyAccess::Write)).await
     }
 
     /// Lets `key` read, but not append.
     pub async fn grant_reader(&self, key: PublicKey) -> Result<Saved, Error> {
-        self.set_access(key, |policy| policy.readers.push(key)).await
+        self.set_access(key, Some(KeyAccess::Read)).await
     }
 
     /// Removes all access of `key`.
     pub async fn revoke_key(&self, key: PublicKey) -> Result<Saved, Error> {
-        self.set_access(key, |_| ()).await
+        self.set_access(key, None).await
     }
 
-    async fn set_access(&self, key: PublicKey, insert_key: impl Fn(&mut Policy)) -> Result<Saved, Error> {
-        let mut searched_size = self.head().await?.checkpoint.size;
-        let mut policy = self.find_policy(0..searched_size).await?.unwrap_or_default();
+    /// Sets the access of `key`, given the `policy` at the log size `searched_size`. It reads only later entries.
+    pub async fn change_access(
+        &self,
+        key: PublicKey,
+        access: Option<KeyAccess>,
+        mut policy: Policy,
+        mut searched_size: u64,
+    ) -> Result<Saved, Error> {
         for _ in 0..MAX_CHANGE_ATTEMPTS {
-            policy.writers.retain(|writer| *writer != key);
-            policy.readers.retain(|reader| *reader != key);
-            insert_key(&mut policy);
+            policy.set_access(key, access);
             let saved = self.set_policy(&policy).await?;
             let Some(overwritten) = self.find_policy(searched_size..saved.sequence).await? else { return Ok(saved) };
             (policy, searched_size) = (overwritten, saved.sequence + 1);
         }
         Err(Error::Unavailable { reason: format!("the policy changed concurrently {MAX_CHANGE_ATTEMPTS} times") })
+    }
+
+    async fn set_access(&self, key: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
+        let log_size = self.head().await?.checkpoint.size;
+        let policy = self.find_policy(0..log_size).await?.unwrap_or_default();
+        self.change_access(key, access, policy, log_size).await
     }
 
     /// Returns the last policy in `range`.

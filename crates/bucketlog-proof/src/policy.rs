@@ -16,12 +16,30 @@ pub struct Policy {
     pub readers: Vec<PublicKey>,
 }
 
+/// What a key other than the owner's may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyAccess {
+    Write,
+    Read,
+}
+
 impl Policy {
     /// Decodes the blob of a policy entry.
     pub fn from_blob(blob: &[u8]) -> Result<Self, VerifyError> {
         let policy: Self = decode(blob)?;
         check_limit("policy key count", policy.writers.len() + policy.readers.len(), MAX_POLICY_KEYS)?;
         Ok(policy)
+    }
+
+    /// Replaces the access of `key`. `None` revokes it.
+    pub fn set_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
+        self.writers.retain(|writer| *writer != key);
+        self.readers.retain(|reader| *reader != key);
+        match access {
+            Some(KeyAccess::Write) => self.writers.push(key),
+            Some(KeyAccess::Read) => self.readers.push(key),
+            None => {}
+        }
     }
 
     pub fn may_write(&self, owner: &PublicKey, key: &PublicKey) -> bool {

@@ -5,17 +5,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use aws_lc_rs::digest::{SHA512, digest};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, Canonical, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode,
-    encode,
+    Canonical, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode, encode,
 };
-use curve25519_dalek::MontgomeryPoint;
-use curve25519_dalek::edwards::CompressedEdwardsY;
 
-use crate::keys::derive_key;
-use crate::{BlobCipher, BucketAccess, DataKey, Keys};
+use crate::sealed::{SealedKey, SealingSecret};
+use crate::{BucketAccess, Keys};
 
 const TEXT_PREFIX: &str = "bucketlog-invitation-1-";
 
@@ -31,8 +27,7 @@ struct InvitationBody {
     owner: PublicKey,
     bucket_index: u32,
     recipient: PublicKey,
-    ephemeral_key: [u8; 32],
-    encrypted_data_key: Vec<u8>,
+    data_key: SealedKey,
 }
 
 impl Canonical for InvitationBody {
@@ -54,22 +49,10 @@ pub enum InvitationError {
 impl Invitation {
     /// Invites `recipient` to the bucket that `owner` owns.
     pub fn create(owner: &Keys, network: &NetworkId, recipient: PublicKey) -> Result<Self, InvitationError> {
-        let recipient_point = CompressedEdwardsY(recipient.0)
-            .decompress()
-            .filter(|point| !point.is_small_order())
-            .ok_or(InvitationError::InvalidRecipient(recipient))?;
         let access = owner.derive_owner_access();
-        let ephemeral_secret = rand::random();
-        let shared_secret = recipient_point.to_montgomery().mul_clamped(ephemeral_secret);
-        let mut body = InvitationBody {
-            owner: access.owner,
-            bucket_index: access.bucket_index,
-            recipient,
-            ephemeral_key: MontgomeryPoint::mul_base_clamped(ephemeral_secret).0,
-            encrypted_data_key: Vec::new(),
-        };
-        body.encrypted_data_key =
-            body.derive_cipher(&shared_secret).encrypt_blob(&access.data_key.0).expect("a key fits in one blob");
+        let data_key =
+            SealedKey::seal(&access.data_key, &recipient).ok_or(InvitationError::InvalidRecipient(recipient))?;
+        let body = InvitationBody { owner: access.owner, bucket_index: access.bucket_index, recipient, data_key };
         Ok(Self { signature: owner.signing_key().sign_digest(&body.signing_digest(network)), body })
     }
 
@@ -83,21 +66,8 @@ impl Invitation {
         if body.recipient != actual {
             return Err(InvitationError::WrongRecipient { expected: body.recipient, actual });
         }
-        // RFC 8032: the secret scalar is the clamped first half of SHA-512(seed).
-        let expanded_seed = digest(&SHA512, &recipient.derive_signing_seed());
-        let secret = *expanded_seed.as_ref().first_chunk().expect("SHA-512 yields 64 bytes");
-        let cipher = body.derive_cipher(&MontgomeryPoint(body.ephemeral_key).mul_clamped(secret));
-        let data_key = cipher.decrypt_blob(&body.encrypted_data_key).ok().and_then(|key| key.try_into().ok());
-        let data_key = DataKey(data_key.ok_or(InvitationError::Malformed)?);
+        let data_key = SealingSecret::new(recipient).unseal_key(&body.data_key).ok_or(InvitationError::Malformed)?;
         Ok(BucketAccess { owner: body.owner, bucket_index: body.bucket_index, data_key })
-    }
-}
-
-impl InvitationBody {
-    fn derive_cipher(&self, shared_secret: &MontgomeryPoint) -> BlobCipher {
-        let info: [&[u8]; 3] = [b"bucketlog/invitation-key/1", &self.ephemeral_key, &self.recipient.0];
-        let key = DataKey(derive_key(&shared_secret.0, &[], &info));
-        BlobCipher::from_key(BucketId::derive(&self.owner, self.bucket_index), key)
     }
 }
 

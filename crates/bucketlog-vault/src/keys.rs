@@ -48,7 +48,8 @@ impl Keys {
         BucketAccess { owner, bucket_index: FIRST_BUCKET_INDEX, data_key }
     }
 
-    pub(crate) fn derive_signing_seed(&self) -> [u8; 32] {
+    /// Returns the secret seed of [`Self::signing_key`], from which any Ed25519 library derives the same key.
+    pub fn derive_signing_seed(&self) -> [u8; 32] {
         derive_signing_seed(&self.entropy)
     }
 }

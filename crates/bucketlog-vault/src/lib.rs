@@ -1,13 +1,16 @@
 //! The client's secrets: the recovery phrase, the keys derived from it, blob encryption and the profile directory.
+//! [`files`] stores directory trees with them.
 //!
 //! Nothing in this crate is sent to a provider except ciphertext. `docs/encryption.md` specifies the formats.
 
 pub mod atomic_file;
 mod cipher;
+pub mod files;
 mod invitation;
 mod keys;
 mod phrase;
 mod profile;
+mod sealed;
 
 pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
 pub use invitation::{Invitation, InvitationError};

@@ -12,6 +12,7 @@ use bucketlog_proof::{LedgerNode, Primaries, ProviderId, PublicKey};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 
+use crate::commands::files::FileCommand;
 use crate::context::Context;
 
 const MAX_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -59,6 +60,8 @@ pub enum Command {
         #[arg(long, value_name = "N", requires = "recover")]
         bucket_index: Option<u32>,
     },
+    #[command(flatten)]
+    Files(FileCommand),
     /// Encrypt one blob of up to 1 MiB and return when it is saved
     Append {
         /// The plaintext; `-` is stdin

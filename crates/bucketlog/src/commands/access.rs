@@ -4,9 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_proof::PublicKey;
+use bucketlog_proof::policy::KeyAccess;
 use bucketlog_vault::{Invitation, Keys};
 use serde_json::json;
 
+use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
 use super::read_input;
 use crate::context::{Context, Session};
@@ -22,26 +24,22 @@ pub fn print_key(context: &Context) -> Result<()> {
 pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
     let invitation = Invitation::create(&session.keys, &session.network, key)?.to_string();
-    let saved = match is_read_only {
-        true => session.bucket.grant_reader(key).await?,
-        false => session.bucket.grant_writer(key).await?,
-    };
-    let text =
-        format!("Granted in entry {}. On the other profile, run:\n  bucketlog join {invitation}", saved.sequence);
-    context.print_result(json!({ "sequence": saved.sequence, "invitation": invitation }), &text)
+    let sequence =
+        change_access(&session, key, Some(if is_read_only { KeyAccess::Read } else { KeyAccess::Write })).await?;
+    let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
+    context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
 
 pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let has_access = session.bucket.get_policy().await?.may_read(&session.access.owner, &key);
-    ensure!(has_access, "key {key} has no access to revoke; `bucketlog grants` lists the keys that have");
-    let sequence = session.bucket.revoke_key(key).await?.sequence;
+    let sequence = change_access(&session, key, None).await?;
     context.print_result(json!({ "sequence": sequence }), &format!("Revoked in entry {sequence}."))
 }
 
 pub async fn list_grants(context: &Context) -> Result<()> {
     let session = context.open_session().await?;
-    let (owner, policy) = (session.access.owner, session.bucket.get_policy().await?);
+    let (policy, _) = open_vault(&session).await?.fetch_policy().await.map_err(convert_error)?;
+    let owner = session.access.owner;
     let roles = [("owner", &[owner][..]), ("writer", &policy.writers), ("reader", &policy.readers)];
     let rows = roles.iter().flat_map(|(role, keys)| keys.iter().map(|key| [key.to_string(), role.to_string()]));
     let json = json!({ "owner": owner, "writers": policy.writers, "readers": policy.readers });
@@ -60,6 +58,22 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
     profile.save_access(&network, &access)?;
     let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
+}
+
+/// Returns the policy entry's sequence number. The vault knows the policy, so no file contents are downloaded.
+async fn change_access(session: &Session, key: PublicKey, access: Option<KeyAccess>) -> Result<u64> {
+    let vault = open_vault(session).await?;
+    let (policy, log_size) = vault.fetch_policy().await.map_err(convert_error)?;
+    ensure!(
+        access.is_some() || policy.may_read(&session.access.owner, &key),
+        "key {key} has no access to revoke; `bucketlog grants` lists the keys that have"
+    );
+    let sequence = session.bucket.change_access(key, access, policy, log_size).await?.sequence;
+    // After a revocation, the next write of a file replaces the key.
+    if access.is_some() {
+        vault.share_file_key().await.map_err(convert_error)?;
+    }
+    Ok(sequence)
 }
 
 /// Opens the bucket in order to change the access of `key`.

@@ -18,7 +18,7 @@ use crate::progress::{create_byte_bar, set_copy_progress};
 pub struct ArchiveSession {
     pub archive: Archive,
     pub access: BucketAccess,
-    phrase: RecoveryPhrase,
+    pub phrase: RecoveryPhrase,
 }
 
 pub async fn export_bucket(context: &Context, path: &Path, allows_missing_tail: bool) -> Result<()> {

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Error, KeptReceipt, generate_write_id};
 use bucketlog_proof::{EntryKind, ProviderId};
+use bucketlog_vault::files::is_file_entry;
 use bucketlog_vault::{BlobCipher, CipherError, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use serde_json::json;
 
@@ -76,10 +77,15 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
             (bucket.read(sequence).await?, access)
         }
     };
+    ensure!(entry.header.kind != EntryKind::Delete, "entry {sequence} deletes earlier entries and has no plaintext");
+    if let Some(deleting_sequence) = entry.deleted_by {
+        bail!("entry {sequence} was deleted by entry {deleting_sequence}");
+    }
     ensure!(
         entry.header.kind == EntryKind::Blob,
         "entry {sequence} is a change of access and has no plaintext; `bucketlog grants` shows the current access"
     );
+    ensure!(!is_file_entry(&entry.blob), "entry {sequence} is part of the stored files; use `bucketlog ls` and `get`");
     let plaintext = BlobCipher::new(&access).decrypt_blob(&entry.blob);
     write_data(&plaintext.with_context(|| format!("cannot decrypt entry {sequence} of key {}", entry.header.writer))?)
 }
@@ -92,6 +98,7 @@ pub async fn print_head(context: &Context) -> Result<()> {
     json["size"] = checkpoint.size.into();
     json["root"] = json!(checkpoint.root);
     json["byte_count"] = checkpoint.byte_count.into();
+    json["live_byte_count"] = checkpoint.live_byte_count.into();
     let text = format!(
         "{text}\nEpoch: {}\nSize: {} entries, {} bytes\nRoot: {}",
         checkpoint.epoch, checkpoint.size, checkpoint.byte_count, checkpoint.root

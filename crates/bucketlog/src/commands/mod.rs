@@ -6,6 +6,7 @@ mod cluster;
 mod demo;
 mod entries;
 mod evidence;
+pub mod files;
 mod init;
 mod node;
 mod providers;
@@ -37,6 +38,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Ledger(LedgerCommand::Run { config }) => bucketlog::node::run_ledger_node(&config),
         Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
         Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),
+        Command::Files(command) => block_on_threads(files::run_file_command(context, command)),
         Command::Append { file, receipt } => block_on(entries::append_file(context, &file, receipt.as_deref())),
         Command::Read { sequence, provider } => block_on(entries::read_entry(context, sequence, provider)),
         Command::Head => block_on(entries::print_head(context)),

@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use bucketlog_proof::SigningKey;
 use bucketlog_vault::{Keys, Profile};
 
-use crate::harness::{Owner, TestCluster, User, list_files};
+use crate::harness::{Owner, TestCluster, User, generate_bytes, list_files};
 
 #[test]
 fn nodes_hold_no_plaintext_or_client_secret() {
@@ -12,13 +13,35 @@ fn nodes_hold_no_plaintext_or_client_secret() {
     let Owner { user, phrase, .. } = cluster.create_owner();
     let plaintext = "confidential plaintext marker ".repeat(100);
     user.append_blob(plaintext.as_bytes());
-    assert_eq!(cluster.recover_user(&phrase).read_blob(0), plaintext.as_bytes());
+    let [directory_name, file_name, link_target] = ["secret-directory", "secret-file-name", "secret-link-target"];
+    // Random contents do not compress, so compression alone would not hide them.
+    let contents = generate_bytes(100_000);
+    fs::create_dir(user.get_path(directory_name)).unwrap();
+    fs::write(user.get_path(directory_name).join(file_name), &contents).unwrap();
+    std::os::unix::fs::symlink(link_target, user.get_path(directory_name).join("link")).unwrap();
+    user.get_json(&["put", directory_name]);
+    let device = cluster.recover_user(&phrase);
+    assert_eq!(device.read_blob(0), plaintext.as_bytes());
+    assert!(device.get_stdout(&["get", &format!("{directory_name}/{file_name}"), "-"], b"") == contents);
     cluster.kill_all();
 
     let access = Keys::derive(&phrase.parse().unwrap()).derive_owner_access();
     let data_key = serde_json::to_value(&access).unwrap()["data_key"].as_str().unwrap().to_owned();
     let first_words = phrase.split(' ').take(4).collect::<Vec<_>>().join(" ");
-    let secrets = [plaintext.as_bytes()[..16].to_vec(), first_words.into_bytes(), hex::decode(&data_key).unwrap()];
+    let seed = Keys::derive(&phrase.parse().unwrap()).derive_signing_seed();
+    assert_eq!(SigningKey::from_seed(&seed).public_key(), access.owner);
+    let secrets = [
+        &plaintext.as_bytes()[..16],
+        first_words.as_bytes(),
+        &hex::decode(&data_key).unwrap(),
+        &seed,
+        directory_name.as_bytes(),
+        file_name.as_bytes(),
+        link_target.as_bytes(),
+        user.home.path().as_os_str().as_encoded_bytes(),
+        &contents[..32],
+    ]
+    .map(<[u8]>::to_vec);
     let mut has_found_bucket = false;
     for path in list_files(cluster.cluster.directory()) {
         let bytes = fs::read(&path).unwrap();

@@ -1,0 +1,65 @@
+//! Errors of file operations.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::VaultPath;
+
+/// The reason for which a file operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum FileError {
+    /// The bucket could not be read or written. Repeating the operation continues it.
+    #[error(transparent)]
+    Client(#[from] bucketlog_client::Error),
+    /// A local file or directory could not be accessed.
+    #[error("cannot access {}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    /// A path, or a combination of arguments, is invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The vault has nothing at the path.
+    #[error(
+        "{path} does not exist in the bucket; `bucketlog ls` lists the files, and `bucketlog history` old versions"
+    )]
+    NotFound { path: VaultPath },
+    /// The contents of the version were deleted from the providers.
+    #[error("the contents of version {version} of {path} were deleted; `bucketlog history` lists the other versions")]
+    ContentDeleted { path: VaultPath, version: u64 },
+    /// The entry is encrypted under a key that was created after this profile's revocation, or not shared yet.
+    #[error("this profile has no key for entry {sequence}; ask the bucket's owner to run `bucketlog grant` again")]
+    MissingKey { sequence: u64 },
+    /// A writer of the bucket stored an entry that does not match its description.
+    #[error("entry {sequence} is not valid file data: {reason}; `bucketlog history` lists other versions")]
+    Malformed { sequence: u64, reason: String },
+    /// Other devices repeatedly moved or deleted chunks that the operation uses.
+    #[error("another device freed space concurrently in each of {MAX_ATTEMPTS} attempts; retry when it has finished")]
+    ConcurrentCollection,
+}
+
+/// How often an operation runs if another device's garbage collection invalidates it.
+pub(super) const MAX_ATTEMPTS: usize = 5;
+
+pub(super) type Result<T, E = FileError> = std::result::Result<T, E>;
+
+pub(super) trait IoContext<T> {
+    /// Names the path that caused the error.
+    fn with_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|source| FileError::Io { path: path.into(), source })
+    }
+}
+
+/// Runs `attempt` again while it fails with [`FileError::ConcurrentCollection`].
+pub(super) async fn retry_after_collection<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 1..MAX_ATTEMPTS {
+        match attempt().await {
+            Err(FileError::ConcurrentCollection) => {}
+            result => return result,
+        }
+    }
+    attempt().await
+}

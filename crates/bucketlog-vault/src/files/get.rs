@@ -1,0 +1,116 @@
+//! Restores files and trees.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use super::download::{PACKS_IN_FLIGHT, Pack};
+use super::error::{FileError, IoContext, Result, retry_after_collection};
+use super::local::{Overwrite, PathMapping};
+use super::vault::{Shared, join_task};
+use super::{Content, Item, Vault, VaultPath};
+
+/// What [`Vault::get_tree`] restored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GetReport {
+    /// Regular files and symbolic links.
+    pub file_count: usize,
+    /// Their total length.
+    pub byte_count: u64,
+}
+
+impl Vault {
+    /// Restores the file or tree `remote` as `local`, as of the version number `version` or now.
+    ///
+    /// A file goes into `local` if that is a directory. Files of the same names are replaced, each one atomically, and
+    /// other local files stay. Nothing is written outside `local`, except its missing ancestors and a temporary file.
+    pub async fn get_tree(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<GetReport> {
+        retry_after_collection(|| self.try_get_tree(remote, local, version)).await
+    }
+
+    /// Returns the contents of the regular file `path`, as of the version number `version` or now.
+    pub async fn read_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<u8>> {
+        let mut contents = Vec::new();
+        self.stream_file(path, version, &mut contents).await?;
+        Ok(contents)
+    }
+
+    /// Writes the contents of the regular file `path` to `output`, in bounded memory.
+    pub async fn stream_file(
+        &self,
+        path: &VaultPath,
+        version: Option<u64>,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<()> {
+        let (items, log_size) = self.list_download(path, version).await?;
+        let item = items.first().filter(|item| item.path == *path && matches!(item.node.content, Content::File { .. }));
+        let item = item.ok_or_else(|| FileError::InvalidInput(format!("{path} is not a regular file")))?;
+        self.0.total_bytes.fetch_add(item.node.size(), Ordering::Relaxed);
+        let spawn_read = |index| {
+            let (vault, item) = (self.clone(), item.clone());
+            join_task(tokio::spawn(async move { vault.read_chunk(&item, index).await }))
+        };
+        let mut chunks = stream::iter(0..item.node.chunks().len()).map(spawn_read).buffered(PACKS_IN_FLIGHT);
+        let output_name = Path::new("the output stream");
+        while let Some(chunk) = chunks.try_next().await? {
+            output.write_all(&chunk).await.with_path(output_name)?;
+            self.0.completed_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        }
+        output.flush().await.with_path(output_name)?;
+        self.mark_downloaded(path, log_size).await
+    }
+
+    async fn try_get_tree(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<GetReport> {
+        let (items, log_size) = self.list_download(remote, version).await?;
+        let is_directory = remote.is_root() || items[0].node.is_directory();
+        let mut mapping = PathMapping { local: local.into(), remote: remote.clone() };
+        if is_directory {
+            fs::create_dir_all(local).with_path(local)?;
+            mapping.local = fs::canonicalize(local).with_path(local)?;
+        } else if local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            mapping.local.push(remote.name());
+        }
+        if let Some(parent) = mapping.local.parent() {
+            fs::create_dir_all(parent).with_path(parent)?;
+        }
+        let report = GetReport {
+            file_count: items.iter().filter(|item| !item.node.is_directory()).count(),
+            byte_count: items.iter().map(|item| item.node.size()).sum(),
+        };
+        self.restore_items(&mapping, items.into_iter().map(|item| (item, Overwrite::Always)).collect()).await?;
+        self.mark_downloaded(remote, log_size).await?;
+        Ok(report)
+    }
+
+    /// Returns the items, and the log size below which they include every change.
+    async fn list_download(&self, path: &VaultPath, version: Option<u64>) -> Result<(Vec<Item>, u64)> {
+        self.refresh().await?;
+        let state = self.0.state.read();
+        let log_size = version.map_or(u64::MAX, |version| version.saturating_add(1)).min(state.log_size);
+        Ok((state.catalog.list_tree(path, version)?, log_size))
+    }
+
+    async fn read_chunk(&self, item: &Item, index: usize) -> Result<Vec<u8>> {
+        let hash = item.node.chunks()[index];
+        retry_after_collection(|| async move {
+            let location = self.0.state.read().catalog.chunks.get_location(&hash);
+            let location =
+                location.ok_or_else(|| FileError::ContentDeleted { path: item.path.clone(), version: item.version })?;
+            let copy_chunk = move |_: &Shared, pack: Pack| pack.get_chunk(&hash, location).map(<[u8]>::to_vec);
+            let result = self.clone().read_pack(location.pack, copy_chunk).await;
+            if matches!(result, Err(FileError::ConcurrentCollection)) {
+                self.refresh().await?;
+            }
+            result
+        })
+        .await
+    }
+
+    async fn mark_downloaded(&self, path: &VaultPath, log_size: u64) -> Result<()> {
+        let path = path.clone();
+        self.run_blocking(move |shared| shared.seen.access_versions(|seen| seen.insert_tree(&path, log_size))).await
+    }
+}

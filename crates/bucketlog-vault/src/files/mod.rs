@@ -1,0 +1,39 @@
+//! Files and directory trees in a bucket. `docs/files.md` describes the behavior, and `docs/file-format.md` the bytes.
+//!
+//! Contents are stored in *packs* of chunks, and everything else in *records*. Every device replays the records in log
+//! order and so computes the same catalog, with the same conflicts. No clock affects the result.
+#![warn(missing_docs)]
+
+mod cache;
+mod catalog;
+mod discovery;
+mod download;
+mod envelope;
+mod error;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+mod garbage;
+mod get;
+mod keyring;
+mod local;
+mod log;
+mod path;
+mod put;
+mod record;
+mod seen;
+mod sync;
+mod upload;
+mod vault;
+
+pub use catalog::{Conflict, Item, Version, VersionState};
+pub use envelope::is_file_entry;
+pub use error::FileError;
+pub use garbage::{GarbageOptions, GarbageReport};
+pub use get::GetReport;
+pub use local::{SkipReason, Skipped};
+pub use log::{EntryLog, StoredEntry};
+pub use path::VaultPath;
+pub use put::PutReport;
+pub use record::{Content, Node, Timestamp};
+pub use sync::SyncReport;
+pub use vault::{Progress, Vault, VaultOptions};

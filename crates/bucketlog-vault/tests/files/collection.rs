@@ -1,0 +1,140 @@
+//! Deletion, and its races with other devices.
+
+use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
+
+use crate::support::{MIB, TestBucket, describe_tree, generate_bytes, parse_path};
+
+#[tokio::test]
+async fn deletion_frees_space_and_keeps_shared_chunks() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let shared = generate_bytes(2 * MIB);
+    device.write_local("tree/kept/shared", &shared);
+    device.write_local("tree/removed/shared", &shared);
+    device.write_local("tree/removed/large", generate_bytes(8 * MIB));
+    let raw_sequence = device.log.append_blob("not a file".into()).await.unwrap();
+    (0..100).for_each(|index| device.write_local(&format!("tree/mixed/{index:02}"), generate_bytes(40_000)));
+    device.put_path("tree").await;
+
+    assert_eq!(device.vault.delete_tree(&parse_path("tree/removed")).await.unwrap().0, 3);
+    for index in (0..100).filter(|index| index % 4 != 0) {
+        device.vault.remove_tree(&parse_path(&format!("tree/mixed/{index:02}"))).await.unwrap();
+    }
+    let options = GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..GarbageOptions::default() };
+    assert!(device.vault.collect_garbage(&options).await.unwrap().rewritten_bytes > 0);
+    assert!(bucket.count_stored_bytes() < (2 * MIB + 25 * 40_000) * 11 / 10, "{}", bucket.count_stored_bytes());
+    assert_eq!(bucket.entries.lock()[raw_sequence as usize].blob, "not a file");
+
+    let new_device = bucket.open_device().await;
+    let (source, copy) =
+        (describe_tree(&device.get_path("tree")), describe_tree(&new_device.get_path_as("tree", "copy").await));
+    assert_eq!(copy.len(), 3 + 1 + 25);
+    assert!(copy.iter().all(|(path, description)| source[path] == *description));
+}
+
+#[tokio::test]
+async fn collection_keeps_the_requested_number_of_old_versions() {
+    let device = TestBucket::new().open_device().await;
+    let (path, mut versions) = (parse_path("note"), Vec::new());
+    for text in ["0", "1", "2", "3"] {
+        versions.push(device.vault.write_file(&path, text).await.unwrap().version);
+    }
+    assert_eq!(device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap().deleted_pack_count, 0);
+    let options = GarbageOptions { keep_count: Some(1), ..GarbageOptions::default() };
+    assert_eq!(device.vault.collect_garbage(&options).await.unwrap().deleted_pack_count, 2);
+    assert!(matches!(device.vault.read_file(&path, versions[1]).await, Err(FileError::ContentDeleted { .. })));
+    assert_eq!(device.vault.read_file(&path, versions[2]).await.unwrap(), b"2");
+    assert_eq!(device.read_remote("note").await, b"3");
+}
+
+/// Pauses one side before each of its appends, while the other side runs to completion.
+#[tokio::test]
+async fn put_that_reuses_chunks_survives_their_deletion_in_every_order() {
+    let contents = generate_bytes(MIB + 1000);
+    for (pauses_put, append_count) in [(true, 0), (false, 0), (false, 1), (false, 2)] {
+        let bucket = TestBucket::new();
+        let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
+        let (old_path, new_path) = (parse_path("old"), parse_path("new"));
+        collector.vault.write_file(&old_path, contents.clone()).await.unwrap();
+        let paused_log = if pauses_put { &writer.log } else { &collector.log };
+        paused_log.pause_after(append_count);
+        let put = async { drop(writer.vault.write_file(&new_path, contents.clone()).await.unwrap()) };
+        let delete = async { _ = collector.vault.delete_tree(&old_path).await.unwrap() };
+        match pauses_put {
+            true => _ = tokio::join!(put, run_while_paused(paused_log, delete)),
+            false => _ = tokio::join!(delete, run_while_paused(paused_log, put)),
+        }
+        let new_device = bucket.open_device().await;
+        assert_eq!(new_device.list_remote().await, ["new"]);
+        assert!(new_device.read_remote("new").await == contents, "{pauses_put} {append_count}");
+        assert!(bucket.count_stored_bytes() < MIB + 20_000);
+    }
+}
+
+async fn run_while_paused(log: &crate::support::MemoryLog, operation: impl Future<Output = ()>) {
+    log.wait_until_paused().await;
+    operation.await;
+    log.resume();
+}
+
+#[tokio::test]
+async fn running_upload_keeps_its_packs_or_repeats_them() {
+    let contents = generate_bytes(100 * MIB);
+    for includes_unfinished in [false, true] {
+        let bucket = TestBucket::new();
+        let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
+        writer.log.pause_after(95);
+        let collect = async {
+            let options = GarbageOptions { keep_count: Some(0), includes_unfinished, ..GarbageOptions::default() };
+            let report = collector.vault.collect_garbage(&options).await.unwrap();
+            assert_eq!(report.deleted_pack_count > 0, includes_unfinished);
+        };
+        let path = parse_path("file");
+        let (result, ()) =
+            tokio::join!(writer.vault.write_file(&path, contents.clone()), run_while_paused(&writer.log, collect));
+        result.unwrap();
+        assert!(bucket.open_device().await.read_remote("file").await == contents);
+    }
+}
+
+#[tokio::test]
+async fn interrupted_deletion_loses_nothing_and_continues() {
+    let kept = generate_bytes(100_000);
+    for append_count in 1.. {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.write_local("tree/kept", &kept);
+        device.write_local("tree/removed/large", generate_bytes(2 * MIB));
+        device.write_local("tree/removed/a", generate_bytes(500_000));
+        device.put_path("tree").await;
+        device.log.fail_after(append_count);
+        let is_complete = device.vault.delete_tree(&parse_path("tree/removed")).await.is_ok();
+
+        let other = bucket.open_device().await;
+        assert!(other.read_remote("tree/kept").await == kept);
+        other.vault.collect_garbage(&GarbageOptions { includes_unfinished: true, ..Default::default() }).await.unwrap();
+        assert!(other.read_remote("tree/kept").await == kept);
+        assert!(bucket.count_stored_bytes() < 120_000, "{append_count}: {}", bucket.count_stored_bytes());
+        if is_complete {
+            assert!(append_count > 5);
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn entries_that_an_application_deleted_are_reported_and_never_reused() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let path = parse_path("file");
+    device.vault.write_file(&path, "text").await.unwrap();
+    device.log.delete_entries(std::iter::once(0..1).collect()).await.unwrap();
+    assert!(matches!(device.vault.read_file(&path, None).await, Err(FileError::ContentDeleted { .. })));
+    device.vault.write_file(&path, "text").await.unwrap();
+    assert_eq!(device.read_remote("file").await, b"text");
+
+    device.log.delete_entries(std::iter::once(1..2).collect()).await.unwrap();
+    let new_device = bucket.open_device().await;
+    let result = new_device.vault.collect_garbage(&GarbageOptions::default()).await;
+    assert!(matches!(result, Err(FileError::Malformed { sequence: 1, .. })), "{result:?}");
+}

@@ -1,0 +1,45 @@
+//! What granted and revoked devices can decrypt, even with every entry of the log.
+
+use bucketlog_proof::{Policy, PublicKey};
+use bucketlog_vault::files::{FileError, VaultPath};
+use bucketlog_vault::{Keys, RecoveryPhrase};
+
+use crate::support::{TestBucket, parse_path};
+
+fn get_public_key(phrase: &RecoveryPhrase) -> PublicKey {
+    Keys::derive(phrase).signing_key().public_key()
+}
+
+#[tokio::test]
+async fn revoked_device_cannot_decrypt_later_files() {
+    let bucket = TestBucket::new();
+    let phrases = [(); 3].map(|()| RecoveryPhrase::generate());
+    let [writer_key, revoked_key, late_key] = phrases.each_ref().map(get_public_key);
+    let open_device = async |index: usize| bucket.open_device_with(&phrases[index], tempfile::tempdir().unwrap()).await;
+    let (writer, revoked) = (open_device(0).await, open_device(1).await);
+    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![revoked_key] });
+    writer.vault.write_file(&parse_path("before"), "before").await.unwrap();
+    assert_eq!(revoked.read_remote("before").await, b"before");
+
+    // The owner only changes the policy. The next writer replaces the key.
+    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![PublicKey([0; 32])] });
+    writer.vault.write_file(&parse_path("after"), "after").await.unwrap();
+    let result = revoked.vault.list_tree(&VaultPath::default(), None).await;
+    assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
+
+    bucket.set_policy(&Policy::default());
+    let owner = bucket.open_device().await;
+    owner.vault.write_file(&parse_path("last"), "last").await.unwrap();
+    assert!(matches!(writer.vault.list_tree(&VaultPath::default(), None).await, Err(FileError::MissingKey { .. })));
+
+    bucket.set_policy(&Policy { writers: Vec::new(), readers: vec![late_key] });
+    owner.vault.share_file_key().await.unwrap();
+    let entry_count = bucket.entries.lock().len();
+    owner.vault.share_file_key().await.unwrap();
+    assert_eq!(bucket.entries.lock().len(), entry_count);
+    for device in [open_device(2).await, bucket.open_device().await] {
+        for name in ["before", "after", "last"] {
+            assert_eq!(device.read_remote(name).await, name.as_bytes());
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! File operations of several devices on one in-memory log, which can fail or pause any append.
+
+mod collection;
+mod keys;
+mod model;
+mod support;
+mod sync;
+mod transfer;

@@ -1,0 +1,241 @@
+//! An in-memory log, devices on it, and descriptions of local trees.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bucketlog_client::Error;
+use bucketlog_proof::deletion::Deletion;
+use bucketlog_proof::{EntryKind, Policy, encode};
+use bucketlog_vault::files::{EntryLog, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
+use bytes::Bytes;
+use futures::future::{self, BoxFuture, FutureExt};
+use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+pub const MIB: usize = 1 << 20;
+
+/// One bucket and its owner's keys.
+pub struct TestBucket {
+    pub entries: Arc<Mutex<Vec<StoredEntry>>>,
+    pub phrase: RecoveryPhrase,
+}
+
+/// One device's connection to a [`TestBucket`].
+#[derive(Clone)]
+pub struct MemoryLog {
+    entries: Arc<Mutex<Vec<StoredEntry>>>,
+    pub control: watch::Sender<Control>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Control {
+    pub read_bytes: usize,
+    /// The number of further appends and deletions that succeed, or `None` for all.
+    pub allowed_append_count: Option<usize>,
+    /// True if the others wait instead of failing.
+    pub is_pausing: bool,
+    pub has_paused_append: bool,
+}
+
+pub struct Device {
+    pub vault: Vault,
+    pub log: MemoryLog,
+    pub home: TempDir,
+}
+
+impl TestBucket {
+    pub fn new() -> Self {
+        Self { entries: Arc::default(), phrase: RecoveryPhrase::generate() }
+    }
+
+    pub fn get_access(&self) -> BucketAccess {
+        Keys::derive(&self.phrase).derive_owner_access()
+    }
+
+    pub async fn open_device(&self) -> Device {
+        self.open_device_with(&self.phrase, tempfile::tempdir().unwrap()).await
+    }
+
+    pub async fn open_device_with(&self, phrase: &RecoveryPhrase, home: TempDir) -> Device {
+        let log = MemoryLog { entries: self.entries.clone(), control: watch::Sender::default() };
+        let profile = home.path().join("profile");
+        let options = VaultOptions { state_directory: Some(profile.clone()), excluded_directory: Some(profile) };
+        let vault = Vault::open(log.clone(), &Keys::derive(phrase), &self.get_access(), options).await.unwrap();
+        Device { vault, log, home }
+    }
+
+    /// Returns `device` as a new process would open it.
+    pub async fn reopen_device(&self, device: Device) -> Device {
+        self.open_device_with(&self.phrase, device.home).await
+    }
+
+    pub fn set_policy(&self, policy: &Policy) {
+        push_entry(&mut self.entries.lock(), EntryKind::Policy, encode(policy).into());
+    }
+
+    pub fn count_stored_bytes(&self) -> usize {
+        self.entries.lock().iter().map(|entry| entry.blob.len()).sum()
+    }
+}
+
+fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes) -> u64 {
+    let sequence = entries.len() as u64;
+    entries.push(StoredEntry { sequence, kind, blob });
+    sequence
+}
+
+impl MemoryLog {
+    pub fn fail_after(&self, append_count: usize) {
+        self.control.send_replace(Control { allowed_append_count: Some(append_count), ..Control::default() });
+    }
+
+    pub fn pause_after(&self, append_count: usize) {
+        let control = Control { allowed_append_count: Some(append_count), is_pausing: true, ..Control::default() };
+        self.control.send_replace(control);
+    }
+
+    pub async fn wait_until_paused(&self) {
+        self.control.subscribe().wait_for(|control| control.has_paused_append).await.unwrap();
+    }
+
+    pub fn resume(&self) {
+        self.control.send_replace(Control::default());
+    }
+
+    async fn admit_append(&self) -> Result<(), Error> {
+        let (mut is_allowed, mut is_pausing) = (true, false);
+        self.control.send_modify(|control| {
+            (is_allowed, is_pausing) = (control.allowed_append_count != Some(0), control.is_pausing);
+            control.allowed_append_count = control.allowed_append_count.map(|count| count.saturating_sub(1));
+            control.has_paused_append |= !is_allowed;
+        });
+        if !is_allowed && !is_pausing {
+            return Err(Error::Unavailable { reason: "injected failure".to_owned() });
+        }
+        self.control.subscribe().wait_for(|control| is_allowed || !control.is_pausing).await.unwrap();
+        Ok(())
+    }
+}
+
+impl EntryLog for MemoryLog {
+    fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        future::ok(self.entries.lock().len() as u64).boxed()
+    }
+
+    fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
+        let entries = self.entries.lock()[range.start as usize..range.end as usize].to_vec();
+        self.control
+            .send_modify(|control| control.read_bytes += entries.iter().map(|entry| entry.blob.len()).sum::<usize>());
+        stream::iter(entries).map(Ok).boxed()
+    }
+
+    fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
+        async move {
+            while self.fetch_size().await? <= sequence {
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+
+    fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        assert!(blob.len() <= bucketlog_proof::limits::MAX_BLOB_BYTES);
+        async { self.admit_append().await.map(|()| push_entry(&mut self.entries.lock(), EntryKind::Blob, blob)) }
+            .boxed()
+    }
+
+    fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {
+        async {
+            self.admit_append().await?;
+            let mut entries = self.entries.lock();
+            ranges.iter().cloned().flatten().for_each(|sequence| entries[sequence as usize].blob = Bytes::new());
+            for deletion in Deletion::split_ranges(ranges) {
+                push_entry(&mut entries, EntryKind::Delete, deletion.to_blob());
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+}
+
+impl Device {
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    /// Writes a local file, after creating its ancestors.
+    pub fn write_local(&self, name: &str, contents: impl AsRef<[u8]>) {
+        let path = self.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, contents).unwrap();
+    }
+
+    /// Stores the local path `name` under the same name.
+    pub async fn put_path(&self, name: &str) -> PutReport {
+        self.vault.put_tree(&self.get_path(name), &parse_path(name)).await.unwrap()
+    }
+
+    pub async fn get_path_as(&self, remote: &str, local: &str) -> PathBuf {
+        self.vault.get_tree(&parse_path(remote), &self.get_path(local), None).await.unwrap();
+        self.get_path(local)
+    }
+
+    pub async fn read_remote(&self, name: &str) -> Vec<u8> {
+        self.vault.read_file(&parse_path(name), None).await.unwrap()
+    }
+
+    pub async fn list_remote(&self) -> Vec<String> {
+        let items = self.vault.list_tree(&VaultPath::default(), None).await.unwrap();
+        items.iter().map(|item| item.path.to_string()).collect()
+    }
+
+    /// Synchronizes the local directory `sync` with the root.
+    pub async fn sync_root(&self) -> SyncReport {
+        self.vault.sync_directory(&self.get_path("sync"), &VaultPath::default()).await.unwrap()
+    }
+
+    /// Returns the text of each regular file in the local directory `sync`.
+    pub fn read_synced_files(&self) -> BTreeMap<String, String> {
+        let root = self.get_path("sync");
+        let files =
+            describe_tree(&root).into_keys().filter(|path| root.join(path).symlink_metadata().unwrap().is_file());
+        files.map(|path| (path.to_str().unwrap().to_owned(), fs::read_to_string(root.join(path)).unwrap())).collect()
+    }
+}
+
+pub fn parse_path(text: &str) -> VaultPath {
+    text.parse().unwrap()
+}
+
+pub fn generate_bytes(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::fill(&mut bytes[..]);
+    bytes
+}
+
+/// Returns the type, mode, time and contents of everything in `root`, by relative path.
+pub fn describe_tree(root: &Path) -> BTreeMap<PathBuf, String> {
+    let (mut descriptions, mut pending) = (BTreeMap::new(), vec![root.to_owned()]);
+    while let Some(path) = pending.pop() {
+        let metadata = path.symlink_metadata().unwrap();
+        let contents = if metadata.is_dir() {
+            pending.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+            String::new()
+        } else if metadata.is_symlink() {
+            format!("{:?}", path.read_link().unwrap())
+        } else {
+            blake3::hash(&fs::read(&path).unwrap()).to_string()
+        };
+        let description = format!("{:o} {}.{} {contents}", metadata.mode(), metadata.mtime(), metadata.mtime_nsec());
+        descriptions.insert(path.strip_prefix(root).unwrap().to_owned(), description);
+    }
+    descriptions
+}

@@ -1,0 +1,223 @@
+//! `put`, `get`, `ls`, `history`, `rm`, `gc` and `sync`.
+
+mod listing;
+mod sync;
+mod transfer;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bucketlog_vault::Keys;
+use bucketlog_vault::files::{Conflict, FileError, Skipped, Vault, VaultOptions, VaultPath};
+use clap::Subcommand;
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use serde_json::{Value, json};
+
+use super::SignalGuard;
+use super::archive::{ArchiveSession, open_archive};
+use crate::context::{Context, Session};
+use crate::output::print_diagnostic;
+use crate::progress::create_byte_bar;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest wait for an interrupted restore to remove its partial files.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Subcommand)]
+pub enum FileCommand {
+    /// Store a file or directory tree; repeat it to resume or to store changes
+    Put {
+        /// The file or directory to store
+        local: PathBuf,
+        /// Its path in the bucket [default: the name of LOCAL]
+        #[arg(value_parser = create_path_parser())]
+        remote: Option<VaultPath>,
+    },
+    /// Restore a file or directory tree
+    Get {
+        /// The path in the bucket; `/` is everything
+        #[arg(value_parser = create_path_parser())]
+        remote: VaultPath,
+        /// The file or directory to create or update; `-` is stdout
+        local: PathBuf,
+        /// Restore the state as of this version, from `history`
+        #[arg(long, value_name = "N")]
+        version: Option<u64>,
+    },
+    /// List files and directories, without downloading their contents
+    Ls {
+        /// The path in the bucket
+        #[arg(value_parser = create_path_parser(), default_value = "/")]
+        remote: VaultPath,
+        /// List only this many levels below REMOTE [default: all]
+        #[arg(long, value_name = "N")]
+        depth: Option<usize>,
+        /// List the state as of this version, from `history`
+        #[arg(long, value_name = "N")]
+        version: Option<u64>,
+    },
+    /// List every version of a file, or of all files in a tree
+    History {
+        /// The path in the bucket
+        #[arg(value_parser = create_path_parser(), default_value = "/")]
+        remote: VaultPath,
+    },
+    /// Permanently delete a file or tree with all its versions, and free the space
+    Rm {
+        /// The path in the bucket
+        #[arg(value_parser = create_path_parser())]
+        remote: VaultPath,
+        /// Keep the versions restorable with `get --version`; they occupy space until `gc`
+        #[arg(long)]
+        keep_history: bool,
+    },
+    /// Permanently delete old versions, and free the space
+    Gc {
+        /// The tree whose old versions are deleted
+        #[arg(value_parser = create_path_parser(), default_value = "/")]
+        remote: VaultPath,
+        /// The number of old versions of each file to keep [default: all]
+        #[arg(long, value_name = "N")]
+        keep: Option<u32>,
+        /// Also delete the data of interrupted uploads; one that is still running then repeats its work
+        #[arg(long)]
+        unfinished: bool,
+    },
+    /// Exchange changes between a directory and the bucket, and keep both versions of a conflict
+    Sync {
+        /// The local directory, which is created if missing
+        directory: PathBuf,
+        /// The directory in the bucket
+        #[arg(value_parser = create_path_parser(), default_value = "/")]
+        remote: VaultPath,
+        /// Keep running until interrupted
+        #[arg(long)]
+        watch: bool,
+    },
+}
+
+fn create_path_parser() -> impl TypedValueParser<Value = VaultPath> {
+    OsStringValueParser::new().try_map(|text: OsString| VaultPath::parse(text))
+}
+
+pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
+    let vault = match &context.archive {
+        Some(path) => {
+            let ArchiveSession { archive, access, phrase } = open_archive(context, path)?;
+            Vault::open(archive, &Keys::derive(&phrase), &access, VaultOptions::default())
+                .await
+                .map_err(convert_error)?
+        }
+        None => open_vault(&context.open_session().await?).await?,
+    };
+    let result = SignalGuard::install()?.run_until_signal(dispatch_command(context, &vault, command)).await;
+    let unreadable = vault.list_unreadable_entries();
+    if !unreadable.is_empty() {
+        print_diagnostic(&format!(
+            "warning: a writer deleted or damaged the file metadata in entries {unreadable:?}; store their files again"
+        ));
+    }
+    tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
+    result
+}
+
+async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {
+    match command {
+        FileCommand::Put { local, remote } => transfer::put_tree(context, vault, &local, remote).await,
+        FileCommand::Get { remote, local, version } => {
+            transfer::get_tree(context, vault, &remote, &local, version).await
+        }
+        FileCommand::Ls { remote, depth, version } => listing::list_tree(context, vault, &remote, depth, version).await,
+        FileCommand::History { remote } => listing::list_history(context, vault, &remote).await,
+        FileCommand::Rm { remote, keep_history } => transfer::remove_tree(context, vault, &remote, keep_history).await,
+        FileCommand::Gc { remote, keep, unfinished } => {
+            transfer::collect_garbage(context, vault, remote, keep, unfinished).await
+        }
+        FileCommand::Sync { directory, remote, watch: false } => {
+            sync::sync_once(context, vault, &directory, &remote).await
+        }
+        FileCommand::Sync { directory, remote, watch: true } => {
+            sync::sync_continuously(context, vault, &directory, &remote).await
+        }
+    }
+}
+
+pub async fn open_vault(session: &Session) -> Result<Vault> {
+    let state_directory = session.profile.create_state_directory(&session.network)?;
+    let options = VaultOptions {
+        state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
+        excluded_directory: Some(session.profile.directory().into()),
+    };
+    Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
+}
+
+/// Exposes an SDK error, which selects the exit code and the hint.
+pub fn convert_error(error: FileError) -> anyhow::Error {
+    match error {
+        FileError::Client(error) => error.into(),
+        FileError::ConcurrentCollection => bucketlog_client::Error::Unavailable { reason: error.to_string() }.into(),
+        error => error.into(),
+    }
+}
+
+/// Runs `operation` with a progress bar, which appears once it has bytes to transfer.
+async fn show_progress<T>(
+    vault: &Vault,
+    action: &'static str,
+    operation: impl Future<Output = Result<T, FileError>>,
+) -> Result<T> {
+    let start = vault.get_progress();
+    let update_bar = async {
+        let mut bar = None;
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let progress = vault.get_progress();
+            if progress.total_bytes > start.total_bytes {
+                let bar = bar.get_or_insert_with(|| create_byte_bar(action, None));
+                bar.set_length(progress.total_bytes - start.total_bytes);
+                bar.set_position(progress.completed_bytes - start.completed_bytes);
+            }
+        }
+    };
+    tokio::select! {
+        result = operation => result.map_err(convert_error),
+        never = update_bar => never,
+    }
+}
+
+/// Returns a path on one line, with bytes that are not UTF-8 as `\xNN`.
+fn format_path(path: &VaultPath) -> String {
+    let format_chunk = |chunk: std::str::Utf8Chunk<'_>| {
+        format!("{}{}", chunk.valid().replace('\n', "\\n").replace('\t', "\\t"), chunk.invalid().escape_ascii())
+    };
+    if path.is_root() { "/".to_owned() } else { path.as_bytes().utf8_chunks().map(format_chunk).collect() }
+}
+
+fn describe_conflicts(conflicts: &[Conflict]) -> (Value, String) {
+    let to_json = |conflict: &Conflict| json!({ "path": conflict.path.to_string(), "copy": conflict.copy.to_string() });
+    let to_line = |conflict: &Conflict| {
+        format!(
+            "\nConflict: another version of {} is kept as {}",
+            format_path(&conflict.path),
+            format_path(&conflict.copy)
+        )
+    };
+    (conflicts.iter().map(to_json).collect(), conflicts.iter().map(to_line).collect())
+}
+
+/// Prints a warning for each path, and returns them as JSON.
+fn report_skipped(skipped: &[Skipped]) -> Value {
+    let report = |Skipped { path, reason }: &Skipped| {
+        print_diagnostic(&format!("warning: skipped {path:?}: {reason}"));
+        json!({ "path": path.to_string_lossy(), "reason": reason.to_string() })
+    };
+    skipped.iter().map(report).collect()
+}
+
+fn check_skipped(skipped: &[Skipped]) -> Result<()> {
+    let failure_count = skipped.iter().filter(|skipped| skipped.reason.is_failure()).count();
+    ensure!(failure_count == 0, "{failure_count} paths were not stored; fix the causes above and repeat the command");
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! `sync`, once or continuously.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bucketlog_client::Error as ClientError;
+use bucketlog_vault::files::{FileError, SyncReport, Vault, VaultPath};
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{check_skipped, describe_conflicts, format_path, report_skipped, show_progress};
+use crate::context::Context;
+use crate::output::print_diagnostic;
+
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval between scans as a multiple of an idle pass's duration, which limits a large tree's CPU use to 10%.
+const SCAN_INTERVAL_FACTOR: u32 = 10;
+/// The most paths that the text output lists.
+const MAX_LISTED_PATHS: usize = 20;
+
+pub async fn sync_once(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
+    let report = show_progress(vault, "Syncing", vault.sync_directory(directory, remote)).await?;
+    print_report(context, &report)?;
+    check_skipped(&report.skipped)
+}
+
+/// Prints the first pass and each later one that changes something. It retries while the network is unavailable.
+pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
+    let mut idle_report = None;
+    loop {
+        let start = Instant::now();
+        let mut scan_interval = MIN_SCAN_INTERVAL;
+        match show_progress(vault, "Syncing", vault.sync_directory(directory, remote)).await {
+            Ok(report) if idle_report.as_ref() == Some(&report) => {
+                scan_interval = (start.elapsed() * SCAN_INTERVAL_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
+            }
+            Ok(report) => {
+                print_report(context, &report)?;
+                idle_report = Some(SyncReport { skipped: report.skipped, ..SyncReport::default() });
+            }
+            Err(error) if is_transient(&error) => {
+                print_diagnostic(&format!("warning: retrying after: {error:#}"));
+                sleep(MIN_SCAN_INTERVAL).await;
+                continue;
+            }
+            Err(error) => return Err(error),
+        }
+        let wait_for_remote_change = async {
+            if vault.wait_for_change().await.is_err() {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            () = sleep(scan_interval) => {}
+            () = wait_for_remote_change => {}
+        }
+    }
+}
+
+/// Returns true for an outage, and for a path that the user removed during the pass.
+fn is_transient(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. }))
+        || matches!(error.downcast_ref(), Some(FileError::Io { source, .. }) if source.kind() == std::io::ErrorKind::NotFound)
+}
+
+fn print_report(context: &Context, report: &SyncReport) -> Result<()> {
+    let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
+    let mut json = json!({ "conflicts": conflicts, "skipped": report_skipped(&report.skipped) });
+    let (mut lines, mut totals) = (Vec::new(), Vec::new());
+    let groups = [
+        ("uploaded", &report.uploaded),
+        ("removed_remotely", &report.removed_remotely),
+        ("downloaded", &report.downloaded),
+        ("removed_locally", &report.removed_locally),
+    ];
+    for (key, paths) in groups {
+        json[key] = paths.iter().map(VaultPath::to_string).collect();
+        let label = key.replace('_', " ");
+        lines.extend(paths.iter().map(|path| format!("{label}: {}\n", format_path(path))).take(MAX_LISTED_PATHS + 1));
+        totals.push(format!("{} {label}", paths.len()));
+    }
+    let listing = if lines.len() <= MAX_LISTED_PATHS { lines.concat() } else { String::new() };
+    context.print_result(json, &format!("{listing}Synced: {}.{conflict_text}", totals.join(", ")))
+}

@@ -1,0 +1,137 @@
+//! `put`, `get`, `rm` and `gc`.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use bucketlog_vault::files::{FileError, GarbageOptions, GarbageReport, Vault, VaultPath};
+use indicatif::HumanBytes;
+use serde_json::{Value, json};
+
+use super::{check_skipped, convert_error, describe_conflicts, format_path, report_skipped, show_progress};
+use crate::context::Context;
+use crate::output::write_data;
+
+/// The most bytes of a file that `get` shows on a terminal.
+const MAX_TERMINAL_BYTES: u64 = 16 << 20;
+
+pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Option<VaultPath>) -> Result<()> {
+    let remote = match remote {
+        Some(remote) => remote,
+        None => {
+            let canonical = local.canonicalize().with_context(|| format!("cannot access {}", local.display()))?;
+            VaultPath::parse(
+                local.file_name().or(canonical.file_name()).context("pass REMOTE, the name to store it under")?,
+            )?
+        }
+    };
+    let report = show_progress(vault, "Storing", vault.put_tree(local, &remote)).await?;
+    let (path, size) = (format_path(&report.path), HumanBytes(report.byte_count));
+    let mut text = match report.version {
+        None => format!("{path} is up to date: {} files, {size}.", report.file_count),
+        Some(version) => format!(
+            "Saved {path} as version {version}: {} files, {size}. {} paths changed, {} removed, {} uploaded.",
+            report.file_count,
+            report.changed_count,
+            report.removed_count,
+            HumanBytes(report.uploaded_bytes)
+        ),
+    };
+    if report.unseen_count > 0 {
+        text += &format!(
+            "\nKept {} paths that another device stored; `bucketlog get` downloads them.",
+            report.unseen_count
+        );
+    }
+    let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
+    let json = json!({
+        "path": report.path.to_string(),
+        "version": report.version,
+        "file_count": report.file_count,
+        "byte_count": report.byte_count,
+        "uploaded_bytes": report.uploaded_bytes,
+        "changed_count": report.changed_count,
+        "removed_count": report.removed_count,
+        "unseen_count": report.unseen_count,
+        "conflicts": conflicts,
+        "skipped": report_skipped(&report.skipped),
+    });
+    context.print_result(json, &(text + &conflict_text))?;
+    check_skipped(&report.skipped)
+}
+
+pub async fn get_tree(
+    context: &Context,
+    vault: &Vault,
+    remote: &VaultPath,
+    local: &Path,
+    version: Option<u64>,
+) -> Result<()> {
+    if local == Path::new("-") {
+        return print_file(vault, remote, version).await;
+    }
+    let report = show_progress(vault, "Restoring", vault.get_tree(remote, local, version)).await?;
+    let text = format!("Restored {} files, {}.", report.file_count, HumanBytes(report.byte_count));
+    context.print_result(json!({ "file_count": report.file_count, "byte_count": report.byte_count }), &text)
+}
+
+pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, keeps_history: bool) -> Result<()> {
+    if keeps_history {
+        let removed_count = vault.remove_tree(remote).await.map_err(convert_error)?;
+        let text = format!("Removed {removed_count} paths. `bucketlog history` lists their versions.");
+        return context.print_result(json!({ "removed_count": removed_count }), &text);
+    }
+    let (removed_count, report) = show_progress(vault, "Rewriting", vault.delete_tree(remote)).await?;
+    let (mut json, text) = describe_garbage(&report);
+    json["removed_count"] = removed_count.into();
+    context.print_result(json, &format!("Removed {removed_count} paths with their history. {text}"))
+}
+
+pub async fn collect_garbage(
+    context: &Context,
+    vault: &Vault,
+    path: VaultPath,
+    keep_count: Option<u32>,
+    includes_unfinished: bool,
+) -> Result<()> {
+    let options = GarbageOptions { path, keep_count, includes_unfinished };
+    let (json, mut text) = describe_garbage(&show_progress(vault, "Rewriting", vault.collect_garbage(&options)).await?);
+    if keep_count.is_none() {
+        text += "\nAll old versions are kept; `--keep 0` deletes them.";
+    }
+    context.print_result(json, &text)
+}
+
+fn describe_garbage(report: &GarbageReport) -> (Value, String) {
+    let GarbageReport { deleted_pack_count, rewritten_bytes, unfinished_pack_count } = *report;
+    let mut text =
+        format!("Deleted {deleted_pack_count} packs, after moving {} out of them.", HumanBytes(rewritten_bytes));
+    if unfinished_pack_count > 0 {
+        text += &format!(
+            "\nKept {unfinished_pack_count} packs of unfinished uploads; `bucketlog gc --unfinished` deletes them."
+        );
+    }
+    let json = json!({
+        "deleted_pack_count": deleted_pack_count,
+        "rewritten_bytes": rewritten_bytes,
+        "unfinished_pack_count": unfinished_pack_count,
+    });
+    (json, text)
+}
+
+async fn print_file(vault: &Vault, remote: &VaultPath, version: Option<u64>) -> Result<()> {
+    if std::io::IsTerminal::is_terminal(&std::io::stdout()) {
+        let items = vault.list_tree(remote, version).await.map_err(convert_error)?;
+        let size = items.first().map_or(0, |item| item.node.size());
+        anyhow::ensure!(size <= MAX_TERMINAL_BYTES, "{remote} has {size} bytes; redirect stdout, or name a local file");
+        return write_data(&vault.read_file(remote, version).await.map_err(convert_error)?);
+    }
+    let mut stdout = tokio::io::stdout();
+    match show_progress(vault, "Restoring", vault.stream_file(remote, version, &mut stdout)).await {
+        Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => Ok(()),
+        result => result,
+    }
+}
+
+fn is_broken_pipe(error: &FileError) -> bool {
+    matches!(error, FileError::Io { source, .. } if source.kind() == std::io::ErrorKind::BrokenPipe)
+}
