@@ -1,5 +1,7 @@
 //! The ledger: a deterministic state machine ([`state`]) and the Raft node that replicates it ([`run_ledger`]).
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod node;
 mod raft;
 pub mod state;

@@ -5,6 +5,8 @@
 
 mod config;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod hook;
 mod ledger;
 mod metadata;

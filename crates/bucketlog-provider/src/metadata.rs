@@ -6,10 +6,10 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_store::Store;
 
-const INCARNATION_KEY: &str = "1/incarnation";
-const FEED_CURSOR_KEY: &str = "1/feed-cursor";
-const PROVIDER_PREFIX: &str = "1/provider/";
-const LAST_BATCH_PREFIX: &str = "1/last-batch/";
+pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
+pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
+pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
+pub(crate) const LAST_BATCH_PREFIX: &str = "1/last-batch/";
 
 /// Returns the incarnation that this disk registered.
 pub(crate) fn load_incarnation(store: &Store) -> Result<Option<u32>, StorageError> {

@@ -4,7 +4,7 @@ use bucketlog_proof::{BatchPosition, ProviderId, SignedBatch, Statement, Stateme
 use bucketlog_protocol::Message;
 
 /// The signature is not verified here. The peer verifies it, so a false one only hides the peer's own rollback.
-pub(super) struct LastBatch {
+pub(crate) struct LastBatch {
     batch: Option<SignedBatch>,
     is_saved: bool,
 }

@@ -33,7 +33,7 @@ pub(super) struct Link {
 
 /// The first frame in each direction.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Hello {
+pub(crate) enum Hello {
     V1 {
         boot_id: u32,
         /// The latest batch that the recipient has sent to the sender.

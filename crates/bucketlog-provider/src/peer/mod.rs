@@ -1,8 +1,8 @@
 //! Other providers: one link to each for protocol messages, and a separate connection for bulk copies.
 
 mod fetch;
-mod last_batch;
-mod link;
+pub(crate) mod last_batch;
+pub(crate) mod link;
 mod outbox;
 mod server;
 
