@@ -30,13 +30,17 @@ pub(super) async fn run_timer(shared: Arc<Shared>) {
             }
             let now = Instant::now();
             handle_tick(&shared, now);
-            sleep((IDLE_RATIO * now.elapsed()).clamp(TICK_INTERVAL, MAX_TICK_INTERVAL)).await;
+            sleep(get_pause(now.elapsed())).await;
         }
     };
     shared.shutdown.run_until_cancelled(run_ticks).await;
     for append_id in table.filter_appends(|_| true) {
         fail_append(&shared, append_id, |_| Error::from_shutdown());
     }
+}
+
+fn get_pause(tick_duration: Duration) -> Duration {
+    (IDLE_RATIO * tick_duration).clamp(TICK_INTERVAL, MAX_TICK_INTERVAL)
 }
 
 /// Every provider's state at the start of a tick.
@@ -114,4 +118,15 @@ fn retry_append(shared: &Arc<Shared>, append_id: u64, pending: &mut PendingEntry
         pending.providers[pending.current_rank].report_fault(shared, Fault::Degraded);
     }
     pending.send_attempt(shared, append_id, failover.rank, now);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_tick_does_not_suspend_retries_and_deadlines() {
+        let pauses_ms = [0, 5, 1_000, 60_000].map(|tick_ms| get_pause(Duration::from_millis(tick_ms)).as_millis());
+        assert_eq!(pauses_ms, [15, 50, 250, 250]);
+    }
 }

@@ -8,3 +8,4 @@ mod evidence;
 mod faults;
 mod harness;
 mod local_cluster;
+mod malformed;
