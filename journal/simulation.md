@@ -68,3 +68,24 @@ the source of that time.
   old incarnation that is still running, and has a direct test.
 - Random seeds do not replace the other two methods. In that run the 400 seeds of the test suite missed `follower_yields`,
   which the model caught, and most recovery rules, which scripted tests caught.
+
+## Review of the checks that changed after a failure
+
+A second model, which wrote none of the simulator, compared each change with the fault model of the starting design: a
+primary that lost disk state is its bucket's one fault until it recovers, and progress needs three responsive primaries, or
+two and the ledger.
+
+| Change | Verdict |
+|---|---|
+| `gap` also sees stored checkpoints | As strict. It adds observations and removes no assertion. A stored checkpoint is checked like a sent one, including the durability of the holder's own signature. |
+| Seed 189782 (0e64656): a late detection starts the recovery again | As strict. That provider had not recovered, so taking another one down was a second fault. |
+| Seed 1801: a primary stays faulty during the round that was open at its recovery | **Too weak, and tightened.** An exemption is needed, but this one covered every recovered primary with pending state in that round, including those that voted normally. It was also per provider, so one bucket excused the others. |
+| Seed 132073 (77ff29a): safety only with three faulty primaries | Right in principle, but it inherited the same definition. |
+
+A primary now counts as faulty in one bucket, and only while it lacks that bucket's decided rounds or abstains because a
+peer reported a vote.
+
+That abstention cannot be removed. H proposed V and lost its disk; P reports a vote for V and fails for good; Q reports
+none. If Q lies, it and H co-signed V, and a client saw it saved. H could trust Q, since H is itself the bucket's one fault, but
+the design also requires safety with a cheat *during* a recovery, and waiting costs only time. Likewise an abstaining primary
+may lack entries that were saved, so three such primaries are three disk losses at once, not one after another.

@@ -37,6 +37,11 @@ impl Pending {
         Self { staged, ..Self::default() }
     }
 
+    /// Returns true if the primary abstains from the round because it may have forgotten its vote.
+    pub fn is_vote_uncertain(&self) -> bool {
+        self.ballot.is_uncertain()
+    }
+
     /// Lists the staged entries that storage must keep.
     pub fn list_staged(&self) -> &[StagedId] {
         &self.staged

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::BucketId;
+use bucketlog_protocol::Pending;
 
 use crate::cluster::Cluster;
 use crate::disk::Image;
@@ -67,8 +68,6 @@ pub(crate) struct FaultInjector {
     active_faults: Vec<(Fault, usize)>,
     backups: Vec<(usize, Image)>,
     disk_loss: Option<DiskLoss>,
-    /// The earlier losses, whose providers hold all data again but may still abstain from a round.
-    earlier_losses: Vec<DiskLoss>,
 }
 
 impl FaultInjector {
@@ -165,19 +164,23 @@ impl FaultInjector {
         self.disk_loss.is_some()
     }
 
-    /// Lists the providers that count as faulty: one that is recovering, and those that have resumed voting but are
-    /// still in the round that was open at the time.
-    pub fn list_faulty_providers(&mut self, cluster: &Cluster) -> BTreeSet<usize> {
+    /// Lists the primaries of `bucket` that count as faulty: one that does not hold the bucket again, and those that
+    /// abstain from a round because they may have forgotten their vote.
+    pub fn list_faulty_primaries(&mut self, cluster: &Cluster, bucket: &BucketId) -> BTreeSet<usize> {
         let recovering_provider = self.find_recovering_provider(cluster);
-        let is_in_open_round = |loss: &&DiskLoss| {
-            let image = &cluster.providers[loss.provider].disk.0.borrow().durable;
-            loss.decided_rounds.iter().flatten().any(|(bucket, round)| {
-                let state = image.buckets.get(bucket).map(|stored| &stored.state);
-                state.is_none_or(|state| state.checkpoint.round <= *round && state.pending.is_some())
-            })
+        let is_faulty = |index: &usize| {
+            let image = &cluster.providers[*index].disk.0.borrow().durable;
+            let state = image.buckets.get(bucket).map(|stored| &stored.state);
+            let is_behind = |loss: &DiskLoss| {
+                let decided_round = loss.decided_rounds.as_ref().map_or(0, |rounds| rounds[bucket]);
+                image.incarnation <= loss.incarnation
+                    || state.is_none_or(|state| state.info.incarnation < image.incarnation)
+                    || image.get_round(bucket) < decided_round
+            };
+            recovering_provider == Some(*index) && self.disk_loss.as_ref().is_some_and(is_behind)
+                || state.and_then(|state| state.pending.as_ref()).is_some_and(Pending::is_vote_uncertain)
         };
-        let losses = self.earlier_losses.iter().chain(&self.disk_loss);
-        losses.filter(is_in_open_round).map(|loss| loss.provider).chain(recovering_provider).collect()
+        cluster.env.topology.get_bucket(bucket).members.into_iter().filter(is_faulty).collect()
     }
 
     /// Returns the provider that lost disk state, until it durably holds all that was decided before it recovered.
@@ -208,7 +211,7 @@ impl FaultInjector {
         let is_detected = image.incarnation == 0 || cluster.adversary.is_some() || random.draw_bool(0.5);
         let incarnation = cluster.ledger.get_incarnation(&cluster.env.topology.get_provider_id(provider));
         let loss = DiskLoss { provider, incarnation, is_detected, decided_rounds: None };
-        self.earlier_losses.extend(self.disk_loss.replace(loss));
+        self.disk_loss = Some(loss);
         cluster.replace_disk(provider, image, is_detected);
         cluster.power_on(provider);
         provider

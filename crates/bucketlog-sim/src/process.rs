@@ -142,6 +142,7 @@ impl Process {
                     self.unsynced_record = Some((sequence, record));
                     return;
                 }
+                Record::Agreement(_) => {}
                 record => unreachable!("a feed does not contain {record:?}"),
             }
         }

@@ -160,7 +160,8 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     injector.repair_all_faults(cluster);
     let topology = cluster.env.topology.clone();
     let adversary_index = cluster.adversary.as_ref().map(|adversary| adversary.index);
-    let faulty_providers = injector.list_faulty_providers(cluster);
+    let faulty_providers: BTreeSet<usize> =
+        topology.buckets.iter().flat_map(|layout| injector.list_faulty_primaries(cluster, &layout.id)).collect();
     let is_provider_lost = adversary_index.is_none() && cluster.env.random.draw_bool(0.4) && faulty_providers.len() < 2;
     if is_provider_lost {
         let any_provider = cluster.env.random.draw_index(cluster.providers.len());
@@ -170,17 +171,16 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     // Only safety is promised for a bucket with a cheat and a primary that has not recovered, or with three of the latter.
     let get_max_faulty_count =
         |members: &[usize; 3]| if members.iter().any(|index| Some(*index) == adversary_index) { 0 } else { 2 };
-    let list_live_buckets = |faulty_providers: &BTreeSet<usize>| -> Vec<BucketId> {
+    let mut list_live_buckets = |cluster: &Cluster| -> Vec<BucketId> {
         let is_live = |layout: &&BucketLayout| {
-            layout.members.iter().filter(|index| faulty_providers.contains(index)).count()
-                <= get_max_faulty_count(&layout.members)
+            injector.list_faulty_primaries(cluster, &layout.id).len() <= get_max_faulty_count(&layout.members)
         };
         topology.buckets.iter().filter(is_live).map(|layout| layout.id).collect()
     };
-    let mut buckets = list_live_buckets(&faulty_providers);
+    let mut buckets = list_live_buckets(cluster);
     if buckets.len() < topology.buckets.len() {
         cluster.run_for(RECOVERY_US);
-        buckets = list_live_buckets(&injector.list_faulty_providers(cluster));
+        buckets = list_live_buckets(cluster);
     }
     cluster.check_progress(&buckets);
     if adversary_index.is_none() && !is_provider_lost && buckets.len() == topology.buckets.len() {

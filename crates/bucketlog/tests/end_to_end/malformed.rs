@@ -65,7 +65,8 @@ async fn send_body(channel: Channel, path: &str, body: &[u8]) -> Code {
 fn malformed_grpc_messages_are_refused_and_no_node_stops() {
     let cluster = TestCluster::start_minimal();
     let (nodes, network) = (cluster.cluster.nodes(), cluster.cluster.genesis().network_id());
-    let list_pids = || nodes.iter().map(|node| cluster.cluster.get_pid(&node.name).unwrap().unwrap()).collect::<Vec<_>>();
+    let list_pids =
+        || nodes.iter().map(|node| cluster.cluster.get_pid(&node.name).unwrap().unwrap()).collect::<Vec<_>>();
     let initial_pids = list_pids();
     let send_all = async {
         // The keys of the cluster's own nodes reach the decoders behind the Raft and replication services.
