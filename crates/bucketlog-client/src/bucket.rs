@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use crate::append::{Submission, start_appends};
 use crate::client::Shared;
+use crate::provider::Provider;
 use crate::state::BucketState;
 use crate::{AppendObserver, Client, Error, PendingAppend, Saved};
 
@@ -26,8 +27,8 @@ pub struct Bucket {
     pub(crate) client: Client,
     pub(crate) key: SigningKey,
     pub(crate) state: Arc<BucketState>,
-    /// The index, in the bucket record, of the only primary that serves this handle's reads.
-    pub(crate) pinned_index: Option<u8>,
+    /// The only primary that serves this handle's reads.
+    pub(crate) pinned_provider: Option<Arc<Provider>>,
     /// Selects which of the available primaries a read tries first, so that pages spread over all of them.
     pub(crate) read_rotation: u8,
 }
@@ -35,12 +36,12 @@ pub struct Bucket {
 impl Bucket {
     /// Returns the bucket's ID.
     pub fn id(&self) -> BucketId {
-        self.state.record.bucket
+        self.state.id
     }
 
-    /// Returns the bucket's owner and primaries.
-    pub fn record(&self) -> &BucketRecord {
-        &self.state.record
+    /// Returns the bucket's owner, and its primaries in the latest epoch that this handle knows.
+    pub fn record(&self) -> BucketRecord {
+        self.state.get_record()
     }
 
     /// Returns the highest checkpoint that this handle has verified. Every later read extends it.
@@ -50,9 +51,8 @@ impl Bucket {
 
     /// Returns a handle that reads entries and proofs from `provider` only, without failover.
     pub fn pin_provider(&self, provider: ProviderId) -> Result<Self, Error> {
-        let to_error = |_| Error::InvalidInput(format!("provider {provider} is not a primary of bucket {}", self.id()));
-        let index = self.record().primaries.get_index(&provider).map_err(to_error)?;
-        Ok(Self { pinned_index: Some(index as u8), ..self.clone() })
+        check_primary(&provider, &self.record())?;
+        Ok(Self { pinned_provider: Some(self.shared().directory.get_provider(&provider)), ..self.clone() })
     }
 
     /// Appends `blob` under a new write ID, and returns once it is saved.
@@ -169,8 +169,14 @@ impl Bucket {
     }
 }
 
+pub(crate) fn check_primary(provider: &ProviderId, record: &BucketRecord) -> Result<(), Error> {
+    let BucketRecord { bucket, epoch, primaries, .. } = record;
+    let describe = || format!("provider {provider} is not a primary of bucket {bucket} in epoch {epoch}");
+    primaries.get_index(provider).map(drop).map_err(|_| Error::InvalidInput(describe()))
+}
+
 impl fmt::Debug for Bucket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Bucket").field("record", self.record()).field("key", &self.key).finish_non_exhaustive()
+        formatter.debug_struct("Bucket").field("record", &self.record()).field("key", &self.key).finish_non_exhaustive()
     }
 }

@@ -9,9 +9,11 @@ use bucketlog_proof::{
 };
 use bucketlog_protocol::leader::rank_primaries;
 use bucketlog_rpc::{LedgerClient, TlsIdentity};
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::append::Appender;
+use crate::epoch::MAX_SPECULATIVE_CHECKS;
 use crate::open::OpenBuckets;
 use crate::provider::{Directory, Provider, run_directory_refresh};
 use crate::state::Persistence;
@@ -61,6 +63,7 @@ impl Client {
             persistence: Persistence::start(store, network),
             directory: Directory::default(),
             open_buckets: OpenBuckets::default(),
+            speculative_checks: Arc::new(Semaphore::new(MAX_SPECULATIVE_CHECKS)),
             statistics: Counters::default(),
             shutdown: CancellationToken::new(),
             genesis,
@@ -118,6 +121,7 @@ pub(crate) struct Shared {
     pub signature_cache: CachingVerifier,
     pub persistence: Persistence,
     pub open_buckets: OpenBuckets,
+    pub speculative_checks: Arc<Semaphore>,
     pub statistics: Counters,
     pub shutdown: CancellationToken,
 }

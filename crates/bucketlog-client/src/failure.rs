@@ -25,6 +25,9 @@ pub(crate) enum Failure {
     Refused(#[from] Refusal),
     #[error("invalid answer: {0}")]
     Invalid(#[from] VerifyError),
+    /// The answer cannot be verified until the ledger has named the primaries of this epoch.
+    #[error("its answer is of epoch {0}, which the ledger has not confirmed")]
+    UnknownEpoch(u32),
 }
 
 /// The latest failure of each primary during one operation.

@@ -33,6 +33,7 @@ mod bucket;
 mod client;
 mod config;
 mod delete;
+mod epoch;
 mod error;
 mod failure;
 mod open;

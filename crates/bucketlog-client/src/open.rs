@@ -3,11 +3,9 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use bucketlog_proof::error::check_field;
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::{
-    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, Record, RecordProof, SigningKey,
-    Transaction,
+    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey, Transaction,
 };
 use bucketlog_rpc::ledger::Outcome;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -35,7 +33,7 @@ impl OpenBuckets {
             let live_count = states.len();
             states.reserve(live_count);
         }
-        let slot = states.entry(state.record.bucket).or_default();
+        let slot = states.entry(state.id).or_default();
         slot.upgrade().unwrap_or_else(|| {
             let state = Arc::new(state);
             *slot = Arc::downgrade(&state);
@@ -109,13 +107,14 @@ impl Client {
         let stored = match shared.persistence.load_bucket(bucket).await? {
             Some(stored) => stored,
             None => {
-                let (record, record_proof) = self.fetch_bucket_record(bucket).await?;
+                let record_proof = self.ledger().prove_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
+                let record = shared.verify_bucket_record(bucket, &record_proof)?;
                 // The addresses are stored first, so a stored bucket is always usable without the ledger.
                 shared.directory.refresh_records(shared).await?;
                 shared.persistence.insert_bucket(record, record_proof).await?
             }
         };
-        let state = shared.open_buckets.insert_state(BucketState::new(stored.record, stored.known, true));
+        let state = shared.open_buckets.insert_state(stored.into_state()?);
         Ok(self.build_handle(state, key.clone()))
     }
 
@@ -127,19 +126,7 @@ impl Client {
         self.build_handle(Arc::new(BucketState::new(record, known, false)), key)
     }
 
-    pub(crate) async fn fetch_bucket_record(&self, bucket: BucketId) -> Result<(BucketRecord, RecordProof), Error> {
-        let proof = self.ledger().prove_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
-        let record = proof.verify(self.genesis(), &self.shared().signature_cache).map_err(Error::from_ledger_proof)?;
-        let Record::Bucket(record) = *record else {
-            return Err(Error::Verification {
-                reason: format!("ledger record {} is not a bucket record", proof.index),
-            });
-        };
-        check_field("bucket", bucket, record.bucket).map_err(Error::from_ledger_proof)?;
-        Ok((record, proof))
-    }
-
     fn build_handle(&self, state: Arc<BucketState>, key: SigningKey) -> Bucket {
-        Bucket { client: self.clone(), key, state, pinned_index: None, read_rotation: 0 }
+        Bucket { client: self.clone(), key, state, pinned_provider: None, read_rotation: 0 }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{Receipt, SignedEntry};
+use bucketlog_proof::{Proposal, Receipt, SignedEntry};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -23,7 +23,9 @@ struct Progress {
     /// `None` once the result is delivered.
     observer: Option<(Box<dyn AppendObserver>, OwnedSemaphorePermit)>,
     has_result: bool,
-    /// Which primaries' receipts were accepted, by index in the bucket record.
+    /// The latest epoch of an accepted receipt.
+    receipt_epoch: Option<u32>,
+    /// Which primaries' receipts were accepted in that epoch, by index in its record.
     has_receipt: [bool; 3],
 }
 
@@ -36,16 +38,30 @@ impl Job {
         permit: OwnedSemaphorePermit,
     ) -> Self {
         let known_size = bucket.known.lock().highest().size;
-        let progress = Progress { observer: Some((observer, permit)), has_result: false, has_receipt: [false; 3] };
+        let progress = Progress {
+            observer: Some((observer, permit)),
+            has_result: false,
+            receipt_epoch: None,
+            has_receipt: [false; 3],
+        };
         Self { entry, bucket, is_uncached, known_size, progress: Mutex::new(progress) }
     }
 
-    /// Stores a verified receipt, one per proposer, and then shows the first one to the observer.
+    /// Stores a verified receipt, one per proposer and epoch, and then shows the first one to the observer.
     pub fn accept_receipt(self: &Arc<Self>, receipt: Receipt, persistence: &Persistence) {
-        let Ok(index) = self.bucket.record.primaries.get_index(&receipt.proposal.proposer) else { return };
+        let Proposal { epoch, proposer, .. } = receipt.proposal;
+        let Ok(Ok(index)) = self.bucket.get_primaries(epoch).map(|primaries| primaries.get_index(&proposer)) else {
+            return;
+        };
         let mut progress = self.progress.lock();
-        let is_first = progress.has_receipt == [false; 3];
-        if progress.has_result || std::mem::replace(&mut progress.has_receipt[index], true) {
+        let is_first = progress.receipt_epoch.is_none();
+        if progress.receipt_epoch < Some(epoch) {
+            (progress.receipt_epoch, progress.has_receipt) = (Some(epoch), [false; 3]);
+        }
+        if progress.has_result
+            || progress.receipt_epoch > Some(epoch)
+            || std::mem::replace(&mut progress.has_receipt[index], true)
+        {
             return;
         }
         if !self.bucket.is_stored {
@@ -59,7 +75,7 @@ impl Job {
         let job = self.clone();
         // Queued while `progress` is locked, so that it precedes the change that releases the receipt.
         let changes = vec![Change::KeepReceipt(Box::new(kept))];
-        persistence.queue_changes(self.bucket.record.bucket, changes, move |result| match result {
+        persistence.queue_changes(self.bucket.id, changes, move |result| match result {
             Ok(()) if is_first => job.progress.lock().deliver_receipt(&receipt),
             Ok(()) => {}
             Err(error) => tracing::warn!(%error, "cannot keep a receipt"),
@@ -101,7 +117,7 @@ impl Job {
             return self.deliver_result(Err(error));
         }
         let job = self.clone();
-        persistence.queue_changes(self.bucket.record.bucket, Vec::new(), move |_| job.deliver_result(Err(error)));
+        persistence.queue_changes(self.bucket.id, Vec::new(), move |_| job.deliver_result(Err(error)));
     }
 
     fn deliver_result(&self, result: Result<Saved, Error>) {

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use self::job::Job;
 pub(crate) use self::stream::AppendStream;
 use self::table::Table;
+pub(crate) use self::table::reroute_appends;
 use crate::client::Shared;
 use crate::state::BucketState;
 use crate::{Client, ClientConfig, Error};
@@ -174,5 +175,5 @@ pub(crate) fn start_appends(
     let jobs = submissions.into_iter().map(|Submission { entry, observer, permit }| {
         Job::new(entry, bucket.clone(), shared.sample_uncached(), observer, permit)
     });
-    table::insert_jobs(shared, &bucket.record, jobs);
+    table::insert_jobs(shared, &bucket.get_record(), jobs);
 }

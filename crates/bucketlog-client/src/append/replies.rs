@@ -64,8 +64,7 @@ fn handle_messages(shared: &Arc<Shared>, messages: &mut [ReplyMessage]) {
     let deferred = DeferredVerifier(RefCell::new(Vec::with_capacity(2 * reply_count)));
     for (message_index, ReplyMessage { provider, replies, .. }) in messages.iter_mut().enumerate() {
         for AppendResponse { request_id, reply } in replies.drain(..) {
-            let job = shared.appender.table.get_job(get_append_id(request_id));
-            let Some(job) = job.filter(|job| job.bucket.record.primaries.0.contains(&provider.id)) else { continue };
+            let Some(job) = shared.appender.table.get_job(get_append_id(request_id), provider) else { continue };
             let first_index = deferred.0.borrow().len();
             let claim = check_reply(reply, &job, &shared.network, &deferred);
             let signature_indexes = first_index..deferred.0.borrow().len();

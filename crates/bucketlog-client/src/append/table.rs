@@ -16,6 +16,7 @@ use crate::Error;
 use crate::client::Shared;
 use crate::failure::{Failure, FailureLog, get_backoff};
 use crate::provider::Provider;
+use crate::state::BucketState;
 
 const SHARD_COUNT: usize = 32;
 /// A request ID is the append's ID followed by these bits of the attempt's number.
@@ -36,7 +37,9 @@ pub(super) struct Table {
 
 pub(super) struct PendingEntry {
     pub job: Arc<Job>,
-    /// The primaries in leader order at submission.
+    /// The epoch of `providers`.
+    epoch: u32,
+    /// The primaries in leader order when the append was first sent to them.
     pub providers: [Arc<Provider>; 3],
     /// The unanswered attempt at each primary. An earlier attempt stays valid after a failover.
     pub attempts: [Option<Attempt>; 3],
@@ -68,8 +71,10 @@ impl Table {
         self.shards[append_id as usize % SHARD_COUNT].lock()
     }
 
-    pub fn get_job(&self, append_id: u64) -> Option<Arc<Job>> {
-        self.lock_shard(append_id).get(&append_id).map(|pending| pending.job.clone())
+    /// Returns the job of an append, if `provider` is one of its primaries.
+    pub fn get_job(&self, append_id: u64, provider: &Provider) -> Option<Arc<Job>> {
+        let shard = self.lock_shard(append_id);
+        shard.get(&append_id).filter(|pending| pending.get_rank(provider).is_some()).map(|pending| pending.job.clone())
     }
 
     /// Removes an append. The caller that receives it delivers its result.
@@ -104,7 +109,13 @@ impl PendingEntry {
     pub fn send_attempt(&mut self, shared: &Arc<Shared>, append_id: u64, rank: usize, now: Instant) {
         let is_retry = self.attempt_count > 0;
         if is_retry {
+            if self.follow_epoch(shared, append_id, now) {
+                return;
+            }
             shared.statistics.retry_count.fetch_add(1, Ordering::Relaxed);
+        }
+        if self.attempt_count >= 2 {
+            shared.start_speculative_check(&self.job.bucket);
         }
         // The providers' own ranking skips the primaries that the ledger lists as offline.
         let is_takeover = is_retry || self.providers[..rank].iter().any(|skipped| !skipped.get_health().is_offline);
@@ -127,6 +138,18 @@ impl PendingEntry {
         ranks.into_iter().min_by_key(get_cost).unwrap_or(ranks[0])
     }
 
+    /// Starts over at the primaries of the bucket's latest known epoch. Returns false if it has them already.
+    fn follow_epoch(&mut self, shared: &Arc<Shared>, append_id: u64, now: Instant) -> bool {
+        let record = self.job.bucket.get_record();
+        if record.epoch == self.epoch {
+            return false;
+        }
+        (self.epoch, self.providers, self.attempts) = (record.epoch, shared.rank_providers(&record), [None; 3]);
+        (self.failures, self.attempt_count, self.backoff_count) = (FailureLog::default(), 0, 0);
+        self.send_attempt(shared, append_id, select_first_rank(&self.providers), now);
+        true
+    }
+
     fn record_failure(
         &mut self,
         shared: &Arc<Shared>,
@@ -135,14 +158,19 @@ impl PendingEntry {
         now: Instant,
     ) -> Result<(), Error> {
         self.attempts[rank] = None;
-        let bucket = self.job.bucket.record.bucket;
-        let is_overloaded = matches!(failure, Failure::Refused(Refusal::Overloaded));
+        if self.follow_epoch(shared, append_id, now) {
+            return Ok(());
+        }
+        shared.check_epoch_after(&self.job.bucket, &failure);
+        let bucket = self.job.bucket.id;
+        let needs_backoff =
+            matches!(failure, Failure::Refused(Refusal::Overloaded | Refusal::Moved) | Failure::UnknownEpoch(_));
         self.failures.record_failure(bucket, (self.providers[rank].id, failure), 3, now)?;
         if rank != self.current_rank {
             return Ok(());
         }
-        // Each primary is tried once without a pause, unless one reports overload.
-        if is_overloaded || self.attempt_count >= 3 {
+        // Each primary is tried once without a pause, unless one reports overload or a later epoch.
+        if needs_backoff || self.attempt_count >= 3 {
             self.retry_at = Some(now + get_backoff(self.backoff_count, &bucket));
             self.backoff_count += 1;
         } else {
@@ -160,7 +188,7 @@ pub(super) fn get_append_id(request_id: u64) -> u64 {
 pub(super) fn insert_jobs(shared: &Arc<Shared>, record: &BucketRecord, jobs: impl Iterator<Item = Job>) {
     let table = &shared.appender.table;
     let providers = shared.rank_providers(record);
-    let rank = providers.iter().position(|provider| provider.get_health().is_available()).unwrap_or(0);
+    let rank = select_first_rank(&providers);
     let now = Instant::now();
     for job in jobs {
         let append_id = table.next_append_id.fetch_add(1, Ordering::Relaxed);
@@ -170,6 +198,7 @@ pub(super) fn insert_jobs(shared: &Arc<Shared>, record: &BucketRecord, jobs: imp
         }
         let pending = PendingEntry {
             job: Arc::new(job),
+            epoch: record.epoch,
             providers: providers.clone(),
             attempts: [None; 3],
             current_rank: rank,
@@ -181,6 +210,20 @@ pub(super) fn insert_jobs(shared: &Arc<Shared>, record: &BucketRecord, jobs: imp
         };
         table.lock_shard(append_id).entry(append_id).or_insert(pending).send_attempt(shared, append_id, rank, now);
     }
+}
+
+/// Sends the appends of `bucket` that wait for an earlier epoch to the current primaries, in submission order.
+pub(crate) fn reroute_appends(shared: &Arc<Shared>, bucket: &Arc<BucketState>) {
+    let (table, now) = (&shared.appender.table, Instant::now());
+    for append_id in table.filter_appends(|pending| Arc::ptr_eq(&pending.job.bucket, bucket)) {
+        if let Some(pending) = table.lock_shard(append_id).get_mut(&append_id) {
+            pending.follow_epoch(shared, append_id, now);
+        }
+    }
+}
+
+fn select_first_rank(providers: &[Arc<Provider>; 3]) -> usize {
+    providers.iter().position(|provider| provider.get_health().is_available()).unwrap_or(0)
 }
 
 /// Handles the failure of one request. It has no effect if the request is not `provider`'s latest for the append.

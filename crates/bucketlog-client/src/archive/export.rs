@@ -65,7 +65,7 @@ impl Bucket {
             }
         }
         let claims = ArchiveClaims {
-            bucket_record: self.get_record_proof().await?,
+            bucket_record: self.get_record_proof(head.checkpoint.epoch).await?,
             checkpoint: head.signed,
             is_fresh,
             unavailable_size: if known_size > head.checkpoint.size { known_size } else { 0 },
@@ -82,7 +82,7 @@ impl Bucket {
             Err(error) => error,
         };
         // A primary that is behind the known checkpoint refuses this handle, so a handle without state asks each one.
-        let stateless = self.client.attach_bucket(*self.record(), self.key.clone(), None);
+        let stateless = self.client.attach_bucket(self.record(), self.key.clone(), None);
         let read_head = |provider| {
             let pinned = stateless.pin_provider(provider);
             async move { pinned?.read_any_head().await }

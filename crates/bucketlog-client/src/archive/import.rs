@@ -103,7 +103,7 @@ impl Client {
         if let Some(bucket_index) = bucket_count.checked_sub(1) {
             let bucket = self.open_owned_bucket(owner, bucket_index).await?;
             let is_source = (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network);
-            let is_member = |provider| bucket.record().primaries.0.contains(provider);
+            let is_member = |provider: &PublicKey| bucket.record().primaries.0.contains(provider);
             if !is_source && primaries.as_ref().is_none_or(|primaries| primaries.0.iter().all(is_member)) {
                 match count_imported_entries(&bucket, archive).await {
                     Ok(Some(resumed_count)) => return Ok(Imported { bucket, bucket_index, resumed_count }),

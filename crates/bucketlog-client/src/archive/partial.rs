@@ -54,7 +54,7 @@ impl PartialArchive {
     }
 
     pub fn write_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), Error> {
-        let write_entry = |entry: LogEntry| self.writer.write_entry(entry.header, Some(&entry.blob));
+        let write_entry = |entry: LogEntry| self.writer.write_entry(entry.header, &entry.blob, entry.deleted_by);
         entries.into_iter().try_for_each(write_entry).map_err(|error| to_archive_error(&self.partial_path, error))
     }
 

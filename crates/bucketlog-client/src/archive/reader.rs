@@ -119,7 +119,7 @@ impl Index {
                 sequence,
                 header: frame.header,
                 blob,
-                deleted_by: None,
+                deleted_by: frame.deleted_by,
                 checkpoint: self.summary.checkpoint,
             });
             if byte_count >= MAX_RANGE_BYTES {

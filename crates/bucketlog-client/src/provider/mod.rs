@@ -89,7 +89,7 @@ impl Provider {
                 shared.statistics.invalid_reply_count.fetch_add(1, Ordering::Relaxed);
                 self.report_fault(shared, Fault::Degraded);
             }
-            Failure::Refused(_) => {}
+            Failure::Refused(_) | Failure::UnknownEpoch(_) => {}
         }
     }
 

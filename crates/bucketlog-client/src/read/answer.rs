@@ -40,7 +40,7 @@ impl Bucket {
         let connections = provider.get_connections(self.shared()).await?;
         let known = self.list_known_checkpoints();
         let response = connections.read.read(self.build_request(query, &known)).await?;
-        Ok(self.verify_response(response, query, &known)?)
+        self.verify_response(response, query, &known).await
     }
 
     /// Lists the checkpoints that the next answer must extend, highest first.
@@ -69,12 +69,15 @@ impl Bucket {
     }
 
     /// Checks that `response` answers `query` at a checkpoint that extends each of `known`.
-    pub(super) fn verify_response(
+    pub(super) async fn verify_response(
         &self,
         response: ReadResponse,
         query: Query,
         known: &[Checkpoint],
-    ) -> Result<Answer, VerifyError> {
+    ) -> Result<Answer, Failure> {
+        if let Some(signed) = &response.checkpoint {
+            self.resolve_epoch(signed.checkpoint.epoch).await?;
+        }
         let shared = self.shared();
         let verifier = shared.get_verifier(shared.sample_uncached());
         let verify = |signed| self.state.verify_checkpoint(signed, &shared.network, &verifier);
@@ -83,7 +86,7 @@ impl Bucket {
         let min_round = get_min_round(query, known);
         if checkpoint.round < min_round {
             let (expected, actual) = (format!("at least {min_round}"), checkpoint.round.to_string());
-            return Err(VerifyError::FieldMismatch { field: "checkpoint round", expected, actual });
+            return Err(VerifyError::FieldMismatch { field: "checkpoint round", expected, actual }.into());
         }
         check_field("consistency path count", known.len(), response.consistency_paths.len())?;
         for (known, path) in known.iter().zip(&response.consistency_paths) {
@@ -95,6 +98,9 @@ impl Bucket {
             verified.as_ref().filter(|_| query.max_count > 0 && query.first_sequence < checkpoint.size)
         {
             entries = verify_range(response.range, verified, query, &mut prefixes)?;
+        }
+        if checkpoint.is_sealed && checkpoint.epoch == self.record().epoch {
+            shared.start_check(&self.state);
         }
         let head = VerifiedHead { checkpoint, signed: verified.map(VerifiedCheckpoint::into_signed) };
         Ok(Answer { head, entries, prefixes })
@@ -118,7 +124,7 @@ impl Bucket {
     pub(crate) fn check_unlinked_checkpoints(&self) -> Result<(), Error> {
         let unlinked_count = self.state.known.lock().unlinked_count();
         if unlinked_count >= LINK_THRESHOLD && !self.state.is_linking.swap(true, Ordering::AcqRel) {
-            let bucket = Self { pinned_index: None, ..self.clone() };
+            let bucket = Self { pinned_provider: None, ..self.clone() };
             tokio::spawn(async move {
                 if let Err(error) = bucket.read_answer(Query::default()).await {
                     tracing::warn!(bucket = ?bucket.id(), %error, "cannot verify that the known checkpoints agree");

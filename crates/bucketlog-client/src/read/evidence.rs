@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::file::{AnchorProof, ProofFile, ReceiptFile};
-use bucketlog_proof::{ProviderId, RecordProof, SignedCheckpoint};
+use bucketlog_proof::{ProviderId, SignedCheckpoint};
 use bucketlog_rpc::provider::{AnchorPath, ProveRequest, ProveResponse};
 use futures::TryStreamExt;
 
@@ -33,7 +33,8 @@ impl Bucket {
             if is_linked { Ok(()) } else { self.read_answer(Query::default()).await.map(drop) }
         };
         let anchor = async { Ok(self.fetch_anchor(provider, anchor, &checkpoint).await) };
-        let ((), anchor, record_proof) = tokio::try_join!(link_checkpoint, anchor, self.get_record_proof())?;
+        let ((), anchor, record_proof) =
+            tokio::try_join!(link_checkpoint, anchor, self.get_record_proof(checkpoint.checkpoint.epoch))?;
         Ok(ProofFile::new(*self.client.network_id(), header, proof, checkpoint, record_proof, anchor))
     }
 
@@ -69,7 +70,7 @@ impl Bucket {
 
     /// Returns a self-contained proof that a primary acknowledged the entry of `kept`.
     pub async fn export_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptFile, Error> {
-        let record_proof = self.get_record_proof().await?;
+        let record_proof = self.get_record_proof(kept.receipt.proposal.epoch).await?;
         Ok(ReceiptFile::new(*self.client.network_id(), kept.header.clone(), kept.receipt.clone(), record_proof))
     }
 
@@ -84,6 +85,7 @@ impl Bucket {
         // The earliest checkpoint is the first to be anchored, and proves the earliest time.
         let request = ProveRequest { bucket: self.id(), grant, sequence, is_earliest: true, min_round };
         let response = connections.read.prove(request).await?;
+        self.resolve_epoch(response.checkpoint.checkpoint.epoch).await?;
         let verifier = shared.get_verifier(shared.sample_uncached());
         let checkpoint = self.state.verify_checkpoint(response.checkpoint.clone(), &shared.network, &verifier)?;
         check_field("sequence", sequence, response.proof.sequence)?;
@@ -101,14 +103,5 @@ impl Bucket {
         let record = self.client.ledger().with_timeout(ANCHOR_TIMEOUT).prove_anchor(provider, root).await.ok()??;
         Some(AnchorProof { inclusion, record })
             .filter(|anchor| anchor.verify(checkpoint, self.client.genesis()).is_ok())
-    }
-
-    pub(crate) async fn get_record_proof(&self) -> Result<RecordProof, Error> {
-        if self.state.is_stored
-            && let Some(stored) = self.shared().persistence.load_bucket(self.id()).await?
-        {
-            return Ok(stored.record_proof);
-        }
-        Ok(self.client.fetch_bucket_record(self.id()).await?.1)
     }
 }

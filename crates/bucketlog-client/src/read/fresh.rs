@@ -3,10 +3,12 @@
 //! A saved round was decided by all three primaries, or by two and the ledger. In the first case, any two primaries
 //! include an honest one that voted in it. In the second, the ledger lists it, and all three include an honest
 //! supporter. A primary answers a fresh request only after completing the rounds that it voted in.
+//! The same holds for a seal, so three answers without one rule out a later epoch. Otherwise only the ledger does.
 
 use std::pin::pin;
 use std::time::Duration;
 
+use bucketlog_proof::BucketRecord;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
@@ -24,8 +26,13 @@ impl Bucket {
     ///
     /// It needs all 3 primaries, or 2 and the ledger, even if the handle is pinned.
     pub async fn head(&self) -> Result<VerifiedHead, Error> {
+        self.follow_epochs(|record| self.fetch_fresh_head(record)).await
+    }
+
+    /// The result is fresh unless the bucket's state has a later epoch than `record` by then.
+    async fn fetch_fresh_head(&self, record: BucketRecord) -> Result<VerifiedHead, Error> {
         let shared = self.shared();
-        let providers = shared.rank_providers(self.record());
+        let providers = shared.rank_providers(&record);
         let request = |index: usize, min_round: u64, delay: Duration| {
             let provider = providers[index].clone();
             async move {
@@ -54,7 +61,7 @@ impl Bucket {
                         highest = heads.max_by_key(|head| head.checkpoint.round);
                     }
                     Err(failure) => {
-                        providers[index].report_failure(shared, &failure);
+                        self.report_failure(&providers[index], &failure);
                         failures.record_failure(self.id(), (providers[index].id, failure), 3, Instant::now())?;
                         let backoff = get_backoff(failure_counts[index], &self.id());
                         running.push(request(index, decided_round.unwrap_or(0), backoff));
@@ -71,8 +78,8 @@ impl Bucket {
             }
             let answer_count = has_answered.into_iter().filter(|has_answered| *has_answered).count();
             let is_fresh = |head: &mut VerifiedHead| {
-                answer_count == 3
-                    || (answer_count == 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
+                (answer_count == 3 && !head.checkpoint.is_sealed && head.checkpoint.epoch == record.epoch)
+                    || (answer_count >= 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
             };
             if let Some(head) = highest.take_if(is_fresh) {
                 return Ok(head);
@@ -83,11 +90,10 @@ impl Bucket {
     /// Returns the latest round that the ledger decided, or `None` if the ledger is unavailable.
     async fn fetch_decided_round(&self, delay: Duration) -> Option<Result<u64, Error>> {
         wait_unless_zero(delay).await;
-        let Some(entry) = self.client.ledger().get_bucket(self.id()).await.ok()? else {
-            return Some(Err(Error::BucketNotFound { bucket: self.id() }));
-        };
-        let round = entry.decision.map_or(0, |decision| decision.round);
-        Some(self.state.get_primaries(entry.record.epoch).map(|_| round).map_err(Error::from_ledger_proof))
+        match self.shared().fetch_bucket_entry(&self.state).await {
+            Err(Error::Unavailable { .. }) => None,
+            result => Some(result.map(|entry| entry.decision.map_or(0, |decision| decision.round))),
+        }
     }
 }
 

@@ -53,7 +53,7 @@ impl Bucket {
     pub async fn read_head(&self) -> Result<VerifiedHead, Error> {
         if self.get_known_checkpoint().round == 0 {
             let head = self.head().await?;
-            if self.pinned_index.is_none() {
+            if self.pinned_provider.is_none() {
                 return Ok(head);
             }
         }

@@ -3,10 +3,12 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use bucketlog_proof::BucketRecord;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::bucket::check_primary;
 use crate::failure::{Failure, FailureLog, get_backoff};
 use crate::provider::{Fault, Provider};
 use crate::{Bucket, Error};
@@ -16,17 +18,17 @@ const LATE_FACTOR: u32 = 4;
 
 impl Bucket {
     /// Lists the primaries that may serve this handle's reads: available ones first, then in leader order.
-    pub(super) fn list_read_candidates(&self) -> Vec<Arc<Provider>> {
-        if let Some(index) = self.pinned_index {
-            return vec![self.shared().directory.get_provider(&self.record().primaries.0[usize::from(index)])];
+    pub(super) fn list_read_candidates(&self, record: &BucketRecord) -> Result<Vec<Arc<Provider>>, Error> {
+        if let Some(provider) = &self.pinned_provider {
+            return check_primary(&provider.id, record).map(|()| vec![provider.clone()]);
         }
-        let mut providers = self.shared().rank_providers(self.record()).to_vec();
+        let mut providers = self.shared().rank_providers(record).to_vec();
         providers.sort_by_cached_key(|provider| !provider.get_health().is_available());
         if self.read_rotation > 0 {
             let available_count = providers.iter().take_while(|provider| provider.get_health().is_available()).count();
             providers[..available_count].rotate_left(usize::from(self.read_rotation) % available_count.max(1));
         }
-        providers
+        Ok(providers)
     }
 
     /// Runs `request` at one candidate after another. A late request keeps running while the next one starts.
@@ -34,8 +36,15 @@ impl Bucket {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        self.follow_epochs(|record| self.query_epoch(record, &request)).await
+    }
+
+    async fn query_epoch<T, F>(&self, record: BucketRecord, request: impl Fn(Arc<Provider>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
         let shared = self.shared();
-        let candidates = self.list_read_candidates();
+        let candidates = self.list_read_candidates(&record)?;
         let mut running = FuturesUnordered::new();
         let mut started_at: Vec<Option<Instant>> = vec![None; candidates.len()];
         let mut failures = FailureLog::default();
@@ -76,13 +85,18 @@ impl Bucket {
                     return Ok(answer);
                 }
             };
-            provider.report_failure(shared, &failure);
+            self.report_failure(provider, &failure);
             failures.record_failure(self.id(), (provider.id, failure), candidates.len(), now)?;
             failure_count += 1;
             // Each candidate is tried once without a pause.
             let retry_index = failure_count.checked_sub(candidates.len() as u32);
             next_start_at = retry_index.map(|retry_index| now + get_backoff(retry_index, &self.id()));
         }
+    }
+
+    pub(super) fn report_failure(&self, provider: &Arc<Provider>, failure: &Failure) {
+        provider.report_failure(self.shared(), failure);
+        self.shared().check_epoch_after(&self.state, failure);
     }
 
     pub(super) fn to_read_timeout_error(&self, failures: &FailureLog) -> Error {

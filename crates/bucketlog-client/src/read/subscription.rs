@@ -6,7 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::Checkpoint;
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
+use bucketlog_rpc::ProviderError;
+use bucketlog_rpc::provider::ReadResponse;
 use futures::future::{FutureExt, OptionFuture};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, timeout};
@@ -21,15 +24,18 @@ use crate::{Bucket, Error};
 /// The time between two requests for a primary's checkpoint, and the time for which a source may be behind.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
+/// A provider's remaining responses, the query that the next one answers, and the checkpoints that it extends.
+type Cursor = (Bucket, BoxStream<'static, Result<ReadResponse, ProviderError>>, Query, Vec<Checkpoint>);
+
 impl Bucket {
     /// Returns every entry from `first_sequence` on, exactly once and in order, and waits for new ones.
     ///
-    /// It fails over between primaries. It ends with [`Error::Unavailable`] after `read_timeout` without a verified
+    /// It fails over and follows migrations. It ends with [`Error::Unavailable`] after `read_timeout` without a verified
     /// answer from any of them; subscribe again at the next sequence number to continue.
     pub fn subscribe(&self, first_sequence: u64) -> EntryStream {
         let subscription = Subscription {
-            heads: stream::select_all(self.list_read_candidates().into_iter().map(|item| self.poll_heads(item)))
-                .boxed(),
+            polled_epoch: None,
+            heads: stream::empty().boxed(),
             bucket: self.clone(),
             next_sequence: first_sequence,
             source: None,
@@ -47,7 +53,8 @@ impl Bucket {
         let fetch_head = |(bucket, provider): (Self, Arc<Provider>)| async move {
             sleep(CHECK_INTERVAL).await;
             let answer = bucket.fetch_answer(provider, Query::default());
-            timeout(bucket.shared().config.read_timeout, answer).await.ok()?.ok()
+            let result = timeout(bucket.shared().config.read_timeout, answer).await.ok()?;
+            result.inspect_err(|failure| bucket.shared().check_epoch_after(&bucket.state, failure)).ok()
         };
         stream::repeat((self.clone(), provider)).filter_map(fetch_head).boxed()
     }
@@ -59,16 +66,18 @@ impl Bucket {
         first_sequence: u64,
     ) -> BoxStream<'static, Result<Answer, Failure>> {
         let subscribe = async move {
-            let mut query = Query { first_sequence, max_count: MAX_RANGE_ENTRIES, ..Query::default() };
-            let mut known = self.list_known_checkpoints();
+            let query = Query { first_sequence, max_count: MAX_RANGE_ENTRIES, ..Query::default() };
+            let known = self.list_known_checkpoints();
             let connections = provider.get_connections(self.shared()).await?;
             let responses = connections.read.subscribe(self.build_request(query, &known)).await?;
-            Ok::<_, Failure>(responses.map(move |response| {
-                let answer = self.verify_response(response?, query, &known)?;
+            let verify_next = async |(bucket, mut responses, mut query, known): Cursor| {
+                let Some(response) = responses.try_next().await? else { return Ok(None) };
+                let answer = bucket.verify_response(response, query, &known).await?;
                 query.first_sequence += answer.entries.len() as u64;
-                known = vec![answer.head.checkpoint];
-                Ok(answer)
-            }))
+                let known = vec![answer.head.checkpoint];
+                Ok(Some((answer, (bucket, responses, query, known))))
+            };
+            Ok::<_, Failure>(stream::try_unfold((self, responses, query, known), verify_next))
         };
         stream::once(subscribe).try_flatten().boxed()
     }
@@ -77,6 +86,8 @@ impl Bucket {
 struct Subscription {
     bucket: Bucket,
     next_sequence: u64,
+    /// The epoch whose primaries `heads` polls.
+    polled_epoch: Option<u32>,
     heads: BoxStream<'static, Answer>,
     source: Option<Source>,
     /// The [`Provider::index`] of the previous source.
@@ -99,18 +110,29 @@ impl Subscription {
         let mut deadline = Instant::now() + read_timeout;
         let (mut failures, mut failure_count) = (FailureLog::default(), 0);
         loop {
+            let record = bucket.record();
+            let candidates = bucket.list_read_candidates(&record)?;
+            if self.polled_epoch.replace(record.epoch) != Some(record.epoch) {
+                self.heads = stream::select_all(candidates.iter().map(|item| bucket.poll_heads(item.clone()))).boxed();
+                (self.source, self.previous_source_index) = (None, None);
+                (failures, failure_count, deadline) = (FailureLog::default(), 0, Instant::now() + read_timeout);
+            }
             if self.source.is_none() && self.next_sequence < bucket.get_known_checkpoint().size {
                 return bucket.read_page(self.next_sequence, MAX_RANGE_ENTRIES).await;
             }
-            let mut source = self.source.take().unwrap_or_else(|| self.open_source(failure_count));
+            let mut source = self.source.take().unwrap_or_else(|| self.open_source(&candidates, failure_count));
             self.previous_source_index = Some(source.provider.index);
             // The source comes last, so that it cannot suppress the checks with a flood of empty answers.
             let answer = tokio::select! {
                 biased;
+                () = bucket.state.wait_for_later_epoch(record.epoch) => continue,
                 Some(head) = self.heads.next() => Ok(head),
                 now = source.checks.tick() => {
                     if now >= deadline {
                         return Err(bucket.to_read_timeout_error(&failures));
+                    }
+                    if now + read_timeout >= deadline + 2 * CHECK_INTERVAL {
+                        bucket.shared().start_speculative_check(&bucket.state);
                     }
                     let due_size = std::mem::replace(&mut source.due_size, bucket.get_known_checkpoint().size);
                     self.source = (due_size <= self.next_sequence).then_some(source);
@@ -130,9 +152,11 @@ impl Subscription {
                     }
                 }
                 Err(failure) => {
-                    source.provider.report_failure(bucket.shared(), &failure);
-                    let candidate_count = bucket.list_read_candidates().len();
-                    failures.record_failure(bucket.id(), (source.provider.id, failure), candidate_count, now)?;
+                    bucket.report_failure(&source.provider, &failure);
+                    if failure_count >= candidates.len() as u32 {
+                        bucket.shared().start_speculative_check(&bucket.state);
+                    }
+                    failures.record_failure(bucket.id(), (source.provider.id, failure), candidates.len(), now)?;
                     if now >= deadline {
                         return Err(bucket.to_read_timeout_error(&failures));
                     }
@@ -143,11 +167,10 @@ impl Subscription {
     }
 
     /// Subscribes at the best candidate other than the previous source, after a backoff if all have failed.
-    fn open_source(&self, failure_count: u32) -> Source {
-        let mut candidates = self.bucket.list_read_candidates();
+    fn open_source(&self, candidates: &[Arc<Provider>], failure_count: u32) -> Source {
         let previous = candidates.iter().position(|provider| Some(provider.index) == self.previous_source_index);
         let retry_index = failure_count.checked_sub(candidates.len() as u32);
-        let provider = candidates.swap_remove(previous.map_or(0, |previous| (previous + 1) % candidates.len()));
+        let provider = candidates[previous.map_or(0, |previous| (previous + 1) % candidates.len())].clone();
         let backoff = retry_index.map(|retry_index| sleep(get_backoff(retry_index, &self.bucket.id())));
         let answers = self.bucket.clone().stream_answers(provider.clone(), self.next_sequence);
         let wait_for_backoff = async move {

@@ -1,6 +1,6 @@
 //! The format of stored state, and the task that writes it with group commit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +10,8 @@ use bucketlog_proof::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-use super::{KnownCheckpoints, Prefix};
+use super::epochs::MAX_EARLIER_EPOCH_COUNT;
+use super::{BucketState, KnownCheckpoints, Prefix};
 use crate::{Error, StateStore};
 
 const FORMAT_VERSION: u8 = 1;
@@ -31,8 +32,8 @@ pub struct KeptReceipt {
 /// Everything that a client stores about one bucket.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredBucket {
-    pub record: BucketRecord,
-    pub record_proof: RecordProof,
+    /// The latest epochs, and those of `receipts`.
+    pub epochs: BTreeMap<u32, (BucketRecord, RecordProof)>,
     pub known: KnownCheckpoints,
     /// By entry ID, then by proposer.
     pub receipts: BTreeMap<Digest, BTreeMap<ProviderId, KeptReceipt>>,
@@ -41,15 +42,31 @@ pub(crate) struct StoredBucket {
 /// Changes are applied to the stored value, so they merge with those of other processes.
 pub(crate) enum Change {
     InsertCheckpoint(Checkpoint, Vec<Prefix>),
+    InsertEpoch(Box<(BucketRecord, RecordProof)>),
     KeepReceipt(Box<KeptReceipt>),
     ReleaseReceipts { entry_id: Digest },
 }
 
 impl StoredBucket {
+    pub fn into_state(self) -> Result<BucketState, Error> {
+        let mut records = self.epochs.values().map(|(record, _)| *record);
+        let current = records.next_back().ok_or_else(|| Error::Store { reason: "a bucket has no epoch".to_owned() })?;
+        let state = BucketState::new(current, self.known, true);
+        records.for_each(|record| _ = state.insert_record(record));
+        Ok(state)
+    }
+
     fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
         match change {
             Change::InsertCheckpoint(checkpoint, prefixes) => {
                 self.known.insert_checkpoint(*checkpoint, prefixes)?;
+            }
+            Change::InsertEpoch(epoch) => {
+                let receipts = self.receipts.values().flat_map(BTreeMap::values);
+                let mut kept: BTreeSet<u32> = receipts.map(|kept| kept.receipt.proposal.epoch).collect();
+                kept.extend(self.epochs.keys().rev().take(MAX_EARLIER_EPOCH_COUNT));
+                self.epochs.retain(|epoch, _| kept.contains(epoch));
+                self.epochs.entry(epoch.0.epoch).or_insert_with(|| (**epoch).clone());
             }
             Change::KeepReceipt(_) if self.receipts.len() >= MAX_KEPT_ENTRY_COUNT => {
                 let reason = format!("receipts for {MAX_KEPT_ENTRY_COUNT} entries are kept, which is the limit");
@@ -102,7 +119,8 @@ impl Persistence {
     /// Stores a bucket unless another process already has, and returns the stored state.
     pub async fn insert_bucket(&self, record: BucketRecord, record_proof: RecordProof) -> Result<StoredBucket, Error> {
         let known = KnownCheckpoints::new(Checkpoint::initial(record.bucket));
-        let mut value = encode_value(&StoredBucket { record, record_proof, known, receipts: BTreeMap::new() });
+        let epochs = BTreeMap::from([(record.epoch, (record, record_proof))]);
+        let mut value = encode_value(&StoredBucket { epochs, known, receipts: BTreeMap::new() });
         let insert = move |namespace: &Namespace| {
             let key = namespace.get_bucket_key(&record.bucket);
             namespace.store.update_value(&key, &mut |current| {

@@ -140,7 +140,7 @@ async fn full_client_refuses_and_dropped_client_fails_its_appends() {
     let world = World::start();
     let (client, opened) =
         world.create_device(ClientConfig { max_pending_appends: 2, ..build_config(LONG_TIMEOUT) }).await;
-    let bucket = client.attach_bucket(*opened.record(), world.owner.clone(), None);
+    let bucket = client.attach_bucket(opened.record(), world.owner.clone(), None);
     world.set_all_behaviors(Behavior::Paused);
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let results = [0, 1, 2].map(|index| {
@@ -173,7 +173,7 @@ async fn buckets_are_created_singly_and_in_bulk() {
     let world = World::start();
     let client = world.create_client(build_config(LONG_TIMEOUT), Arc::new(MemoryStore::default()));
     assert!(matches!(client.open_owned_bucket(&world.owner, 0).await, Err(Error::BucketNotFound { .. })));
-    let record = *client.create_bucket(&world.owner, 0, None).await.unwrap().record();
+    let record = client.create_bucket(&world.owner, 0, None).await.unwrap().record();
     assert!(world.primaries.0.iter().all(|provider| record.primaries.0.contains(provider)));
     let mut other_primaries = world.primaries;
     other_primaries.0[0] = PublicKey([1; 32]);

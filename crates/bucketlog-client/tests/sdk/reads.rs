@@ -165,7 +165,7 @@ async fn newer_checkpoint_does_not_mask_a_fork() {
 async fn appends_interleaved_with_another_device_never_reach_the_unlinked_limit() {
     let world = World::start();
     let (client, opened) = world.create_device(build_config(LONG_TIMEOUT)).await;
-    let bucket = client.attach_bucket(*opened.record(), world.owner.clone(), None);
+    let bucket = client.attach_bucket(opened.record(), world.owner.clone(), None);
     for index in 0..1100 {
         world.append_entries(1);
         assert_eq!(bucket.append(build_blob(index)).await.unwrap().sequence, 2 * index + 1);

@@ -26,7 +26,7 @@ fn sign_trailer(fixture: &Fixture, checkpoint: SignedCheckpoint) -> ArchiveTrail
 
 fn write_entries<'a>(fixture: &Fixture, entries: &[Entry], output: &'a mut Vec<u8>) -> ArchiveWriter<&'a mut Vec<u8>> {
     let mut writer = ArchiveWriter::new(output, fixture.genesis.clone(), fixture.record.bucket).unwrap();
-    entries.iter().for_each(|entry| writer.write_entry(entry.header.clone(), Some(&entry.blob)).unwrap());
+    entries.iter().for_each(|entry| writer.write_entry(entry.header.clone(), &entry.blob, None).unwrap());
     writer
 }
 
@@ -130,7 +130,7 @@ fn forgery_with_valid_checksums_fails_at_the_trailer() {
 
     bytes.clear();
     let mut writer = write_entries(fixture, &fixture.entries[..ENTRY_COUNT - 1], &mut bytes);
-    writer.write_entry(fixture.entries[ENTRY_COUNT - 1].header.clone(), None).unwrap();
+    writer.write_entry(fixture.entries[ENTRY_COUNT - 1].header.clone(), &[], Some(7)).unwrap();
     assert!(sample.get_failure(&[&bytes, trailer_bytes].concat()).2.contains("entry 6 is omitted but not deleted"));
 }
 

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::harness::{Owner, TestCluster, User, generate_bytes};
+use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_until};
+
+const SHORT_TIMEOUT: [&str; 2] = ["--timeout", "3s"];
 
 fn append_blobs(user: &User, lengths: &[usize]) -> Vec<Vec<u8>> {
     let blobs: Vec<_> = lengths.iter().copied().map(generate_bytes).collect();
@@ -72,4 +74,44 @@ fn export_resumes_and_replaces_only_its_own_archive() {
     user.assert_failure(&["export", "notes"], b"", 1, "exists and is not an archive");
     let other_path = user.get_path("first");
     cluster.create_owner().user.assert_failure(&["export", other_path.to_str().unwrap()], b"", 1, "holds bucket");
+}
+
+#[test]
+fn last_primary_restores_into_a_new_bucket_and_the_missing_entries_are_named() {
+    let cluster = TestCluster::start();
+    let Owner { user, phrase, primaries: [survivor, first, second] } = cluster.create_owner();
+    let blobs = append_blobs(&user, &[100; 3]);
+    user.get_stdout(&["read", "2", "--provider", &survivor], b"");
+    // After SIGKILL, the survivor could lack the second signature of its last checkpoint.
+    block_on(cluster.cluster.stop_node(&survivor)).unwrap();
+    user.append_blob(b"lost");
+    user.get_json(&["export", "complete"]);
+    [&first, &second].into_iter().for_each(|provider| cluster.kill_node(provider));
+    block_on(cluster.cluster.start_node(&survivor)).unwrap();
+
+    let export = |arguments: &[&str]| user.run_command(&[&["export"], arguments, &SHORT_TIMEOUT].concat(), b"");
+    let wait_for_message = |arguments: &[&str], expected_code: i32, expected: &str| {
+        wait_until(expected, || {
+            let output = export(arguments);
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            text.contains(expected).then(|| assert_eq!(output.status.code(), Some(expected_code), "{text}"))
+        })
+    };
+    wait_for_message(&["rest"], 4, "entries 3 to 3 are saved, but no reachable primary has them");
+    assert!(!user.get_path("rest").exists());
+    wait_for_message(&["complete", "--allow-missing"], 1, "may hold entries that the reachable primaries lack");
+    wait_for_message(&["rest", "--allow-missing"], 0, "Freshness is NOT confirmed");
+    let summary = user.get_json(&["verify", "rest"]);
+    assert_eq!(
+        (&summary["size"], &summary["missing_count"], &summary["is_fresh"]),
+        (&3.into(), &1.into(), &false.into())
+    );
+
+    let providers = user.get_json(&["providers"]);
+    let ids = providers["providers"].as_array().unwrap().iter().map(|provider| provider["id"].as_str().unwrap());
+    let destination: Vec<_> = ids.filter(|id| ![&survivor, &first, &second].iter().any(|old| old == id)).collect();
+    assert_eq!(user.get_json(&["import", "rest", "--providers", &destination.join(",")])["bucket_index"], 1);
+    assert_eq!(user.append_blob(b"next"), 3);
+    let device = cluster.recover_user(&phrase);
+    assert_eq!((device.read_blob(2), device.read_blob(3)), (blobs[2].clone(), b"next".to_vec()));
 }

@@ -32,8 +32,8 @@ pub(super) struct ArchiveHeader {
 pub struct EntryFrame {
     pub sequence: u64,
     pub header: EntryHeader,
-    /// False if the blob is deleted.
-    pub has_blob: bool,
+    /// Set if the blob is omitted. Verification proves that some later entry deletes it, but not that this one does.
+    pub deleted_by: Option<u64>,
 }
 
 /// Returns the number of bytes written.
@@ -77,7 +77,7 @@ impl<R: Read> FrameReader<R> {
     /// Reads and rehashes the blob that follows `frame`, unless it is deleted.
     pub fn read_blob(&mut self, frame: &EntryFrame) -> Result<Option<Bytes>, ArchiveError> {
         let mut blob = None;
-        if frame.has_blob {
+        if frame.deleted_by.is_none() {
             let locate = self.get_locator();
             let mut bytes = vec![0; frame.header.blob_length as usize];
             self.source.read_exact(&mut bytes).map_err(|error| convert_read_error(error, &locate))?;
@@ -151,7 +151,7 @@ impl<R: Read> FrameReader<R> {
 impl<R: Read + Seek> FrameReader<R> {
     /// Moves past the blob that follows `frame`.
     pub fn skip_blob(&mut self, frame: &EntryFrame) -> Result<(), ArchiveError> {
-        if frame.has_blob {
+        if frame.deleted_by.is_none() {
             self.source.seek_relative(frame.header.blob_length.into())?;
             self.offset += u64::from(frame.header.blob_length);
         }

@@ -3,6 +3,7 @@
 use roaring::RoaringTreemap;
 
 use super::{EntryFrame, to_malformed};
+use crate::deletion::Deletion;
 use crate::error::check_field;
 use crate::mmr::check_root;
 use crate::{BucketId, Checkpoint, EntryKind, LogPosition, VerifyError};
@@ -45,15 +46,20 @@ impl ArchivedLog {
 
     /// `blob` is required unless the entry is ciphertext. After an error the log is unchanged.
     pub(super) fn append_entry(&mut self, frame: &EntryFrame, blob: Option<&[u8]>) -> Result<(), VerifyError> {
-        let EntryFrame { sequence, header, has_blob } = frame;
+        let EntryFrame { sequence, header, deleted_by } = frame;
         check_field("bucket", self.bucket, header.bucket)?;
         match (header.kind, blob) {
             (EntryKind::Blob, _) => {}
             (kind, None) => return Err(to_malformed(format!("the blob of a {kind:?} entry is omitted"))),
-            //DELETE
-            _ => {}
+            (EntryKind::Delete, Some(blob)) => {
+                Deletion::from_blob(blob)?
+                    .ranges()
+                    .iter()
+                    .for_each(|range| _ = self.uncovered.remove_range(range.clone()));
+            }
+            (EntryKind::Policy, Some(_)) => {}
         }
-        if !has_blob {
+        if deleted_by.is_some() {
             self.uncovered.insert(*sequence);
             self.deleted_count += 1;
         }

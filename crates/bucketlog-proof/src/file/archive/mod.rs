@@ -131,9 +131,15 @@ impl<W: Write> ArchiveWriter<W> {
         &self.log
     }
 
-    /// Appends the next entry. `blob` is `None` if it is deleted; otherwise the caller has verified its hash.
-    pub fn write_entry(&mut self, header: EntryHeader, blob: Option<&[u8]>) -> Result<(), ArchiveError> {
-        let frame = EntryFrame { sequence: self.log.size(), header, has_blob: blob.is_some() };
+    /// Appends the next entry. Unless it is deleted, the caller has verified the hash of `blob`.
+    pub fn write_entry(
+        &mut self,
+        header: EntryHeader,
+        blob: &[u8],
+        deleted_by: Option<u64>,
+    ) -> Result<(), ArchiveError> {
+        let blob = deleted_by.is_none().then_some(blob);
+        let frame = EntryFrame { sequence: self.log.size(), header, deleted_by };
         self.log.append_entry(&frame, blob).map_err(|cause| self.locate_error(cause))?;
         let blob = blob.unwrap_or_default();
         self.offset += write_frame(&mut self.output, &Frame::Entry(frame))? + blob.len() as u64;
