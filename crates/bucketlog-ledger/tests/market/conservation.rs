@@ -73,11 +73,13 @@ fn check_totals(harness: &Harness) {
         let (mut rate, mut reserved_bytes) = (Credits::ZERO, 0);
         for entry in (0..BUCKET_COUNT).filter_map(|index| view.get_bucket(&get_bucket_id(index)).unwrap()) {
             let agreement = view.get_agreement(&entry.record.bucket).unwrap().unwrap();
-            let Ok(index) = entry.record.primaries.get_index(&listing.id()) else { continue };
-            if agreement.is_paid() {
+            if let Some(index) = entry.record.primaries.get_index(&listing.id()).ok().filter(|_| agreement.is_paid()) {
                 rate += agreement.prices[index].get_rate(&agreement.plan, period_ms);
             }
-            if agreement.time_ms < agreement.kept_until_ms {
+            // An exit opens repairs, whose destinations reserve capacity before they earn.
+            let mut records = [entry.record].into_iter().chain(entry.migration.target);
+            let is_member = records.any(|record| record.primaries.0.contains(&listing.id()));
+            if is_member && agreement.time_ms < agreement.kept_until_ms {
                 reserved_bytes += agreement.plan.quota_bytes;
             }
         }
