@@ -51,6 +51,8 @@ pub struct Operation {
     pub receipt_latency_us: Option<u32>,
     pub blob_length: u32,
     pub blob_hash: Hash,
+    /// For the append of a delete entry, the one blob that it deletes. For a read, `sequence` if that is deleted.
+    pub deleted_sequence: Option<u64>,
     /// Valid if `outcome` is `Ok`.
     pub sequence: u64,
     /// `epoch`, `size` and `root` are those of the verified checkpoint, and valid if `has_checkpoint()`.
@@ -72,6 +74,7 @@ impl Operation {
             receipt_latency_us: None,
             blob_length: 0,
             blob_hash: [0; 32],
+            deleted_sequence: None,
             sequence: 0,
             epoch: 0,
             size: 0,
@@ -110,6 +113,7 @@ struct HistoryLine {
     receipt_us: Option<u64>,
     result: Outcome,
     sequence: Option<u64>,
+    deleted_sequence: Option<u64>,
     blob_hash: Option<String>,
     epoch: Option<u32>,
     size: Option<u64>,
@@ -133,6 +137,7 @@ pub fn write_history(file: File, operations: &[Operation], bucket_numbers: &[u64
             receipt_us: operation.receipt_latency_us.map(|latency_us| operation.start_us + u64::from(latency_us)),
             result: operation.outcome,
             sequence: is_ok.then_some(operation.sequence),
+            deleted_sequence: operation.deleted_sequence,
             blob_hash: has_blob.then(|| hex::encode(operation.blob_hash)),
             epoch: operation.has_checkpoint().then_some(operation.epoch),
             size: operation.has_checkpoint().then_some(operation.size),

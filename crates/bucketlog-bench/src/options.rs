@@ -113,6 +113,9 @@ pub struct RunOptions {
     /// Fraction of operations that are reads
     #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = parse_fraction)]
     pub read_fraction: f64,
+    /// Turns each append to a bucket that has N live blobs into the deletion of a random one
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub max_live_blobs: Option<u32>,
     /// Devices per bucket, each with its own client state
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
     pub devices: u32,

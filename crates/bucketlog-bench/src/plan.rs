@@ -117,6 +117,7 @@ fn build_workload(options: &RunOptions, placement: &Placement) -> Result<(Vec<u6
         device_count: options.devices,
         popularity: (options.zipf > 0.0).then(|| Zipf::new(numbers.len() as f64, options.zipf)).transpose()?,
         read_fraction: options.read_fraction,
+        max_live_blob_count: options.max_live_blobs,
         blob_size: options.blob_size.clone(),
     };
     let duration_us = duration_us.unwrap_or((options.warm_up + DEFAULT_DURATION).as_micros() as u64);

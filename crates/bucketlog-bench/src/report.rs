@@ -90,6 +90,7 @@ pub struct TimelineEntry {
     pub server_cpu_cores: f64,
     pub generator_cpu_cores: f64,
     pub provider_rss_bytes: u64,
+    pub disk_bytes: u64,
     pub ledger_decision_count: u64,
 }
 
@@ -190,6 +191,7 @@ pub fn build_timeline(operations: &[Operation], samples: &[Sample]) -> Vec<Timel
             server_cpu_cores: last.get_server_cpu_us().saturating_sub(first.get_server_cpu_us()) as f64 / elapsed_us,
             generator_cpu_cores: last.generator_cpu_us.saturating_sub(first.generator_cpu_us) as f64 / elapsed_us,
             provider_rss_bytes: last.provider_rss_bytes,
+            disk_bytes: last.disk_bytes,
             ledger_decision_count: last.ledger_decision_count - first.ledger_decision_count,
         }
     };

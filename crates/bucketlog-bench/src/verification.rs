@@ -20,6 +20,7 @@ use crate::checker::{
 use crate::faults::outages::Outages;
 use crate::history::{Operation, Outcome};
 use crate::load::buckets::BucketTable;
+use crate::load::generator::describe_blob;
 use crate::node::tap::truncate_hash;
 use crate::progress::create_progress_bar;
 use crate::retry::retry_for;
@@ -157,11 +158,14 @@ impl Verification {
             let mut entries = bucket.read_range(log.len() as u64..size);
             while let Some(entry) = entries.try_next().await? {
                 size = size.max(entry.checkpoint.size);
+                let (blob_length, blob_hash) = describe_blob(&entry);
                 log.push(LogEntry {
+                    kind: entry.header.kind as u8,
+                    is_deleted: entry.deleted_by.is_some(),
                     write_id: entry.header.write_id.0,
                     writer: entry.header.writer.0,
-                    blob_length: entry.blob.len() as u32,
-                    blob_hash: blake3::hash(&entry.blob).into(),
+                    blob_length,
+                    blob_hash,
                 });
             }
         }

@@ -4,14 +4,17 @@ use std::collections::HashMap;
 
 use sha2::{Digest, Sha256};
 
+use super::deletions::check_deleted_entries;
 use super::operations::get_observed_size;
 use super::statements::{SignedStatement, StatementKind};
 use super::{ViolationKind, Violations};
 use crate::history::{Hash, Operation, Outcome};
 
-/// A blob entry as it was read back. `blob_length` and `blob_hash` are computed from the returned bytes.
+/// An entry as it was read back. Unless it is deleted, `blob_length` and `blob_hash` describe the returned bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogEntry {
+    pub kind: u8,
+    pub is_deleted: bool,
     pub write_id: [u8; 16],
     pub writer: [u8; 32],
     pub blob_length: u32,
@@ -46,10 +49,15 @@ pub fn check_replicas(
                 let description = format!("provider-{provider_index} has {} of {observed_size} entries", entries.len());
                 violations.add(ViolationKind::LostWrite, description);
             }
-            Ok(entries) if !log.starts_with(entries) => {
+            Ok(entries)
+                if entries
+                    .iter()
+                    .zip(log)
+                    .any(|(entry, other)| *other != LogEntry { is_deleted: other.is_deleted, ..*entry }) =>
+            {
                 violations.add(ViolationKind::Fork, format!("provider-{provider_index} has a different log"));
             }
-            Ok(_) => {}
+            Ok(entries) => check_deleted_entries(*provider_index, entries, operations, violations),
         }
     }
     check_entries(log, operations, violations);
@@ -98,9 +106,9 @@ pub(super) fn list_prefix_roots(bucket: &Hash, log: &[LogEntry]) -> Vec<Hash> {
     let mut subtrees: Vec<Hash> = Vec::new();
     let mut byte_offset = 0u64;
     for (sequence, entry) in (0u64..).zip(log) {
-        let LogEntry { write_id, writer, blob_length, blob_hash } = entry;
+        let LogEntry { kind, write_id, writer, blob_length, blob_hash, .. } = entry;
         let length = blob_length.to_le_bytes();
-        let entry_id = hash_parts(&[b"bucketlog/entry/1\0", bucket, &[0], write_id, writer, &length, blob_hash]);
+        let entry_id = hash_parts(&[b"bucketlog/entry/1\0", bucket, &[*kind], write_id, writer, &length, blob_hash]);
         let mut node = hash_parts(&[&[0, 1], bucket, &sequence.to_le_bytes(), &byte_offset.to_le_bytes(), &entry_id]);
         byte_offset += u64::from(*blob_length);
         let merge = |right: Hash, left: &Hash| hash_parts(&[&[1], left, &right]);

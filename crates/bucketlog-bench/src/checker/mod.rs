@@ -2,6 +2,7 @@
 //!
 //! This module uses no other Bucketlog crate: it derives leaves and roots from the documented byte formats.
 
+mod deletions;
 mod log;
 mod operations;
 pub mod statements;

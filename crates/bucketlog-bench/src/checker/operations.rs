@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::deletions::check_deleted_reads;
 use super::{ViolationKind, Violations};
 use crate::history::{Operation, OperationKind, Outcome};
 
@@ -12,6 +13,7 @@ pub fn check_operations(operations: &[Operation], violations: &mut Violations) {
     check_sequences(operations, violations);
     check_roots(operations, violations);
     check_read_order(operations, violations);
+    check_deleted_reads(operations, violations);
 }
 
 fn check_sequences(operations: &[Operation], violations: &mut Violations) {

@@ -18,8 +18,14 @@ struct History {
 }
 
 fn build_log(entry_count: u8) -> Vec<LogEntry> {
-    let build_entry =
-        |index| LogEntry { write_id: [index; 16], writer: [9; 32], blob_length: 10, blob_hash: [index; 32] };
+    let build_entry = |index| LogEntry {
+        kind: 0,
+        is_deleted: false,
+        write_id: [index; 16],
+        writer: [9; 32],
+        blob_length: 10,
+        blob_hash: [index; 32],
+    };
     (0..entry_count).map(build_entry).collect()
 }
 
@@ -109,6 +115,25 @@ fn prefix_roots_equal_those_of_the_product() {
         expected.push(position.frontier.root().0);
     }
     assert_eq!(list_prefix_roots(&BUCKET, &log), expected);
+}
+
+#[test]
+fn blob_is_gone_exactly_if_a_client_deleted_it() {
+    // The third append deletes entry 1, which the last operation reads.
+    let list_for = |is_requested: bool, is_gone: bool, is_read_as_deleted: bool| {
+        list_violations(|history| {
+            history.operations[2].deleted_sequence = is_requested.then_some(1);
+            history.operations[4].deleted_sequence = is_read_as_deleted.then_some(1);
+            (0..3).for_each(|index| {
+                history.get_log(index)[1].is_deleted = if index == 1 { is_gone } else { is_requested }
+            });
+        })
+    };
+    assert_eq!(list_for(true, true, true), []);
+    assert_eq!(list_for(false, true, false), [LostWrite]);
+    assert_eq!(list_for(false, false, true), [LostWrite]);
+    assert_eq!(list_for(true, false, true), [WrongAnswer]);
+    assert_eq!(list_for(true, true, false), [StaleRead]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bucketlog_client::{Bucket, Error, LogEntry};
-use bucketlog_proof::{Checkpoint, WriteId};
+use bucketlog_proof::{Checkpoint, Deletion, WriteId};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -16,7 +16,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::buckets::BucketTable;
 use super::recorder::{PendingOperation, Recorder};
 use super::workload::{Arrival, OperationMix, Workload};
-use crate::history::{Operation, OperationKind, Outcome};
+use crate::history::{Hash, Operation, OperationKind, Outcome};
 use crate::options::MAX_IN_FLIGHT_COUNT;
 
 /// An open loop wakes at multiples of this interval, which bounds its wake-ups. The wait counts as latency.
@@ -35,7 +35,7 @@ pub struct Generator {
 impl Generator {
     /// `start` is time 0 of the workload, and may be in the future.
     pub fn new(buckets: Arc<BucketTable>, workload: Workload, start: Instant) -> Arc<Self> {
-        let recorder = Arc::new(Recorder::new(start, workload.has_reads()));
+        let recorder = Arc::new(Recorder::new(start, &workload));
         Arc::new(Self { recorder, buckets, end_us: AtomicU64::new(workload.get_duration_us()), workload })
     }
 
@@ -124,10 +124,18 @@ impl Generator {
             tokio::spawn(run_read(bucket, pending, random.random()));
             return true;
         }
-        let mut blob = vec![0; blob_length as usize];
-        random.fill_bytes(&mut blob);
-        let entry = bucket.sign_blob(WriteId(random.random()), blob.into()).expect("the plan validates blob lengths");
-        (pending.operation.blob_length, pending.operation.blob_hash) = (blob_length, entry.entry.header.blob_hash.0);
+        pending.operation.deleted_sequence = self.recorder.take_live_sequence(bucket_index, random);
+        let entry = if let Some(sequence) = pending.operation.deleted_sequence {
+            let deletions = Deletion::split_ranges(std::iter::once(sequence..sequence + 1));
+            bucket.sign_deletion(WriteId(random.random()), &deletions[0])
+        } else {
+            let mut blob = vec![0; blob_length as usize];
+            random.fill_bytes(&mut blob);
+            bucket.sign_blob(WriteId(random.random()), blob.into())
+        };
+        let entry = entry.expect("the plan validates blob lengths");
+        let header = &entry.entry.header;
+        (pending.operation.blob_length, pending.operation.blob_hash) = (header.blob_length, header.blob_hash.0);
         pending.operation.submit_latency_us = pending.get_latency_us();
         bucket.try_submit(entry, pending).is_ok()
     }
@@ -137,12 +145,21 @@ async fn run_read(bucket: Bucket, mut pending: PendingOperation, random_value: u
     match read_entry(&bucket, pending.operation.kind, random_value).await {
         Ok(Some(entry)) => {
             let operation = &mut pending.operation;
-            (operation.sequence, operation.blob_length) = (entry.sequence, entry.blob.len() as u32);
-            operation.blob_hash = blake3::hash(&entry.blob).into();
+            (operation.sequence, operation.deleted_sequence) =
+                (entry.sequence, entry.deleted_by.map(|_| entry.sequence));
+            (operation.blob_length, operation.blob_hash) = describe_blob(&entry);
             pending.set_success(Outcome::Ok, entry.checkpoint);
         }
         Ok(None) => pending.set_success(Outcome::Empty, Checkpoint::initial(bucket.id())),
         Err(error) => pending.set_error(&error),
+    }
+}
+
+/// Returns the length and hash of the bytes that a read returned or, for a deleted entry, those in its header.
+pub fn describe_blob(entry: &LogEntry) -> (u32, Hash) {
+    match entry.deleted_by {
+        Some(_) => (entry.header.blob_length, entry.header.blob_hash.0),
+        None => (entry.blob.len() as u32, blake3::hash(&entry.blob).into()),
     }
 }
 

@@ -8,8 +8,10 @@ use bucketlog_client::{AppendObserver, Error, ErrorKind, Saved};
 use bucketlog_proof::{Checkpoint, Receipt};
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::sync::oneshot;
 
+use super::workload::Workload;
 use crate::history::{Operation, Outcome};
 use crate::progress::report_progress;
 
@@ -23,6 +25,7 @@ pub struct Recorder {
     pub counters: Counters,
     /// Only reads depend on what a device has seen, so a load without them keeps no device state.
     has_reads: bool,
+    max_live_blob_count: Option<u32>,
     shards: Vec<Mutex<Shard>>,
 }
 
@@ -40,6 +43,8 @@ struct Shard {
     chunks: Vec<Vec<Operation>>,
     /// The highest checkpoint that each (bucket index, device) has seen.
     known_checkpoints: HashMap<(u32, u32), Checkpoint>,
+    /// The sequence numbers of each bucket's saved blobs that no operation has tried to delete.
+    live_sequences: HashMap<u32, Vec<u64>>,
 }
 
 /// An operation that has started. Dropping it records it.
@@ -52,9 +57,10 @@ pub struct PendingOperation {
 }
 
 impl Recorder {
-    pub fn new(start: Instant, has_reads: bool) -> Self {
+    pub fn new(start: Instant, workload: &Workload) -> Self {
         let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
-        Self { start, counters: Counters::default(), has_reads, shards }
+        let (has_reads, max_live_blob_count) = (workload.has_reads(), workload.get_max_live_blob_count());
+        Self { start, counters: Counters::default(), has_reads, max_live_blob_count, shards }
     }
 
     pub fn get_elapsed_us(&self) -> u64 {
@@ -64,6 +70,14 @@ impl Recorder {
     pub fn get_known_checkpoint(&self, bucket_index: u32, device: u32) -> Option<Checkpoint> {
         let shard = self.has_reads.then(|| self.shards[bucket_index as usize % SHARD_COUNT].lock())?;
         shard.known_checkpoints.get(&(bucket_index, device)).copied()
+    }
+
+    /// Selects a blob to delete, if the bucket has reached the workload's limit of live blobs.
+    pub fn take_live_sequence(&self, bucket_index: u32, random: &mut impl RngExt) -> Option<u64> {
+        let max_count = self.max_live_blob_count? as usize;
+        let mut shard = self.shards[bucket_index as usize % SHARD_COUNT].lock();
+        let sequences = shard.live_sequences.get_mut(&bucket_index).filter(|sequences| sequences.len() >= max_count)?;
+        Some(sequences.swap_remove(random.random_range(0..sequences.len())))
     }
 
     pub fn begin_operation(
@@ -136,6 +150,9 @@ impl Drop for PendingOperation {
             if checkpoint.round > known.round {
                 *known = checkpoint;
             }
+        }
+        if recorder.max_live_blob_count.is_some() && operation.is_saved() && operation.deleted_sequence.is_none() {
+            shard.live_sequences.entry(operation.bucket_index).or_default().push(operation.sequence);
         }
         // The end time follows the update, so an operation that starts later sees this checkpoint.
         operation.end_us = recorder.get_elapsed_us().max(operation.start_us);

@@ -44,6 +44,8 @@ pub struct OperationMix {
     /// `None` is uniform.
     pub popularity: Option<Zipf<f64>>,
     pub read_fraction: f64,
+    /// An append to a bucket with this many live blobs deletes one of them instead.
+    pub max_live_blob_count: Option<u32>,
     pub blob_size: RangeInclusive<u32>,
 }
 
@@ -101,6 +103,13 @@ impl Workload {
         }
     }
 
+    pub fn get_max_live_blob_count(&self) -> Option<u32> {
+        match self {
+            Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.max_live_blob_count,
+            Self::Trace(_) => None,
+        }
+    }
+
     pub fn has_reads(&self) -> bool {
         match self {
             Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.read_fraction > 0.0,
@@ -122,6 +131,7 @@ mod tests {
             device_count: 2,
             popularity,
             read_fraction: 0.25,
+            max_live_blob_count: None,
             blob_size: 64..=4096,
         };
         let generate =

@@ -53,6 +53,13 @@ fn failed_sync_is_never_followed_by_an_acknowledgement() {
 }
 
 #[test]
+fn deletions_survive_power_losses_and_a_wiped_disk() {
+    let load = "--rate 200 --read-fraction 0.2 --blob-size 30000 --max-live-blobs 3";
+    let schedule = "2000,power_loss,provider-0,torn 2300,start,provider-0 4000,wipe_disk,provider-0";
+    run_load_with_faults(load, schedule);
+}
+
+#[test]
 fn random_faults_cause_no_violation() {
     let load = "--rate 200 --read-fraction 0.2 --buckets 100 --window 2s --duration 20s";
     let report = Fixture::new().run_bench(&format!("run --providers 4 {load} --random-faults --seed 1"));
