@@ -35,6 +35,11 @@ impl Credits {
         Self(thousandths as u128 * (UNITS_PER_CREDIT / 1000))
     }
 
+    /// Rounds down to whole credits.
+    pub fn to_whole(self) -> u64 {
+        u64::try_from(self.0 / UNITS_PER_CREDIT).unwrap_or(u64::MAX)
+    }
+
     pub fn checked_sub(self, other: Self) -> Option<Self> {
         self.0.checked_sub(other.0).map(Self)
     }

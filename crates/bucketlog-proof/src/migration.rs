@@ -109,6 +109,25 @@ impl MigrationRecord {
     }
 }
 
+/// A provider's buckets, counted by its role in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Custody {
+    pub primary_count: u64,
+    /// The provider is a destination of the open migration.
+    pub joining_count: u64,
+    /// The provider is a former primary that has not been released.
+    pub retained_count: u64,
+    /// Those of `primary_count` whose open repair replaces the provider.
+    pub repair_count: u64,
+}
+
+impl Custody {
+    /// Returns true if no bucket depends on the provider.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A provider's report to the ledger. A repeated or outdated one has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum MigrationStep {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::market::MarketConfig;
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
     BucketId, Digest, Genesis, LedgerNode, ProviderId, ProviderRecord, PublicKey, Record, RecordProof, RoundValue,
     SigningKey, Transaction,
@@ -72,6 +73,10 @@ impl LedgerService for ScriptedNode {
 
     async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(None).await
+    }
+
+    async fn query_market(&self, _: MarketQuery) -> Result<MarketAnswer, LedgerError> {
+        self.answer_call(MarketAnswer::Agreement(None)).await
     }
 
     async fn list_verdicts(&self, _: u64) -> Result<Vec<FeedRecord>, LedgerError> {

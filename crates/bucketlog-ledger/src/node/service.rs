@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, ProviderRecord, RecordProof, Transaction};
 use bucketlog_rpc::ledger::LedgerStatus;
 use bucketlog_rpc::{LedgerError, LedgerService};
@@ -22,7 +23,7 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Service(pub Arc<Node>);
 
 #[derive(Clone, Copy)]
-enum Consistency {
+pub(super) enum Consistency {
     /// The leader answers, from a state that includes every acknowledged transaction.
     Linearizable,
     /// Any current node answers.
@@ -66,7 +67,7 @@ impl Node {
         Ok(result?)
     }
 
-    async fn query_state<T: Send + 'static>(
+    pub(super) async fn query_state<T: Send + 'static>(
         &self,
         consistency: Consistency,
         query: impl Query<T>,
@@ -155,6 +156,11 @@ impl LedgerService for Service {
 
     async fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, LedgerError> {
         self.0.query_state(Consistency::Linearizable, move |view| view.list_verdicts(from_index)).await
+    }
+
+    async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
+        self.0.configure_market().await?;
+        self.0.query_state(Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
     }
 
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {

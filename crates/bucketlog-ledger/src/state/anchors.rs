@@ -3,13 +3,13 @@
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{AnchorRecord, BucketId, Checkpoint, Digest, ProviderId, Record};
 
-use super::store::{Table, TableId};
+use super::store::{OrderedIndex, Table, TableId};
 use super::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, View};
 
 /// The record index of each provider's first anchor with a given root.
 const ANCHORS: Table<(ProviderId, Digest), u64> = Table::new(TableId::Anchors);
-/// Each posted checkpoint and its record index, by bucket, epoch and round.
-const CHECKPOINTS: Table<(BucketId, u32, u64), (Checkpoint, u64)> = Table::new(TableId::Checkpoints);
+/// Each posted checkpoint and its ledger time, by bucket, descending round and epoch.
+const CHECKPOINTS: Table<(BucketId, OrderedIndex, u32), (Checkpoint, u64)> = Table::new(TableId::Checkpoints);
 
 impl<S: Store> Ledger<S> {
     pub(super) fn post_anchor(&mut self, anchor: &AnchorRecord) -> Result<Outcome, ApplyError> {
@@ -35,18 +35,27 @@ impl<S: Store> Ledger<S> {
         let record = self.view().find_epoch(&bucket, checkpoint.epoch)?.map_or(active, |(record, _)| record);
         check_field("epoch", record.epoch, checkpoint.epoch).map_err(Rejection::from)?;
         record.primaries.check_majority(signers.each_ref()).map_err(Rejection::from)?;
-        let key = (bucket, checkpoint.epoch, checkpoint.round);
+        let key = (bucket, (!checkpoint.round).to_be_bytes(), checkpoint.epoch);
         if let Some((posted, _)) = CHECKPOINTS.get(&self.store, &key)? {
             check_field("checkpoint of this round", &posted, checkpoint).map_err(Rejection::from)?;
             return Ok(Outcome::Applied);
         }
-        let record_index = self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
-        CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, record_index));
+        self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
+        CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, self.summary.clock.time_ms));
         Ok(Outcome::Applied)
     }
 }
 
 impl<S: Store> View<'_, S> {
+    /// Returns the latest `max_count` posted checkpoints of `bucket` with their ledger times, the latest first.
+    pub fn list_posted_checkpoints(
+        &self,
+        bucket: &BucketId,
+        max_count: usize,
+    ) -> Result<Vec<(Checkpoint, u64)>, StoreError> {
+        CHECKPOINTS.list_values(self.store, &(*bucket, [0; 8], 0), &(*bucket, [u8::MAX; 8], u32::MAX), max_count)
+    }
+
     /// Returns the history index of `provider`'s anchor with `root`.
     pub fn find_anchor(&self, provider: &ProviderId, root: &Digest) -> Result<Option<u64>, StoreError> {
         ANCHORS.get(self.store, &(*provider, *root))

@@ -1,7 +1,7 @@
 //! The record history: a Merkle Mountain Range over records, and an index of each provider's feed.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use bucketlog_proof::mmr::{hash_node, prove_inclusion};
 use bucketlog_proof::{Digest, Frontier, NodeId, Primaries, ProviderId, Record};
@@ -92,6 +92,18 @@ impl<S: Store> View<'_, S> {
         }
         let path = prove_inclusion(index, size, |node| get_node(self.store, node))?;
         Ok(Some((get_record(self.store, index)?, path)))
+    }
+
+    /// Returns the records that exist at `indexes`.
+    pub fn list_records(&self, indexes: Range<u64>) -> Result<Vec<FeedRecord>, StoreError> {
+        let (mut records, end) = (Vec::new(), indexes.end.min(self.summary.frontier.size()));
+        if indexes.start < end {
+            HISTORY.scan(self.store, &indexes.start.to_be_bytes(), &(end - 1).to_be_bytes(), |(time_ms, record)| {
+                records.push(FeedRecord { index: indexes.start + records.len() as u64, time_ms, record });
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(records)
     }
 
     /// Returns the first `max_count` records of `provider`'s feed whose index is at least `from_index`.

@@ -10,7 +10,6 @@ mod command;
 mod deadlines;
 mod disputes;
 mod history;
-#[allow(dead_code, reason = "verdicts and migrations call the remaining methods")]
 mod market;
 mod migration;
 mod outages;
@@ -110,7 +109,7 @@ impl<S: Store> Ledger<S> {
     pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
         self.advance_clock(timestamp_ms);
         let result = split_error(self.execute_command(command))?;
-        self.expire_heartbeats();
+        self.expire_heartbeats()?;
         self.handle_due_deadlines()?;
         self.index_memberships();
         self.advance_repairs()?;

@@ -140,13 +140,15 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Marks as offline each provider whose last heartbeat is older than [`HEARTBEAT_TIMEOUT_MS`].
-    pub(super) fn expire_heartbeats(&mut self) {
-        let Some(cutoff_ms) = self.summary.clock.uptime_ms.checked_sub(HEARTBEAT_TIMEOUT_MS) else { return };
+    pub(super) fn expire_heartbeats(&mut self) -> Result<(), StoreError> {
+        let Some(cutoff_ms) = self.summary.clock.uptime_ms.checked_sub(HEARTBEAT_TIMEOUT_MS) else { return Ok(()) };
         let is_expired = |row: &&ProviderRow| !row.is_offline && row.heartbeat_uptime_ms < cutoff_ms;
         let providers: Vec<_> = self.providers.values().filter(is_expired).map(|row| row.record.provider).collect();
         for provider in providers {
             self.update_provider_row(&provider, |row| row.is_offline = true);
+            self.update_track_record(&provider, |record| record.outage_count += 1)?;
         }
+        Ok(())
     }
 
     /// Applies `update` to a registered provider's row, and appends a record if its status changes.

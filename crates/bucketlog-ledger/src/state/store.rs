@@ -86,6 +86,7 @@ pub(crate) enum TableId {
     Listings = 203,
     Expiries = 204,
     Agreements = 205,
+    LatestVerdicts = 206,
 }
 
 /// An integer key whose encoding sorts in numeric order.
@@ -128,6 +129,22 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |_, value| {
             self.decode_value(value).map(&mut visit_value)
         })
+    }
+
+    /// Returns the first `max_count` values with keys in `first_key..=last_key`. `max_count` is positive.
+    pub fn list_values(
+        &self,
+        store: &impl Store,
+        first_key: &K,
+        last_key: &K,
+        max_count: usize,
+    ) -> Result<Vec<V>, StoreError> {
+        let mut values = Vec::new();
+        self.scan(store, first_key, last_key, |value| {
+            values.push(value);
+            if values.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(values)
     }
 
     pub fn encode_key(&self, key: &K) -> Vec<u8> {

@@ -1,7 +1,5 @@
 //! Cases, and the verdicts that close them.
 
-use std::ops::ControlFlow;
-
 use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
 use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record};
 
@@ -16,6 +14,8 @@ pub const MAX_LISTED_VERDICTS: usize = 1024;
 const CASES: Table<Digest, u64> = Table::new(TableId::Cases);
 /// The history index of each verdict.
 const VERDICTS: Table<OrderedIndex, u64> = Table::new(TableId::Verdicts);
+/// The same in descending order.
+const LATEST_VERDICTS: Table<OrderedIndex, u64> = Table::new(TableId::LatestVerdicts);
 
 /// A verdict before its penalty is taken.
 pub(super) struct Ruling {
@@ -48,6 +48,7 @@ impl<S: Store> Ledger<S> {
         let record_index = self.append_case_record(&case, Record::Verdict(Box::new(verdict)), audience);
         VERDICTS.put(&mut self.store, &record_index.to_be_bytes(), &record_index);
         self.update_track_record(&provider, |record| record.verdict_count += 1)?;
+        LATEST_VERDICTS.put(&mut self.store, &(!record_index).to_be_bytes(), &record_index);
         match sanction {
             Sanction::None => {}
             Sanction::Suspension => self.suspend_provider(&provider),
@@ -94,11 +95,25 @@ impl<S: Store> View<'_, S> {
 
     /// Returns the first [`MAX_LISTED_VERDICTS`] verdicts whose history index is at least `from_index`.
     pub fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, StoreError> {
-        let mut indexes = Vec::new();
-        VERDICTS.scan(self.store, &from_index.to_be_bytes(), &u64::MAX.to_be_bytes(), |index| {
-            indexes.push(index);
-            if indexes.len() < MAX_LISTED_VERDICTS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
+        self.load_verdicts(VERDICTS.list_values(
+            self.store,
+            &from_index.to_be_bytes(),
+            &[u8::MAX; 8],
+            MAX_LISTED_VERDICTS,
+        )?)
+    }
+
+    /// Returns the last `max_count` verdicts whose history index is at most `last_index`, the latest first.
+    pub fn list_latest_verdicts(&self, last_index: u64, max_count: usize) -> Result<Vec<FeedRecord>, StoreError> {
+        self.load_verdicts(LATEST_VERDICTS.list_values(
+            self.store,
+            &(!last_index).to_be_bytes(),
+            &[u8::MAX; 8],
+            max_count,
+        )?)
+    }
+
+    fn load_verdicts(&self, mut indexes: Vec<u64>) -> Result<Vec<FeedRecord>, StoreError> {
         indexes.retain(|index| *index < self.summary.frontier.size());
         indexes.into_iter().map(|index| get_record(self.store, index)).collect()
     }

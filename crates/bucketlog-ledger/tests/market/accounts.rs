@@ -82,6 +82,8 @@ fn a_stake_returns_after_the_exit_and_the_unbonding_period() {
     assert!(
         harness.create_buckets(PAYER, 1..2, [0, 2, 3])[0].as_ref().is_some_and(|reason| reason.contains("exiting"))
     );
+    // No provider has room for the bucket, so it cannot leave.
+    [4, 5].into_iter().for_each(|index| harness.publish_offer(index, create_offer(1, 0)).unwrap());
     harness.execute_action(get_operator(1), MarketAction::Exit { provider: get_provider(1) }).unwrap();
 
     harness.advance_days(6);

@@ -1,6 +1,6 @@
 //! Escrow, settlement, capacity and purchases.
 
-use bucketlog_ledger::state::MarketRejection;
+use bucketlog_ledger::state::{MarketRejection, VerifiedMigrationRequest};
 use bucketlog_proof::market::{DAY_MS, GIB, MarketAction, MarketAnswer, MarketQuery, Purchase};
 use bucketlog_proof::{Credits, PublicKey};
 
@@ -117,4 +117,31 @@ fn a_rejected_purchase_changes_no_bucket() {
 
     harness.execute_action(PAYER, MarketAction::Purchase(create_purchase(0, 9, 0))).unwrap();
     assert_eq!(harness.get_listing(0).reserved_bytes, 10 * GIB);
+}
+
+#[test]
+fn a_repair_takes_an_expensive_provider_only_as_the_last_choice() {
+    for (capacity_gib, expected_index) in [(10, 4), (0, 3)] {
+        let mut harness = create_harness();
+        for (index, offer) in [(3, create_offer(3, 10)), (4, create_offer(2, capacity_gib)), (5, create_offer(1, 0))] {
+            harness.publish_offer(index, offer).unwrap();
+        }
+        harness.execute_action(get_operator(0), MarketAction::Exit { provider: get_provider(0) }).unwrap();
+        assert_eq!(harness.activate_target(0).primaries, get_primaries([expected_index, 1, 2]));
+    }
+}
+
+#[test]
+fn a_migration_pays_the_prices_of_its_start_from_the_same_escrow() {
+    let mut harness = create_harness();
+    harness.publish_offer(3, create_offer(4, 10)).unwrap();
+    let (bucket, primaries) = (get_bucket_id(0), Some(get_primaries([3, 1, 2])));
+    harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch: 1, primaries }).unwrap();
+    harness.publish_offer(3, create_offer(50, 10)).unwrap();
+    harness.advance_days(1);
+    harness.activate_target(0);
+    assert_eq!(harness.get_agreement(0).limits.paid_until_ms, harness.time_ms + 15 * DAY_MS);
+    harness.advance_days(100);
+    let earnings = [0, 1, 3].map(|index| harness.get_listing(index).finances.earnings);
+    assert_eq!(earnings, [1, 16, 60].map(|day_count| DAILY_RATE * day_count));
 }

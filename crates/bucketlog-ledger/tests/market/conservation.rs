@@ -1,12 +1,14 @@
 //! Random operations create and destroy no credits, and providers' totals always match the agreements.
 
-use bucketlog_proof::Credits;
+use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
 use bucketlog_proof::market::{DAY_MS, MarketAction, MarketConfig};
+use bucketlog_proof::{Credits, MigrationStep};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
 use crate::harness::*;
+use crate::migration::create_seal;
 
 const SEED_COUNT: u64 = 200;
 const STEP_COUNT: usize = 200;
@@ -37,11 +39,12 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
     let [sender, recipient] = [(); 2].map(|()| [PAYER, OWNER, operator, provider][random.random_range(0..4)]);
     let amount = Credits(random.random::<u64>().into()) / (1 << random.random_range(18..50));
     let bucket_index = random.random_range(0..BUCKET_COUNT);
-    let (sender, action) = match random.random_range(0..100) {
+    let (sender, action) = match random.random_range(0..143) {
         0..15 => return harness.advance_days(random.random_range(1..15)),
+        100..140 => return advance_migration(harness, random, bucket_index),
+        140..143 => return harness.run_heartbeats(4000, &[]),
         15..30 => {
-            let indexes = sample(random, PROVIDER_COUNT.into(), 3);
-            let primaries = std::array::from_fn(|position| indexes.index(position) as u8);
+            let primaries = draw_providers(random);
             return drop(harness.create_buckets(sender, bucket_index..BUCKET_COUNT.min(bucket_index + 2), primaries));
         }
         30..40 => (sender, MarketAction::Transfer { recipient, amount }),
@@ -65,6 +68,32 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
     }
 }
 
+fn draw_providers(random: &mut StdRng) -> [u8; 3] {
+    let indexes = sample(random, PROVIDER_COUNT.into(), 3);
+    std::array::from_fn(|position| indexes.index(position) as u8)
+}
+
+/// Requests, cancels, seals, activates or confirms a migration. The ledger may reject the step.
+fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u32) {
+    let bucket = get_bucket_id(bucket_index);
+    let Some(BucketEntry { record, migration, .. }) = harness.view().get_bucket(&bucket).unwrap() else { return };
+    let (epoch, primaries) = match (random.random_range(0..6), migration.target) {
+        (0..3, Some(_)) => {
+            harness.activate_target(bucket_index);
+            return;
+        }
+        (3, Some(_)) => {
+            return harness.report_step(record.primaries.0[0], MigrationStep::PostSeal(create_seal(&record)));
+        }
+        (4, Some(target)) => (target.epoch, None),
+        (0, None) => {
+            return harness.report_step(record.primaries.0[0], MigrationStep::Confirm { bucket, epoch: record.epoch });
+        }
+        _ => (migration.latest_epoch + 1, Some(get_primaries(draw_providers(random)))),
+    };
+    _ = harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch, primaries });
+}
+
 /// Compares each provider's incrementally maintained totals with a sum over all buckets.
 fn check_totals(harness: &Harness) {
     let view = harness.view();
@@ -73,13 +102,12 @@ fn check_totals(harness: &Harness) {
         let (mut rate, mut reserved_bytes) = (Credits::ZERO, 0);
         for entry in (0..BUCKET_COUNT).filter_map(|index| view.get_bucket(&get_bucket_id(index)).unwrap()) {
             let agreement = view.get_agreement(&entry.record.bucket).unwrap().unwrap();
-            if let Some(index) = entry.record.primaries.get_index(&listing.id()).ok().filter(|_| agreement.is_paid()) {
+            let index = entry.record.primaries.get_index(&listing.id()).ok();
+            if let Some(index) = index.filter(|_| agreement.is_paid()) {
                 rate += agreement.prices[index].get_rate(&agreement.plan, period_ms);
             }
-            // An exit opens repairs, whose destinations reserve capacity before they earn.
-            let mut records = [entry.record].into_iter().chain(entry.migration.target);
-            let is_member = records.any(|record| record.primaries.0.contains(&listing.id()));
-            if is_member && agreement.time_ms < agreement.kept_until_ms {
+            let is_joining = entry.migration.target.is_some_and(|target| target.primaries.0.contains(&listing.id()));
+            if (index.is_some() || is_joining) && agreement.time_ms < agreement.kept_until_ms {
                 reserved_bytes += agreement.plan.quota_bytes;
             }
         }

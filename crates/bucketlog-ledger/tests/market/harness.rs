@@ -146,7 +146,7 @@ impl Harness {
     }
 
     pub fn get_listing(&self, index: u8) -> Listing {
-        self.view().list_listings().unwrap().swap_remove(index.into())
+        self.view().list_listings().unwrap().into_iter().find(|listing| listing.id() == get_provider(index)).unwrap()
     }
 
     pub fn get_agreement(&self, bucket_index: u32) -> Agreement {

@@ -26,7 +26,7 @@ fn label_checkpoint(checkpoint: Checkpoint, signers: [ProviderId; 2]) -> Box<Sig
     Box::new(SignedCheckpoint { checkpoint, signatures })
 }
 
-fn create_seal(record: &BucketRecord) -> Box<SignedCheckpoint> {
+pub fn create_seal(record: &BucketRecord) -> Box<SignedCheckpoint> {
     let round = 10 * u64::from(record.epoch + 1);
     let seal = Checkpoint { epoch: record.epoch, round, is_sealed: true, ..Checkpoint::initial(record.bucket) };
     label_checkpoint(seal, [record.primaries.0[1], record.primaries.0[2]])
@@ -48,7 +48,7 @@ impl Harness {
         self.view().get_custody(&get_provider(index)).unwrap()
     }
 
-    fn submit_request(&mut self, request: VerifiedMigrationRequest) -> Result<u32, String> {
+    pub fn submit_request(&mut self, request: VerifiedMigrationRequest) -> Result<u32, String> {
         match self.apply_command(&Command::Migration(MigrationCommand::Request(vec![Ok(request)]))) {
             Ok(Outcome::Buckets(mut results)) => results.remove(0).map(|record| record.epoch),
             result => panic!("unexpected result: {result:?}"),
@@ -61,13 +61,13 @@ impl Harness {
     }
 
     /// Skips the harness's conservation check, whose cost grows with the number of buckets.
-    fn report_step(&mut self, sender: ProviderId, step: MigrationStep) {
+    pub fn report_step(&mut self, sender: ProviderId, step: MigrationStep) {
         let command = Command::Migration(MigrationCommand::Report { sender, steps: vec![step] });
         self.ledger.apply(&command, self.time_ms).unwrap().result.unwrap();
     }
 
     /// Activates the open migration with the signatures of the target's last two primaries.
-    fn activate_target(&mut self, bucket_index: u32) -> BucketRecord {
+    pub fn activate_target(&mut self, bucket_index: u32) -> BucketRecord {
         let entry = self.get_entry(bucket_index);
         let (seal, target) = (create_seal(&entry.record), entry.migration.target.unwrap());
         let [_, signers @ ..] = target.primaries.0;
@@ -82,7 +82,7 @@ impl Harness {
     }
 
     /// Lets `duration_ms` of uptime pass, in which all providers but `offline_indexes` post heartbeats.
-    fn run_heartbeats(&mut self, duration_ms: u64, offline_indexes: &[u8]) {
+    pub fn run_heartbeats(&mut self, duration_ms: u64, offline_indexes: &[u8]) {
         for _ in 0..duration_ms / TICK_INTERVAL_MS {
             self.time_ms += TICK_INTERVAL_MS;
             for provider in (0..PROVIDER_COUNT).filter(|index| !offline_indexes.contains(index)).map(get_provider) {

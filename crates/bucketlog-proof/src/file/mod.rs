@@ -122,7 +122,7 @@ fn verify_bucket_record(
 }
 
 /// Formats a time as RFC 3339, or as a number if its year has more than four digits.
-fn format_time(time_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     const YEAR_10000_MS: u64 = 253_402_300_800_000;
     if time_ms >= YEAR_10000_MS {
         return format!("{time_ms} ms after the Unix epoch");

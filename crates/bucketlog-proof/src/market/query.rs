@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::{Limits, MarketConfig, Offer, Plan, Prices, Purchase};
+use crate::migration::Custody;
 use crate::{BucketId, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,13 +64,14 @@ impl Agreement {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
     pub record: ProviderRecord,
+    /// Stays set while the provider has another status than `Exiting`.
+    pub is_exiting: bool,
     pub offer: Option<Offer>,
     pub finances: Finances,
     pub track_record: TrackRecord,
     /// The sum of the quotas of its buckets, including those in their grace period and those that are moving to it.
     pub reserved_bytes: u64,
-    /// The buckets of which it is a primary.
-    pub bucket_count: u64,
+    pub custody: Custody,
     /// What its paid buckets earn in a month.
     pub monthly_income: Credits,
 }
@@ -104,6 +106,8 @@ pub enum Ineligibility {
     LowStake { stake: Credits, min_stake: Credits },
     #[error("it has {free_bytes} bytes of free capacity, but the quota needs {required_bytes}")]
     Full { free_bytes: u64, required_bytes: u64 },
+    #[error("it costs far more than the bucket's primaries")]
+    TooExpensive,
     #[error("its status is {0}")]
     Status(ProviderStatus),
 }
@@ -134,6 +138,20 @@ impl MarketConfig {
 }
 
 impl Listing {
+    /// Returns the listing of a provider that has nothing but its registration.
+    pub fn new(record: ProviderRecord) -> Self {
+        Self {
+            record,
+            is_exiting: false,
+            offer: None,
+            finances: Finances::default(),
+            track_record: TrackRecord::default(),
+            reserved_bytes: 0,
+            custody: Custody::default(),
+            monthly_income: Credits::ZERO,
+        }
+    }
+
     pub fn id(&self) -> ProviderId {
         self.record.provider
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, Digest, Genesis, ProviderId, ProviderRecord, RecordProof, Transaction, VerifyError};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -103,6 +104,13 @@ impl LedgerClient {
         let send = |mut node: NodeClient, request| async move { node.list_verdicts(request).await };
         let response = self.call(proto::ListVerdictsRequest { from_index }, send).await?;
         response.records.into_iter().map(Wire::from_proto).collect::<Result<_, _>>().map_err(report_malformed)
+    }
+
+    /// Linearizable.
+    pub async fn query_market(&self, query: &MarketQuery) -> Result<MarketAnswer, LedgerError> {
+        let request = proto::QueryMarketRequest { query: encode_bytes(query) };
+        let response = self.call(request, |mut node, request| async move { node.query_market(request).await }).await?;
+        bucketlog_proof::decode(&response.answer).map_err(report_malformed)
     }
 
     /// Returns the status of any node that answers.

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
 
+pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use server::{LedgerService, create_ledger_server};
 
@@ -66,25 +67,6 @@ pub struct MigrationStatus {
 impl Default for MigrationStatus {
     fn default() -> Self {
         Self { latest_epoch: 0, target: None, last_abort: None, confirmed_count: 3, retained_count: 0 }
-    }
-}
-
-/// A provider's buckets, counted by its role in them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Custody {
-    pub primary_count: u64,
-    /// The provider is a destination of the open migration.
-    pub joining_count: u64,
-    /// The provider is a former primary that has not been released.
-    pub retained_count: u64,
-    /// Those of `primary_count` whose open repair replaces the provider.
-    pub repair_count: u64,
-}
-
-impl Custody {
-    /// Returns true if no bucket depends on the provider.
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
     }
 }
 

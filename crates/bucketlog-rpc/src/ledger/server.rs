@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderRecord, RecordProof, Transaction, decode};
 use futures::stream::{BoxStream, StreamExt};
 use tonic::{Request, Response, Status};
@@ -56,6 +57,9 @@ pub trait LedgerService: Send + Sync + 'static {
 
     /// Returns the first verdicts whose history index is at least `from_index`. Linearizable.
     fn list_verdicts(&self, from_index: u64) -> impl Future<Output = Result<Vec<FeedRecord>, LedgerError>> + Send;
+
+    /// Linearizable.
+    fn query_market(&self, query: MarketQuery) -> impl Future<Output = Result<MarketAnswer, LedgerError>> + Send;
 
     /// Streams the feed of `provider`, which need not be registered, from history index `from_index` on.
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>>;
@@ -119,6 +123,11 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     async fn list_verdicts(&self, request: Request<proto::ListVerdictsRequest>) -> Reply<proto::ListVerdictsResponse> {
         let records = self.0.list_verdicts(request.get_ref().from_index).await?;
         Ok(Response::new(proto::ListVerdictsResponse { records: records.into_iter().map(Wire::into_proto).collect() }))
+    }
+
+    async fn query_market(&self, request: Request<proto::QueryMarketRequest>) -> Reply<proto::QueryMarketResponse> {
+        let answer = self.0.query_market(decode_argument(&request.get_ref().query)?).await?;
+        Ok(Response::new(proto::QueryMarketResponse { answer: encode_bytes(&answer) }))
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use bucketlog_proof::market::{Listing, MarketAnswer, MarketConfig, MarketQuery, Offer};
 use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::*;
 use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, LedgerStatus, Outcome, ProviderEntry};
@@ -69,6 +70,17 @@ impl LedgerService for World {
 
     async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         reject_call()
+    }
+
+    async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
+        let MarketQuery::Listings = query else { return reject_call() };
+        let build_listing = |record: &ProviderRecord| {
+            let offer = Offer { prices: Default::default(), capacity_bytes: u64::MAX, region: String::new() };
+            let mut listing = Listing { offer: Some(offer), ..Listing::new(record.clone()) };
+            listing.finances.stake = MarketConfig::for_test_network().min_stake;
+            listing
+        };
+        self.answer_call(MarketAnswer::Listings(self.provider_records.iter().map(build_listing).collect())).await
     }
 
     async fn list_verdicts(&self, _: u64) -> Result<Vec<bucketlog_rpc::ledger::FeedRecord>, LedgerError> {

@@ -139,17 +139,27 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces
-    /// an earlier target.
+    /// an earlier target. With `is_price_limited`, no joiner may cost over twice the most expensive primary.
     pub(in crate::state) fn reserve_target(
         &mut self,
         source: &BucketRecord,
         target: &Primaries,
+        is_price_limited: bool,
     ) -> Result<(), ApplyError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
         batch.is_silent = true;
-        let get_prices = |provider: &ProviderId| match source.primaries.get_index(provider) {
-            Ok(index) => Ok(row.prices[index]),
-            Err(_) => self.quote_prices(&mut batch, provider, &row.plan),
+        let get_cost = |prices: &Prices| prices.get_monthly_cost(&row.plan);
+        let max_cost = row.prices.iter().map(get_cost).max().unwrap_or_default() * 2;
+        let get_prices = |provider: &ProviderId| {
+            if let Ok(index) = source.primaries.get_index(provider) {
+                return Ok(row.prices[index]);
+            }
+            match self.quote_prices(&mut batch, provider, &row.plan)? {
+                prices if is_price_limited && get_cost(&prices) > max_cost => {
+                    Err(MarketRejection::Ineligible { provider: *provider, reason: Ineligibility::TooExpensive }.into())
+                }
+                prices => Ok(prices),
+            }
         };
         row.target = Some(Box::new((*target, map_primaries(target, get_prices)?)));
         batch.add_agreement(&self.view(), source.bucket, source.primaries, row, escrow)?;

@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Offer, Prices, TrackRecord};
-use bucketlog_proof::{Credits, ProviderId, ProviderRecord, PublicKey};
+use bucketlog_proof::{Credits, ProviderId, PublicKey};
 
 use super::MarketRejection;
+use crate::state::providers::{ProviderRow, load_providers};
 use crate::state::store::{OrderedIndex, Table, TableId};
 use crate::state::{ApplyError, Ledger, Rejection, Store, StoreError, View, split_error};
 
@@ -182,8 +183,8 @@ impl<S: Store> Ledger<S> {
         if !self.get_provider_row(provider)?.is_exiting {
             return Err(MarketRejection::NotExiting.into());
         }
-        let ListingRow { finances, load, unbonding_start_ms, .. } = self.view().settle_listing(provider)?.row;
-        if load.reserved_bytes > 0 {
+        let ListingRow { finances, unbonding_start_ms, .. } = self.view().settle_listing(provider)?.row;
+        if !self.view().get_custody(provider)?.is_empty() {
             return Err(MarketRejection::StillHoldsBuckets.into());
         }
         let end_ms = unbonding_start_ms.saturating_add(self.summary.market.config.unbonding_period_ms);
@@ -234,25 +235,23 @@ impl<S: Store> View<'_, S> {
         Ok(finances)
     }
 
-    pub fn get_listing(&self, record: ProviderRecord) -> Result<Listing, StoreError> {
+    /// Returns every provider's listing, the cheapest for a new bucket first.
+    pub fn list_listings(&self) -> Result<Vec<Listing>, StoreError> {
+        let rows = load_providers(self.store)?.into_values();
+        let mut listings = rows.map(|row| self.get_listing(row)).collect::<Result<Vec<_>, _>>()?;
+        let plan = &self.summary.market.config.initial_plan;
+        listings.sort_by_key(|listing| {
+            listing.offer.as_ref().map_or(Credits(u128::MAX), |offer| offer.prices.get_monthly_cost(plan))
+        });
+        Ok(listings)
+    }
+
+    fn get_listing(&self, ProviderRow { record, is_exiting, .. }: ProviderRow) -> Result<Listing, StoreError> {
         let ListingRow { offer, mut finances, track_record, load, .. } = self.settle_listing(&record.provider)?.row;
         pay_fees(&mut finances);
         let monthly_income = load.rate * MONTH_MS / self.summary.market.config.billing_period_ms.get().into();
-        let bucket_count = 0;
-        Ok(Listing {
-            record,
-            offer,
-            finances,
-            track_record,
-            reserved_bytes: load.reserved_bytes,
-            bucket_count,
-            monthly_income,
-        })
-    }
-
-    /// Returns every provider's listing, in the order of their IDs.
-    pub fn list_listings(&self) -> Result<Vec<Listing>, StoreError> {
-        self.list_providers()?.into_iter().map(|record| self.get_listing(record)).collect()
+        let (reserved_bytes, custody) = (load.reserved_bytes, self.get_custody(&record.provider)?);
+        Ok(Listing { record, is_exiting, offer, finances, track_record, reserved_bytes, custody, monthly_income })
     }
 
     /// Credits `provider` with each billing period that has ended, and ends the loads that have expired.
@@ -274,7 +273,7 @@ impl<S: Store> View<'_, S> {
     }
 }
 
-/// The prices depend on the provider's ID, so that a test network has cheaper and dearer providers.
+/// The prices depend on the provider's ID, so that a test network has different prices to compare.
 fn create_test_offer(provider: &ProviderId) -> Offer {
     let storage_price = Credits::from_millis(5) + Credits::from_millis(provider.0[0].into()) / 25;
     let prices = Prices { storage_price, write_price: storage_price / 10 };

@@ -73,10 +73,22 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.
+    ///
+    /// An expensive replacement shortens the bucket's paid term without its owner's consent, so it is the last choice.
     fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
+        self.try_repair(migration, provider, true)?;
+        if migration.row.open.is_none() { self.try_repair(migration, provider, false) } else { Ok(()) }
+    }
+
+    fn try_repair(
+        &mut self,
+        migration: &mut Migration,
+        provider: ProviderId,
+        is_price_limited: bool,
+    ) -> Result<(), StoreError> {
         let mut ineligible = Vec::new();
         while let Some(primaries) = self.plan_repair(migration, &ineligible) {
-            match split_error(self.reserve_target(&migration.active, &primaries))? {
+            match split_error(self.reserve_target(&migration.active, &primaries, is_price_limited))? {
                 Ok(()) => {
                     self.open_migration(migration, primaries, Cause::Repair(provider));
                     break;

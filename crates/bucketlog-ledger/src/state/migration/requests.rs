@@ -63,7 +63,7 @@ impl<S: Store> Ledger<S> {
         }
         check_next_epoch(&migration.row, epoch).map_err(Rejection::from)?;
         self.check_target(&migration.active.primaries, &primaries)?;
-        self.reserve_target(&migration.active, &primaries)?;
+        self.reserve_target(&migration.active, &primaries, false)?;
         self.abort_migration(migration, AbortReason::Cancelled);
         Ok(self.open_migration(migration, primaries, Cause::Owner))
     }
