@@ -172,7 +172,10 @@ impl FaultInjector {
             let image = &cluster.providers[*index].disk.0.borrow().durable;
             let state = image.buckets.get(bucket).map(|stored| &stored.state);
             let is_behind = |loss: &DiskLoss| {
-                let decided_round = loss.decided_rounds.as_ref().map_or(0, |rounds| rounds[bucket]);
+                let decided_round = match &loss.decided_rounds {
+                    Some(rounds) => rounds[bucket],
+                    None => cluster.env.checker.get_history(bucket).get_decided_round(),
+                };
                 image.incarnation <= loss.incarnation
                     || state.is_none_or(|state| state.info.incarnation < image.incarnation)
                     || image.get_round(bucket) < decided_round
