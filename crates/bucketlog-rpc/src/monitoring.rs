@@ -19,6 +19,11 @@ pub trait Monitor: Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
     fn collect_metrics(&self, metrics: &mut Metrics);
+
+    /// Returns further pages for the same listener.
+    fn create_pages(self: Arc<Self>) -> Router {
+        Router::new()
+    }
 }
 
 /// The values of one scrape. Every name gets the prefix `bucketlog_`.
@@ -38,7 +43,7 @@ impl Metrics {
 /// Serves plain HTTP until the future is dropped. `/health` answers 200 while the node is ready, and 503 otherwise.
 pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> io::Result<()> {
     let router = Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics));
-    axum::serve(listener, router.with_state(monitor)).await
+    axum::serve(listener, router.with_state(monitor.clone()).merge(monitor.create_pages())).await
 }
 
 /// Returns when the process receives SIGTERM or SIGINT.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod config;
+mod explorer;
 mod feed;
 mod maintenance;
 mod monitoring;

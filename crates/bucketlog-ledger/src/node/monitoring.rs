@@ -1,11 +1,14 @@
 //! A node's status, health and metrics.
 
+use std::sync::Arc;
+
 use bucketlog_rpc::ledger::LedgerStatus;
 use bucketlog_rpc::{Metrics, Monitor};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 
 use super::Node;
+use super::explorer::create_explorer;
 
 impl Node {
     pub(super) fn create_status(&self) -> LedgerStatus {
@@ -33,6 +36,10 @@ impl Node {
 impl Monitor for Node {
     fn is_ready(&self) -> bool {
         self.get_current_replica().is_ok()
+    }
+
+    fn create_pages(self: Arc<Self>) -> axum::Router {
+        create_explorer(self)
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {
