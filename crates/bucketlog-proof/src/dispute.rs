@@ -92,6 +92,8 @@ pub enum Defense {
     Saved { proof: EntryProof, anchor: Option<InclusionPath> },
     /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer.
     Revoked { policy: Entry, proof: EntryProof },
+    /// The checkpoint is of the promised round or a later one, and the bucket's limits left no room for the entry.
+    OverLimit,
 }
 
 /// What a valid [`DisputeAnswer`] proves, provided that its checkpoint's signers are primaries.
@@ -101,7 +103,12 @@ pub enum Finding {
     Saved {
         anchor_root: Option<Digest>,
     },
-    Invalid,
+    Revoked,
+    /// With the entry, the bucket would have had these totals. The ledger compares them with its limits.
+    Usage {
+        live_byte_count: u64,
+        byte_count: u64,
+    },
 }
 
 impl DisputeAnswer {
@@ -115,6 +122,10 @@ impl DisputeAnswer {
         let [first, second] = self.list_signers();
         let signers = Primaries([first, second, second]);
         let verified = self.checkpoint.clone().verify(network, &entry.bucket, &signers, verifier)?;
+        let checkpoint = verified.checkpoint();
+        if !matches!(self.defense, Defense::Saved { .. }) {
+            check_field("lowest round", proposal.round, checkpoint.round.min(proposal.round))?;
+        }
         match &self.defense {
             Defense::Saved { proof, anchor } => {
                 proof.verify(entry, &verified)?;
@@ -122,13 +133,19 @@ impl DisputeAnswer {
                 Ok(Finding::Saved { anchor_root: anchor.as_ref().map(|path| path.compute_root(leaf)).transpose()? })
             }
             Defense::Revoked { policy, proof } => {
-                let checkpoint = verified.checkpoint();
                 proof.verify(&policy.header, &verified)?;
                 // A policy is the last entry of its round, so this shows that it was in force at the checkpoint.
                 check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
-                check_field("lowest round", proposal.round, checkpoint.round.min(proposal.round))?;
                 policy.verify_blob()?;
-                check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Invalid)
+                check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
+            }
+            Defense::OverLimit => {
+                check_field("entry kind", EntryKind::Blob, entry.kind)?;
+                let add_entry = |count: u64| count.saturating_add(entry.blob_length.into());
+                Ok(Finding::Usage {
+                    live_byte_count: add_entry(checkpoint.live_byte_count),
+                    byte_count: add_entry(checkpoint.byte_count),
+                })
             }
         }
     }

@@ -50,8 +50,6 @@ pub enum Exemption {
     PeerOffline,
     /// The provider declared the loss of its disk.
     DiskLoss,
-    /// The bucket's paid term ended, which made it read-only.
-    Unpaid,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ pub(crate) struct Counters {
     pub fetches: Counter,
     pub submissions: Counter,
     pub anchors: Counter,
+    pub dispute_answers: Counter,
     pub reads: Counter,
     pub repaired_entries: Counter,
 }
@@ -72,6 +73,7 @@ impl Monitor for ProviderMonitor {
             ("link_dropped_messages", "Messages dropped at a full or closed link", counters.dropped_messages.get()),
             ("fetches", "Ranges fetched from peers", counters.fetches.get()),
             ("submissions", "Rounds submitted to the ledger", counters.submissions.get()),
+            ("dispute_answers", "Answers to receipt disputes that were submitted", counters.dispute_answers.get()),
             ("anchors", "Anchors that the ledger confirmed", counters.anchors.get()),
             ("reads", "Read, proof and subscription responses", counters.reads.get()),
             ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),

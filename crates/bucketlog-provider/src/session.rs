@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::SessionError;
-use crate::ledger::{self, FeedState, SubmissionQueue};
+use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
 use crate::node::{Node, run_blocking};
 use crate::peer::{self, PeerTable};
@@ -42,6 +42,7 @@ pub(crate) struct Session {
     pub ledger_witness: LedgerWitness,
     pub submissions: SubmissionQueue,
     pub migration_steps: mpsc::Sender<MigrationStep>,
+    pub disputes: OpenDisputes,
     pub counters: Counters,
     is_started: AtomicBool,
     cancellation: CancellationToken,
@@ -78,6 +79,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         ledger_witness: LedgerWitness::default(),
         submissions,
         migration_steps,
+        disputes: OpenDisputes::default(),
         counters: Counters::default(),
         is_started: AtomicBool::new(false),
         cancellation: CancellationToken::new(),
@@ -116,6 +118,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
+    session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
     session.is_started.store(true, Ordering::Relaxed);

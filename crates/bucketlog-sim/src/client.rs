@@ -52,8 +52,8 @@ pub struct WriteOptions {
 
 pub struct Write {
     pub entry: SignedEntry,
-    /// The signer and boot ID of each verified receipt.
-    pub receipts: BTreeSet<(ProviderId, u32)>,
+    /// The signer, incarnation and boot ID of each verified receipt.
+    pub receipts: BTreeSet<(ProviderId, u32, u32)>,
     options: WriteOptions,
     refusing_providers: BTreeSet<usize>,
 }
@@ -187,7 +187,8 @@ impl Request {
         match reply {
             AppendReply::Acknowledged(receipt) => {
                 receipt.verify(&entry.header, &topology.network, primaries, &*env.verifier).ok()?;
-                write.receipts.insert((receipt.signature.signer, receipt.signature.position.boot_id));
+                let position = receipt.signature.position;
+                write.receipts.insert((receipt.signature.signer, position.incarnation, position.boot_id));
                 if write.options.is_receipt_final {
                     self.outcome.get_or_insert(Outcome::Acknowledged);
                 }

@@ -119,7 +119,6 @@ impl LapsedReceiptEvidence {
                 Exemption::Migration => "The bucket was migrated",
                 Exemption::PeerOffline => "Another primary of the bucket was offline",
                 Exemption::DiskLoss => "The provider declared the loss of its disk",
-                Exemption::Unpaid => "The bucket's paid term ended",
             };
             format!("{event} in that period, so the provider may have had no way to save the entry or to answer.")
         }));

@@ -13,6 +13,7 @@ mod completion;
 mod handover;
 mod membership;
 mod persistence;
+mod promises;
 mod proposing;
 mod quota;
 mod recovery;
@@ -35,7 +36,7 @@ use crate::message::Offer;
 use crate::peers::Peer;
 use crate::queue::EntryQueue;
 use crate::round::Round;
-use crate::storage::{BucketInfo, JournalSequence, Role};
+use crate::storage::{BucketInfo, JournalSequence, Role, StagedId};
 use crate::{Message, Storage, StorageError};
 
 pub(crate) struct Bucket {
@@ -52,6 +53,8 @@ pub(crate) struct Bucket {
     /// The journal record that must be durable before the next statement is signed.
     ballot_sequence: JournalSequence,
     queue: EntryQueue,
+    /// The entries of this primary's latest proposal that lost its round, while any of them is queued.
+    lost_proposal: Option<StagedId>,
     leadership: Leadership,
     reservation: Option<Box<Reservation>>,
     /// Offers, by sender, that arrived before this primary could take part in their round.
@@ -108,6 +111,7 @@ impl Bucket {
         self.advance_round(context)?;
         self.handle_early_offers(context)?;
         self.advance_handover(context)?;
+        self.release_lost_proposal(context)?;
         self.answer_read_waiters(context);
         self.advance_catch_up(context)
     }

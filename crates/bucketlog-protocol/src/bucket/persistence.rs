@@ -49,6 +49,7 @@ impl Bucket {
             round: None,
             ballot_sequence: 0,
             queue: Default::default(),
+            lost_proposal: None,
             leadership: Default::default(),
             reservation: None,
             early_offers: Vec::new(),
@@ -56,6 +57,9 @@ impl Bucket {
             catch_up: None,
             handover: None,
         };
+        if let Some(staged) = pending.staged.get(pending.candidates.len()) {
+            bucket.restore_lost_proposal(context, *staged)?;
+        }
         if pending.ballot != Ballot::Open || !pending.candidates.is_empty() {
             bucket.restore_round(context, pending)?;
         }
@@ -147,6 +151,8 @@ impl Bucket {
                 });
             }
         }
+        // It follows the candidates' entries, and has no candidate of its own.
+        pending.staged.extend(self.lost_proposal);
         (pending != Pending::default()).then_some(pending)
     }
 }

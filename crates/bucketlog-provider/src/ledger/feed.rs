@@ -10,6 +10,7 @@ use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::disputes::{restore_disputes, track_disputes};
 use crate::error::SessionError;
 use crate::session::Session;
 use crate::{metadata, peer};
@@ -32,7 +33,9 @@ impl FeedState {
 }
 
 pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
-    let mut batches = session.node.ledger.follow(session.id(), metadata::load_feed_cursor(&session.store)?);
+    let cursor = metadata::load_feed_cursor(&session.store)?;
+    restore_disputes(&session, cursor).await?;
+    let mut batches = session.node.ledger.follow(session.id(), cursor);
     let mut is_connected = false;
     loop {
         let batch = timeout(LEDGER_TIMEOUT, batches.next()).await.ok().flatten();
@@ -74,6 +77,7 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
         session.shards.send_inputs(inputs, 0).await;
         session.shards.wait_until_handled().await;
     }
+    track_disputes(session, records)?;
     // The journal is ordered, so the cursor survives a crash only together with what the shards wrote before it.
     let sequence = metadata::save_feed_cursor(&session.store, last.index + 1, &providers)?;
     if !providers.is_empty() {

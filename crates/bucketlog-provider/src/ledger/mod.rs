@@ -1,6 +1,7 @@
 //! Everything that a provider exchanges with the ledger.
 
 mod anchors;
+mod disputes;
 mod feed;
 mod migrations;
 mod registration;
@@ -11,6 +12,7 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
 pub(crate) use self::anchors::post_anchors;
+pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, post_migration_steps};
 pub(crate) use self::registration::register_incarnation;

@@ -64,6 +64,10 @@ impl Checker {
         self.rolled_back_signers.insert((provider, incarnation));
     }
 
+    pub(crate) fn has_rolled_back(&self, signer: &Signer) -> bool {
+        self.rolled_back_signers.contains(signer)
+    }
+
     pub(crate) fn record_decision(&mut self, proposal: Proposal) {
         self.get_history_mut(&proposal.bucket).record_decision(proposal);
     }

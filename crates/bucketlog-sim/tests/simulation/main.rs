@@ -1,5 +1,6 @@
 //! All tests of the simulator and the model, in one binary that `mutations/run.py` builds once per mutation.
 
+mod accountability;
 mod incidents;
 mod ledger_outage;
 mod model;

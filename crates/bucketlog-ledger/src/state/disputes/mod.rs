@@ -32,6 +32,8 @@ pub enum DisputeRejection {
     QueueFull { provider: ProviderId },
     #[error("the entry is saved, but the answer has no anchor within the deadline")]
     NoTimelyAnchor,
+    #[error("the bucket's limits had room for the entry")]
+    WithinLimits,
 }
 
 impl From<DisputeRejection> for ApplyError {

@@ -6,6 +6,7 @@ use bucketlog_proof::dispute::{
     LAPSE_CREDIT, Promise,
 };
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::market::Limits;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction};
 use bucketlog_proof::{BucketId, Credits, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue};
 
@@ -96,8 +97,18 @@ impl<S: Store> Ledger<S> {
         }
         let primaries = self.get_epoch_primaries(&row.value.bucket, answer.epoch)?;
         primaries.check_majority(answer.signers.each_ref()).map_err(Rejection::from)?;
-        let Finding::Saved { anchor_root } = answer.finding else {
-            return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
+        let anchor_root = match answer.finding {
+            Finding::Saved { anchor_root } => anchor_root,
+            Finding::Usage { live_byte_count, byte_count }
+                if self
+                    .find_limits(&row)?
+                    .is_none_or(|limits| limits.check_append(live_byte_count, byte_count, 0).is_ok()) =>
+            {
+                return Err(DisputeRejection::WithinLimits.into());
+            }
+            Finding::Revoked | Finding::Usage { .. } => {
+                return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
+            }
         };
         let refund = match self.find_timely_anchor(&row, sender, anchor_root)? {
             // The disputer could have known that the receipt was honored.
@@ -185,6 +196,11 @@ impl<S: Store> Ledger<S> {
         } else {
             self.has_lost_disk_since(&row.provider, row.start_time_ms).then_some(Exemption::DiskLoss)
         })
+    }
+
+    /// Returns the lowest limits that a primary may have applied to the entry of `row`.
+    fn find_limits(&self, row: &DisputeRow) -> Result<Option<Limits>, StoreError> {
+        Ok(self.view().get_agreement(&row.value.bucket)?.map(|agreement| agreement.limits))
     }
 
     /// Returns the current epoch of `bucket` and its primaries.

@@ -1,0 +1,34 @@
+//! Keeps the entries of a proposal that lost its round on disk, so that a restart does not break their receipts.
+
+use super::Bucket;
+use super::persistence::Change;
+use crate::candidate::EntryList;
+use crate::context::Context;
+use crate::storage::StagedId;
+use crate::{Storage, StorageError};
+
+impl Bucket {
+    /// Queues the entries of the lost proposal that are still valid and not in the log.
+    pub(super) fn restore_lost_proposal(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        staged: StagedId,
+    ) -> Result<(), StorageError> {
+        self.lost_proposal = Some(staged);
+        let list = EntryList::new(context.storage.read_staged(staged)?.into());
+        for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
+            if self.is_authorized(&signed.entry.header) && self.find_in_log(context, id)?.is_none() {
+                self.queue.insert(*id, signed.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets storage discard the lost proposal once each of its entries is saved or invalid.
+    pub(super) fn release_lost_proposal(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        if self.lost_proposal.take_if(|_| !self.queue.iter().any(|(_, queued)| queued.is_promised)).is_some() {
+            self.write_change(context, Change::PENDING_ONLY)?;
+        }
+        Ok(())
+    }
+}

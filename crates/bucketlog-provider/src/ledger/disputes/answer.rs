@@ -1,0 +1,80 @@
+//! Finds the checkpoint that answers a dispute.
+
+use bucketlog_proof::dispute::{Defense, DisputeAnswer, Promise, is_revoked_by};
+use bucketlog_proof::{BucketId, EntryKind, SignedCheckpoint};
+use bucketlog_protocol::api::prove_entry;
+use bucketlog_protocol::{LogReader, StorageError};
+use bucketlog_store::Store;
+
+/// The most rounds after a receipt's that are searched for the one that made its entry invalid. A valid entry is saved
+/// within about 8.
+const MAX_SEARCHED_ROUNDS: usize = 256;
+
+pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = 2;
+
+/// Returns what the log offers in defense of `promise`, which may be nothing. Blocks.
+pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<DisputeAnswer>, StorageError> {
+    let bucket = &promise.entry.bucket;
+    let Some(state) = store.load_bucket(bucket)? else { return Ok(Vec::new()) };
+    let defenses = match store.find_entry(bucket, &promise.entry.id())? {
+        Some(sequence) => Vec::from_iter(prove_saved(store, bucket, sequence)?),
+        None => prove_invalid(store, promise, state.checkpoint.size)?,
+    };
+    let build_answer = |(checkpoint, defense)| DisputeAnswer { promise: promise.clone(), checkpoint, defense };
+    Ok(defenses.into_iter().map(build_answer).collect())
+}
+
+fn prove_saved(
+    store: &Store,
+    bucket: &BucketId,
+    sequence: u64,
+) -> Result<Option<(SignedCheckpoint, Defense)>, StorageError> {
+    let Some(stored) = store.find_earliest_checkpoint(bucket, sequence)? else { return Ok(None) };
+    let (_, proof) = prove_entry(store, bucket, sequence, stored.signed.checkpoint.size)?;
+    let anchor = store.prove_anchor(&stored)?.filter(|anchor| anchor.is_confirmed).map(|anchor| anchor.inclusion);
+    Ok(Some((stored.signed, Defense::Saved { proof, anchor })))
+}
+
+/// Only the ledger knows the limits that applied then. Without a revocation, this returns the checkpoints with the most
+/// live bytes and with the most written bytes.
+fn prove_invalid(
+    store: &Store,
+    promise: &Promise,
+    log_size: u64,
+) -> Result<Vec<(SignedCheckpoint, Defense)>, StorageError> {
+    let bucket = &promise.entry.bucket;
+    let mut sequence = find_round_start(store, bucket, promise.proposal.round, log_size)?;
+    let mut checkpoints = Vec::new();
+    while checkpoints.len() < MAX_SEARCHED_ROUNDS
+        && let Some(stored) = store.find_earliest_checkpoint(bucket, sequence)?
+        && let size = stored.signed.checkpoint.size
+        && size > sequence
+    {
+        let (header, proof) = prove_entry(store, bucket, size - 1, size)?;
+        if header.kind == EntryKind::Policy {
+            let policy = store.read_entries(bucket, size - 1..size, 0)?.swap_remove(0).entry;
+            if is_revoked_by(&promise.entry, &policy) {
+                return Ok(vec![(stored.signed, Defense::Revoked { policy, proof })]);
+            }
+        }
+        checkpoints.push(stored.signed);
+        sequence = size;
+    }
+    let fullest = checkpoints.iter().max_by_key(|signed| signed.checkpoint.live_byte_count);
+    let mut candidates: Vec<_> = fullest.into_iter().chain(checkpoints.last()).collect();
+    candidates.dedup();
+    Ok(candidates.into_iter().map(|signed| (signed.clone(), Defense::OverLimit)).collect())
+}
+
+/// Returns the first sequence number whose earliest stored checkpoint is of `round` or a later one, or `log_size`.
+fn find_round_start(store: &Store, bucket: &BucketId, round: u64, log_size: u64) -> Result<u64, StorageError> {
+    let (mut low, mut high) = (0, log_size);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        match store.find_earliest_checkpoint(bucket, middle)? {
+            Some(stored) if stored.signed.checkpoint.round < round => low = middle + 1,
+            _ => high = middle,
+        }
+    }
+    Ok(low)
+}
