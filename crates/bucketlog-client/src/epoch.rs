@@ -138,7 +138,7 @@ impl Shared {
         bucket: BucketId,
         epoch: u32,
     ) -> Result<Option<(BucketRecord, RecordProof)>, Error> {
-        let Some(proof) = self.ledger.prove_bucket(bucket).await? else { return Ok(None) };
+        let Some(proof) = self.ledger.prove_epoch(bucket, epoch).await? else { return Ok(None) };
         let record = self.verify_bucket_record(bucket, &proof)?;
         check_field("epoch", epoch, record.epoch).map_err(Error::from_ledger_proof)?;
         Ok(Some((record, proof)))
