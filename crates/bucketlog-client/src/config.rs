@@ -15,6 +15,8 @@ pub struct ClientConfig {
     pub append_timeout: Duration,
     /// The same for one read request or ledger call.
     pub read_timeout: Duration,
+    /// The time without progress after which a client stops waiting for a migration, which itself continues.
+    pub migration_timeout: Duration,
     /// The shortest wait for a primary before the next one is tried. The wait grows with measured latency.
     pub min_failover_timeout: Duration,
     /// The most appends in flight.
@@ -37,6 +39,7 @@ impl Default for ClientConfig {
         Self {
             append_timeout: Duration::from_secs(15),
             read_timeout: Duration::from_secs(10),
+            migration_timeout: Duration::from_secs(60),
             min_failover_timeout: Duration::from_millis(180),
             max_pending_appends: 65_536,
             max_pending_bytes: 128 << 20,
@@ -52,6 +55,7 @@ impl ClientConfig {
     pub(crate) fn validate(&self) -> Result<(), Error> {
         check_range("append_timeout", self.append_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("read_timeout", self.read_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
+        check_range("migration_timeout", self.migration_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("min_failover_timeout", self.min_failover_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("max_pending_appends", self.max_pending_appends, 1, 1 << 24)?;
         check_range("max_pending_bytes", self.max_pending_bytes, MAX_BLOB_BYTES, u32::MAX as usize)?;

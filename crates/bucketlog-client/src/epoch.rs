@@ -154,7 +154,7 @@ impl Shared {
     }
 
     /// Returns false if `epoch` has never been active. A stored bucket's record is durable before it is used.
-    async fn learn_epoch(self: &Arc<Self>, state: &Arc<BucketState>, epoch: u32) -> Result<bool, Error> {
+    pub async fn learn_epoch(self: &Arc<Self>, state: &Arc<BucketState>, epoch: u32) -> Result<bool, Error> {
         if state.get_primaries(epoch).is_ok() {
             return Ok(true);
         }

@@ -44,6 +44,9 @@ pub enum Error {
     /// The reachable primaries end before entries that this client has seen saved.
     #[error("entries {first_sequence} to {} are saved, but no reachable primary has them", size - 1)]
     MissingEntries { first_sequence: u64, size: u64 },
+    /// The ledger aborted a migration. The bucket continues on its previous primaries.
+    #[error("the migration to epoch {epoch} was aborted: {reason}")]
+    MigrationAborted { epoch: u32, reason: String },
     /// An archive file cannot be read or written.
     #[error("cannot access {reason}")]
     File { reason: String },
@@ -62,7 +65,9 @@ impl Error {
     /// Returns the class of the error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unavailable { .. } | Self::MissingEntries { .. } => ErrorKind::Unavailable,
+            Self::Unavailable { .. } | Self::MissingEntries { .. } | Self::MigrationAborted { .. } => {
+                ErrorKind::Unavailable
+            }
             Self::Verification { .. } | Self::Fork { .. } => ErrorKind::Verification,
             _ => ErrorKind::Other,
         }

@@ -90,6 +90,13 @@ pub enum Command {
         /// The file to check; `-` is stdin
         file: PathBuf,
     },
+    /// Move the bucket to other providers while writes continue, and save the continuity proof
+    Migrate(MigrateOptions),
+    /// Write the proof that a migration continued the bucket's history exactly to stdout
+    Continuity {
+        /// The epoch that the migration started [default: the active one]
+        epoch: Option<u32>,
+    },
     /// Write the whole bucket, as ciphertext with its proof, to one archive; resumes when repeated
     Export {
         /// The archive to create, or an earlier archive of this bucket to replace
@@ -133,6 +140,23 @@ pub enum Command {
         /// The invitation; `-` is stdin
         invitation: String,
     },
+}
+
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("destination").required(true))]
+pub struct MigrateOptions {
+    /// The three new primaries, which may include current ones
+    #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, group = "destination")]
+    pub to: Option<Primaries>,
+    /// Abort the migration that is in progress
+    #[arg(long, group = "destination", conflicts_with_all = ["no_wait", "proof"])]
+    pub cancel: bool,
+    /// Return once the ledger has the request; the providers continue by themselves
+    #[arg(long, conflicts_with = "proof")]
+    pub no_wait: bool,
+    /// Write the continuity proof to this file [default: a file in the profile]
+    #[arg(long, value_name = "FILE")]
+    pub proof: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]

@@ -106,7 +106,7 @@ impl Context {
     fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
         let mut config = ClientConfig::default();
         if let Some(timeout) = self.timeout {
-            (config.append_timeout, config.read_timeout) = (timeout, timeout);
+            (config.append_timeout, config.read_timeout, config.migration_timeout) = (timeout, timeout, timeout);
         }
         Ok(Client::new(genesis, config, store)?)
     }

@@ -43,6 +43,11 @@ impl Bucket {
         self.verify_response(response, query, &known).await
     }
 
+    /// Returns the verified checkpoint of `provider`, which need not be a primary, without recording it.
+    pub(crate) async fn fetch_checkpoint(&self, provider: Arc<Provider>) -> Result<Checkpoint, Failure> {
+        Ok(self.fetch_answer(provider, Query::default()).await?.head.checkpoint)
+    }
+
     /// Lists the checkpoints that the next answer must extend, highest first.
     pub(super) fn list_known_checkpoints(&self) -> Vec<Checkpoint> {
         self.state.known.lock().list_checkpoints().take(MAX_KNOWN_SIZES).copied().collect()

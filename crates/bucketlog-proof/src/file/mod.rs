@@ -1,6 +1,7 @@
 //! Self-contained JSON files that anyone can verify offline with the genesis file. See `docs/formats.md`.
 
 pub mod archive;
+mod continuity;
 mod evidence;
 mod proof;
 mod receipt;
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::continuity::{ContinuityFile, ContinuitySummary, EpochCheckpoint};
 pub use self::evidence::{EquivocationEvidence, Evidence, EvidenceFile, EvidenceSummary, LapsedReceiptEvidence};
 pub use self::proof::{AnchorProof, AnchorSummary, ProofFile, ProofSummary};
 pub use self::receipt::{ReceiptFile, ReceiptSummary};
@@ -26,6 +28,8 @@ pub enum FileFormat {
     Proof,
     #[serde(rename = "bucketlog/receipt-file/1")]
     Receipt,
+    #[serde(rename = "bucketlog/continuity-file/1")]
+    Continuity,
     #[serde(rename = "bucketlog/evidence-file/1")]
     Evidence,
 }
@@ -36,6 +40,7 @@ pub enum FileFormat {
 pub enum FileSummary {
     Proof(ProofSummary),
     Receipt(ReceiptSummary),
+    Continuity(ContinuitySummary),
     Evidence(EvidenceSummary),
 }
 
@@ -44,6 +49,7 @@ impl fmt::Display for FileSummary {
         match self {
             Self::Proof(summary) => summary.fmt(formatter),
             Self::Receipt(summary) => summary.fmt(formatter),
+            Self::Continuity(summary) => summary.fmt(formatter),
             Self::Evidence(summary) => summary.fmt(formatter),
         }
     }
@@ -64,6 +70,7 @@ pub fn verify_file(bytes: &[u8], genesis: &Genesis) -> Result<FileSummary, Verif
     match serde_json::from_str::<Preamble>(text).map_err(to_malformed)?.format {
         FileFormat::Proof => parse_canonical::<ProofFile>(text)?.verify(genesis).map(FileSummary::Proof),
         FileFormat::Receipt => parse_canonical::<ReceiptFile>(text)?.verify(genesis).map(FileSummary::Receipt),
+        FileFormat::Continuity => parse_canonical::<ContinuityFile>(text)?.verify(genesis).map(FileSummary::Continuity),
         FileFormat::Evidence => parse_canonical::<EvidenceFile>(text)?.verify(genesis).map(FileSummary::Evidence),
     }
 }

@@ -73,6 +73,9 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
         }
         _ => {
             let Session { bucket, access, .. } = context.open_session().await?;
+            if provider.is_some_and(|provider| !bucket.record().primaries.0.contains(&provider)) {
+                bucket.refresh_record().await?;
+            }
             let bucket = provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?;
             (bucket.read(sequence).await?, access)
         }

@@ -8,6 +8,7 @@ mod entries;
 mod evidence;
 pub mod files;
 mod init;
+mod migrate;
 mod node;
 mod providers;
 
@@ -44,6 +45,8 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Head => block_on(entries::print_head(context)),
         Command::Prove { sequence } => block_on(evidence::prove_entry(context, sequence)),
         Command::Verify { file } => evidence::verify_file(context, &file),
+        Command::Migrate(options) => block_on(migrate::migrate_bucket(context, options)),
+        Command::Continuity { epoch } => block_on(migrate::prove_continuity(context, epoch)),
         Command::Export { file, allow_missing } => {
             block_on_threads(archive::export_bucket(context, &file, allow_missing))
         }

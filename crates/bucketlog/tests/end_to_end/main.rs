@@ -9,3 +9,5 @@ mod faults;
 mod harness;
 mod local_cluster;
 mod malformed;
+mod migration;
+mod migration_sdk;

@@ -1,0 +1,253 @@
+//! Moving a bucket to other primaries. The providers do the work, so the owner may go offline after its request.
+
+use std::time::Duration;
+
+use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
+use bucketlog_proof::migration::{
+    AbortReason, MAX_MIGRATIONS_PER_TRANSACTION, MigrationOperation, MigrationRecord, MigrationRequest,
+};
+use bucketlog_proof::{BucketRecord, Operation, Primaries, ProviderId, Record, SigningKey, Transaction};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::ledger::{BucketEntry, Outcome};
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::failure::Failure;
+use crate::{Bucket, Client, CopyProgress, Error, ErrorKind};
+
+/// The most buckets of a batch whose ledger entries are read at a time.
+const MAX_CONCURRENT_BUCKETS: usize = 128;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval doubles up to this. From then on, each poll also asks the new primaries for their progress.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(400);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a migration is requested again because its cutover timed out.
+const MAX_RETRY_COUNT: usize = 2;
+
+/// A bucket whose requested primaries have become active.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Migrated {
+    /// The record of the epoch on the requested primaries.
+    pub record: BucketRecord,
+    /// The verified proof that this epoch continues the previous one. It is `None` for epoch 0.
+    pub continuity: Option<ContinuityFile>,
+}
+
+impl Client {
+    /// Asks for each bucket to move to its primaries, with one transaction of `sender` per 1,024, and returns each
+    /// one's new epoch in order. Each handle must have its owner's key.
+    ///
+    /// It is idempotent: a bucket that has those primaries, or is moving to them, returns that epoch.
+    pub async fn request_migrations(
+        &self,
+        sender: &SigningKey,
+        moves: &[(Bucket, Primaries)],
+    ) -> Vec<Result<u32, Error>> {
+        let mut results = Vec::with_capacity(moves.len());
+        for chunk in moves.chunks(MAX_MIGRATIONS_PER_TRANSACTION) {
+            let plan_move = |index: usize| chunk[index].0.plan_migration(chunk[index].1);
+            let plans: Vec<_> =
+                stream::iter(0..chunk.len()).map(plan_move).buffered(MAX_CONCURRENT_BUCKETS).collect().await;
+            let requests = plans.iter().flatten().filter_map(|(_, request)| request.clone()).collect();
+            let mut outcomes = self.submit_migration_requests(sender, requests).await.into_iter();
+            results.extend(plans.into_iter().map(|plan| match plan? {
+                (epoch, None) => Ok(epoch),
+                (epoch, Some(_)) => outcomes.next().expect("each request has an outcome").map(|()| epoch),
+            }));
+        }
+        results
+    }
+
+    /// Does what [`Bucket::migrate`] does for any number of buckets, with the requests of
+    /// [`Self::request_migrations`], and returns each one's result in order.
+    pub async fn migrate_buckets(
+        &self,
+        sender: &SigningKey,
+        moves: &[(Bucket, Primaries)],
+    ) -> Vec<Result<Migrated, Error>> {
+        let epochs = self.request_migrations(sender, moves).await;
+        let finish_move = |(index, epoch): (usize, Result<u32, Error>)| async move {
+            let (bucket, primaries) = &moves[index];
+            bucket.finish_migration(epoch?, *primaries, |_| ()).await
+        };
+        stream::iter(epochs).enumerate().map(finish_move).buffered(MAX_CONCURRENT_BUCKETS).collect().await
+    }
+
+    async fn submit_migration_requests(
+        &self,
+        sender: &SigningKey,
+        requests: Vec<MigrationRequest>,
+    ) -> Vec<Result<(), Error>> {
+        let request_count = requests.len();
+        if request_count == 0 {
+            return Vec::new();
+        }
+        let operation = Operation::Migration(MigrationOperation::Request(requests));
+        let error = match self.ledger().submit(&Transaction::sign(operation, sender, self.network_id())).await {
+            Ok(Outcome::Buckets(results)) if results.len() == request_count => {
+                return results.into_iter().map(|result| result.map(drop).map_err(Error::LedgerRejected)).collect();
+            }
+            Ok(_) => Error::Verification { reason: "the ledger's outcome does not match the request".into() },
+            Err(error) => error.into(),
+        };
+        vec![Err(error); request_count]
+    }
+}
+
+impl Bucket {
+    /// Moves the bucket to `primaries`, and returns once their epoch is active and verified. Only the owner may.
+    ///
+    /// Appends and reads continue meanwhile. The migration also continues if this call is dropped or ends with
+    /// [`Error::Unavailable`], as it does after `migration_timeout` without progress; call it again to keep waiting.
+    pub async fn migrate(
+        &self,
+        primaries: Primaries,
+        report_progress: impl FnMut(CopyProgress),
+    ) -> Result<Migrated, Error> {
+        self.finish_migration(self.request_migration(primaries).await?, primaries, report_progress).await
+    }
+
+    /// Starts a migration to `primaries` without waiting for it, and returns its epoch.
+    pub async fn request_migration(&self, primaries: Primaries) -> Result<u32, Error> {
+        self.client.request_migrations(&self.key, &[(self.clone(), primaries)]).await.swap_remove(0)
+    }
+
+    /// Aborts the open migration, and returns its epoch. Returns `None` if there is none.
+    pub async fn cancel_migration(&self) -> Result<Option<u32>, Error> {
+        let Some(target) = self.fetch_owned_entry().await?.migration.target else { return Ok(None) };
+        let request = MigrationRequest::sign(&self.key, self.client.network_id(), self.id(), target.epoch, None);
+        self.client.submit_migration_requests(&self.key, vec![request]).await.swap_remove(0)?;
+        Ok(Some(target.epoch))
+    }
+
+    /// Returns a verified, self-contained proof that `epoch` started exactly where the epoch before it ended.
+    pub async fn prove_continuity(&self, epoch: u32) -> Result<ContinuityFile, Error> {
+        if epoch == 0 {
+            return Err(Error::InvalidInput("epoch 0 is a bucket's first, so no migration led to it".to_owned()));
+        }
+        let target_proof = self.get_record_proof(epoch).await?;
+        let activation = self.client.ledger().prove_record(target_proof.index + 1).await?.map(|proof| proof.record);
+        let Some(Record::Migration(MigrationRecord::Activated { seal, first_checkpoint, .. })) = activation else {
+            return Err(Error::Verification { reason: format!("the ledger has no activation of epoch {epoch}") });
+        };
+        let seal =
+            EpochCheckpoint { bucket_record: self.get_record_proof(seal.checkpoint.epoch).await?, checkpoint: *seal };
+        let first = EpochCheckpoint { bucket_record: target_proof, checkpoint: *first_checkpoint };
+        let file = ContinuityFile::new(*self.client.network_id(), seal, first);
+        file.verify(self.client.genesis()).map_err(Error::from_ledger_proof)?;
+        Ok(file)
+    }
+
+    async fn fetch_owned_entry(&self) -> Result<BucketEntry, Error> {
+        if self.key.public_key() != self.record().owner {
+            return Err(Error::InvalidInput(format!("only the owner of bucket {} can migrate it", self.id())));
+        }
+        self.shared().fetch_bucket_entry(&self.state).await
+    }
+
+    /// Returns the epoch in which the bucket has `primaries`, and the request that opens it unless it exists.
+    async fn plan_migration(&self, primaries: Primaries) -> Result<(u32, Option<MigrationRequest>), Error> {
+        let BucketEntry { record, migration, .. } = self.fetch_owned_entry().await?;
+        let latest = migration.target.unwrap_or(record);
+        if latest.primaries.0.iter().all(|provider| primaries.0.contains(provider)) {
+            return Ok((latest.epoch, None));
+        }
+        let epoch = migration.latest_epoch.saturating_add(1);
+        Ok((
+            epoch,
+            Some(MigrationRequest::sign(&self.key, self.client.network_id(), self.id(), epoch, Some(primaries))),
+        ))
+    }
+
+    async fn finish_migration(
+        &self,
+        mut epoch: u32,
+        primaries: Primaries,
+        mut report_progress: impl FnMut(CopyProgress),
+    ) -> Result<Migrated, Error> {
+        for retry_count in 0.. {
+            let entry = self.wait_for_epoch(epoch, &mut report_progress).await?;
+            if entry.record.epoch >= epoch && self.shared().learn_epoch(&self.state, epoch).await? {
+                break;
+            }
+            let reason = entry.migration.last_abort.filter(|(aborted, _)| *aborted == epoch).map(|(_, reason)| reason);
+            if reason != Some(AbortReason::SealTimeout) || retry_count == MAX_RETRY_COUNT {
+                let reason = reason.map_or("a later request replaced it".to_owned(), |reason| reason.to_string());
+                return Err(Error::MigrationAborted { epoch, reason });
+            }
+            // The ledger has opened another epoch on the old primaries.
+            self.wait_for_epoch(entry.migration.latest_epoch, &mut |_| ()).await?;
+            epoch = self.request_migration(primaries).await?;
+        }
+        if epoch == 0 {
+            return Ok(Migrated { record: self.record(), continuity: None });
+        }
+        let continuity = self.prove_continuity(epoch).await?;
+        let record = self.shared().verify_bucket_record(self.id(), &continuity.first.bucket_record)?;
+        // A new primary proves that its log extends the first checkpoint and all that this handle saw before.
+        self.record_checkpoint(continuity.first.checkpoint.checkpoint, Vec::new()).await?;
+        Self { pinned_provider: None, ..self.clone() }.read_any_head().await?;
+        Ok(Migrated { record, continuity: Some(continuity) })
+    }
+
+    /// Returns the ledger's entry once the migration to `epoch` is no longer open.
+    async fn wait_for_epoch(
+        &self,
+        epoch: u32,
+        report_progress: &mut impl FnMut(CopyProgress),
+    ) -> Result<BucketEntry, Error> {
+        let stall_timeout = self.shared().config.migration_timeout;
+        let (mut deadline, mut interval) = (Instant::now() + stall_timeout, MIN_POLL_INTERVAL);
+        // Entries that are written during the wait do not count as progress, or a stalled migration would never end it.
+        let (mut total, mut highest_sizes) = (None, [0; 3]);
+        loop {
+            let state = match self.shared().fetch_bucket_entry(&self.state).await {
+                Ok(entry) => match entry.migration.target.filter(|target| target.epoch == epoch) {
+                    None => return Ok(entry),
+                    Some(_) if interval < MAX_POLL_INTERVAL => String::new(),
+                    Some(target) => {
+                        if total.is_none() {
+                            total = self.read_any_head().await.ok().map(|head| head.checkpoint);
+                        }
+                        let (total_size, total_byte_count) =
+                            total.map_or((0, 0), |total| (total.size, total.byte_count));
+                        let copies =
+                            join_all(target.primaries.0.map(|provider| self.fetch_copied_counts(provider))).await;
+                        for ((size, _), highest_size) in
+                            copies.iter().map(|copy| copy.unwrap_or_default()).zip(&mut highest_sizes)
+                        {
+                            if size.min(total_size) > *highest_size {
+                                (*highest_size, deadline) = (size.min(total_size), Instant::now() + stall_timeout);
+                            }
+                        }
+                        let (size, byte_count) = copies.into_iter().flatten().min().unwrap_or_default();
+                        let (size, byte_count) = (size.min(total_size), byte_count.min(total_byte_count));
+                        report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
+                        format!(" (its primaries have {highest_sizes:?} of {total_size} entries)")
+                    }
+                },
+                Err(error) if error.kind() == ErrorKind::Unavailable => format!(" ({error})"),
+                Err(error) => return Err(error),
+            };
+            if Instant::now() >= deadline {
+                let reason = format!(
+                    "the migration to epoch {epoch} is still open, but made no progress for {stall_timeout:?}{state}"
+                );
+                return Err(Error::Unavailable { reason });
+            }
+            sleep(interval).await;
+            interval = MAX_POLL_INTERVAL.min(2 * interval);
+        }
+    }
+
+    /// Returns the numbers of entries and bytes that `provider` claims to hold, or `None` if it does not say.
+    async fn fetch_copied_counts(&self, provider: ProviderId) -> Option<(u64, u64)> {
+        let provider = self.shared().directory.get_provider(&provider);
+        match timeout(PROGRESS_TIMEOUT, self.fetch_checkpoint(provider)).await.ok()? {
+            Ok(checkpoint) => Some((checkpoint.size, checkpoint.byte_count)),
+            Err(Failure::Refused(Refusal::Copying { size, byte_count })) => Some((size, byte_count)),
+            Err(_) => None,
+        }
+    }
+}

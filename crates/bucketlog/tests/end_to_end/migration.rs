@@ -1,0 +1,93 @@
+//! `migrate` and `continuity`, and devices that still use the old primaries.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Owner, TestCluster, User, wait_until};
+
+/// Returns the IDs of the providers that are not in `primaries`.
+pub fn list_other_providers(user: &User, primaries: &[String; 3]) -> Vec<String> {
+    let providers = user.get_json(&["providers"]);
+    let ids = providers["providers"].as_array().unwrap().iter().map(|provider| provider["id"].as_str().unwrap());
+    ids.map(String::from).filter(|id| !primaries.contains(id)).collect()
+}
+
+#[test]
+fn history_proofs_and_receipts_survive_a_migration_and_a_move_back() {
+    let cluster = TestCluster::start();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let others = list_other_providers(&user, &primaries);
+    user.assert_failure(&["continuity"], b"", 1, "has never migrated");
+    user.get_stdout(&["append", "-", "--receipt", "receipt.json"], b"first");
+    fs::write(user.get_path("proof.json"), user.get_stdout(&["prove", "0"], b"")).unwrap();
+    let before = user.get_json(&["head"]);
+
+    let moved = user.get_json(&["migrate", "--to", &others.join(","), "--proof", "moved.json"]);
+    assert_eq!(
+        (&moved["size"], &moved["root"], &moved["providers"]),
+        (&before["size"], &before["root"], &json!(others))
+    );
+    assert_eq!(user.get_json(&["migrate", "--to", &others.join(",")])["epoch"], moved["epoch"]);
+    assert_eq!(user.append_blob(b"second"), 1);
+    let overlapping = [&*primaries[0], &primaries[1], &others[0]].join(",");
+    let returned = user.get_json(&["migrate", "--to", &overlapping]);
+    assert_eq!((&returned["previous_epoch"], &returned["size"]), (&moved["epoch"], &2.into()));
+    assert_eq!(user.append_blob(b"third"), 2);
+    assert_eq!(user.get_stdout(&["read", "1", "--provider", &primaries[0]], b""), b"second");
+    user.assert_failure(&["read", "1", "--provider", &others[1]], b"", 1, "is not a primary");
+    fs::write(user.get_path("later.json"), user.get_stdout(&["prove", "0"], b"")).unwrap();
+    let continuity = user.get_stdout(&["continuity", &moved["epoch"].to_string()], b"");
+    user.get_json(&["export", "archive"]);
+
+    cluster.kill_all();
+    for file in
+        ["receipt.json", "proof.json", "moved.json", "later.json", "archive", returned["proof"].as_str().unwrap()]
+    {
+        assert_eq!(user.get_json(&["verify", file])["valid"], true);
+    }
+    user.get_stdout(&["verify", "-"], &continuity);
+    let mut forged: Value = serde_json::from_slice(&continuity).unwrap();
+    let later: Value = serde_json::from_slice(&fs::read(returned["proof"].as_str().unwrap()).unwrap()).unwrap();
+    forged["first"] = later["first"].clone();
+    user.assert_failure(&["verify", "-"], forged.to_string().as_bytes(), 3, "size of the first checkpoint mismatch");
+}
+
+#[test]
+fn devices_with_the_old_set_follow_whether_it_is_up_paused_or_gone() {
+    let cluster = TestCluster::start();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let others = list_other_providers(&user, &primaries);
+    user.append_blob(b"before");
+    let devices = [(); 10].map(|()| cluster.recover_user(&phrase));
+    devices.iter().for_each(|device| _ = device.read_blob(0));
+    // The owner goes offline at once, and the providers finish by themselves.
+    let epoch = user.get_json(&["migrate", "--to", &others.join(","), "--no-wait"])["epoch"].clone();
+    wait_until("the epoch is active", || (devices[9].get_json(&["head"])["epoch"] == epoch).then_some(()));
+    let mut size = devices[9].append_blob(b"after") + 1;
+
+    let faults: [fn(&TestCluster, &str); 3] = [|_, _| (), TestCluster::pause_node, TestCluster::kill_node];
+    for (apply_fault, [writer, reader, observer]) in faults.into_iter().zip(devices.as_chunks().0) {
+        primaries.iter().for_each(|provider| apply_fault(&cluster, provider));
+        assert_eq!(writer.append_blob(b"stale writer"), size);
+        assert_eq!(reader.read_blob(size), b"stale writer");
+        size += 1;
+        let head = observer.get_json(&["head"]);
+        assert_eq!((&head["size"], &head["providers"]), (&size.into(), &json!(others)));
+    }
+}
+
+#[test]
+fn migration_to_dead_providers_can_be_cancelled_while_writes_continue() {
+    let cluster = TestCluster::start();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let others = list_other_providers(&user, &primaries);
+    user.append_blob(b"before");
+    others.iter().for_each(|provider| cluster.pause_node(provider));
+    user.get_json(&["migrate", "--to", &others.join(","), "--no-wait"]);
+    user.assert_failure(&["migrate", "--to", &others.join(","), "--timeout", "3s"], b"", 4, "made no progress");
+    assert_eq!(user.append_blob(b"during"), 1);
+    assert_eq!(user.get_json(&["migrate", "--cancel"])["cancelled_epoch"], 1);
+    assert_eq!(user.get_json(&["migrate", "--cancel"])["cancelled_epoch"], Value::Null);
+    assert_eq!((user.append_blob(b"after"), &user.get_json(&["head"])["providers"]), (2, &json!(primaries)));
+}
