@@ -69,7 +69,9 @@ impl Failure {
     fn get_grace_period(&self) -> Option<Duration> {
         match self {
             Self::Refused(Refusal::UnknownBucket) => Some(UNKNOWN_BUCKET_GRACE_PERIOD),
-            Self::Refused(Refusal::Unauthorized | Refusal::Invalid(_)) | Self::Invalid(_) => Some(REFUSAL_GRACE_PERIOD),
+            Self::Refused(Refusal::Unauthorized | Refusal::Invalid(_) | Refusal::Limit(_)) | Self::Invalid(_) => {
+                Some(REFUSAL_GRACE_PERIOD)
+            }
             _ => None,
         }
     }
@@ -96,8 +98,8 @@ impl FailureLog {
         let Some(grace_period) = failure.get_grace_period() else { return Ok(()) };
         let agreeing_count = self.entries.iter().filter(|entry| entry.failure.is_same_kind(&failure)).count();
         // Every primary may lag the ledger, but at least one honest primary holds the latest policy.
-        let is_unanimous =
-            agreeing_count == candidate_count && !matches!(failure, Failure::Refused(Refusal::UnknownBucket));
+        let is_unanimous = agreeing_count == candidate_count
+            && !matches!(failure, Failure::Refused(Refusal::UnknownBucket | Refusal::Limit(_)));
         if !is_unanimous && !self.has_majority_repeated(&failure, candidate_count, grace_period) {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! A shard's inputs and outputs.
 
+use bucketlog_proof::market::AgreementRecord;
 use bucketlog_proof::{
     BucketId, BucketRecord, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue, SignedEntry,
     Submission,
@@ -48,6 +49,8 @@ pub enum Input {
     Bucket(BucketRecord),
     /// A migration record from the ledger's feed. A repeated record has no effect.
     Migration(MigrationRecord),
+    /// A bucket's paid limits, from the ledger's feed. The latest record applies.
+    Agreement(AgreementRecord),
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
     /// Names a bucket that, at startup, has pending state or needs recovery.

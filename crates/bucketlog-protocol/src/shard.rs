@@ -172,6 +172,9 @@ impl<S: Storage> Shard<S> {
             // A later epoch starts with its migration record.
             Input::Bucket(_) => {}
             Input::Migration(record) => self.handle_migration_record(record)?,
+            Input::Agreement(record) => {
+                table.visit(context, record.bucket, |bucket, context| bucket.set_limits(context, record.limits))?;
+            }
             Input::Decision(value) => {
                 table.visit(context, value.bucket, |bucket, context| bucket.handle_decision(context, value))?;
             }

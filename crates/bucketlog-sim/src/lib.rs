@@ -7,6 +7,7 @@ pub mod adversary;
 pub mod checker;
 pub mod client;
 mod cluster;
+mod deletion;
 pub mod disk;
 pub mod environment;
 mod faults;
@@ -23,5 +24,6 @@ pub mod topology;
 pub mod transcript;
 
 pub use cluster::Cluster;
+pub use deletion::FIRST_DELETION_SEED;
 pub use progress::PROGRESS_TIMEOUT_US;
 pub use scenario::{Summary, run_seed};

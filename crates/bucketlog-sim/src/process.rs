@@ -35,7 +35,7 @@ pub struct Process {
     incarnation: u32,
     max_queued_entries: usize,
     disk: SharedDisk,
-    inputs: Vec<Input>,
+    pub(crate) inputs: Vec<Input>,
     connected_nodes: BTreeSet<Node>,
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
@@ -126,6 +126,7 @@ impl Process {
             }
             match item.record {
                 Record::Bucket(record) => self.inputs.push(Input::Bucket(record)),
+                Record::Agreement(record) => self.inputs.push(Input::Agreement(record)),
                 Record::Decision(value) => self.inputs.push(Input::Decision(value)),
                 // What the earlier records write precedes a provider record in the journal.
                 Record::Provider(_) if !self.inputs.is_empty() => {
@@ -142,7 +143,6 @@ impl Process {
                     self.unsynced_record = Some((sequence, record));
                     return;
                 }
-                Record::Agreement(_) => {}
                 record => unreachable!("a feed does not contain {record:?}"),
             }
         }

@@ -9,6 +9,7 @@ use bucketlog_protocol::ShardConfig;
 use crate::adversary::Adversary;
 use crate::client::{Outcome, WriteOptions};
 use crate::cluster::Cluster;
+use crate::deletion::FIRST_DELETION_SEED;
 use crate::environment::Event;
 use crate::faults::{Fault, FaultInjector};
 use crate::random::Random;
@@ -50,7 +51,7 @@ impl std::ops::AddAssign for Summary {
 pub fn run_seed(seed: u64, is_tracing: bool) -> Summary {
     let mut cluster = start_cluster(Random::from_seed(seed), is_tracing);
     let mut injector = FaultInjector::default();
-    let fault_count = run_faults(&mut cluster, &mut injector);
+    let fault_count = run_faults(&mut cluster, &mut injector, seed >= FIRST_DELETION_SEED);
     check_recovery(&mut cluster, &mut injector);
 
     let count_outcomes = |is_counted: fn(Outcome) -> bool| {
@@ -98,7 +99,7 @@ fn start_cluster(mut random: Random, is_tracing: bool) -> Cluster {
 }
 
 /// Interleaves requests with a random subset of the faults. Returns the number of faults.
-fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector) -> u64 {
+fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector, has_deletions: bool) -> u64 {
     let random = &mut cluster.env.random;
     let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| random.draw_bool(0.4)).collect();
     if faults.contains(&Fault::LoseDisk) {
@@ -108,6 +109,9 @@ fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector) -> u64 {
     let max_gap_us = random.draw_value(&[50_000, 500_000, 2_000_000]);
     let mut fault_count = 0;
     for _ in 0..random.draw_value(&[20, 60, 120]) {
+        if has_deletions && cluster.env.random.draw_bool(0.25) {
+            cluster.start_random_deletion();
+        }
         if !cluster.env.random.draw_bool(fault_probability) {
             start_request(cluster);
         } else if cluster.env.random.draw_bool(0.5) {

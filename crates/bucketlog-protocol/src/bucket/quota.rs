@@ -8,6 +8,7 @@ use bucketlog_proof::market::{LimitError, Limits};
 use bucketlog_proof::{Deletion, Entry, EntryHeader, EntryKind, SignedEntry};
 
 use super::Bucket;
+use super::persistence::Change;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::{Storage, StorageError};
@@ -42,6 +43,13 @@ impl Allowance {
 }
 
 impl Bucket {
+    pub fn set_limits(&mut self, context: &mut Context<impl Storage>, limits: Limits) -> Result<(), StorageError> {
+        if self.info.limits.replace(limits) != Some(limits) {
+            self.write_change(context, Change::INFO_AND_PENDING)?;
+        }
+        Ok(())
+    }
+
     /// Returns the allowance for entries that arrive at `time_ms`.
     pub(super) fn get_allowance(&self, time_ms: u64) -> Allowance {
         let (live_bytes, written_bytes) = (self.checkpoint.live_byte_count, self.checkpoint.byte_count);

@@ -45,6 +45,9 @@ impl ReadCall {
         self.run_read(access, move |session| {
             let FetchResponse { checkpoint, range } = read_range(&session.store, &bucket, first_sequence, max_count)?;
             let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+            if range.is_none() && max_count > 0 && first_sequence < size {
+                return Err(Refusal::CatchingUp.into());
+            }
             let prove_prefix = |&known_size: &u64| match known_size {
                 1.. if known_size <= size => {
                     prove_consistency(known_size, size, |node| session.store.get_node(&bucket, node))

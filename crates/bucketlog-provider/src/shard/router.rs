@@ -138,6 +138,7 @@ fn get_bucket(input: &Input) -> Option<BucketId> {
         Input::Settle { bucket, .. } | Input::Fetched { bucket, .. } | Input::Resume(bucket) => Some(*bucket),
         Input::Bucket(record) => Some(record.bucket),
         Input::Migration(record) => Some(record.bucket()),
+        Input::Agreement(record) => Some(record.bucket),
         Input::Decision(value) => Some(value.bucket),
         Input::PeerLink { .. } | Input::LedgerLink { .. } | Input::Provider(_) => None,
     }
