@@ -47,7 +47,7 @@ pub(super) struct Link {
 pub(super) enum BodyKind {
     /// Compressed chunks.
     Pack,
-    /// A leading piece of a compressed record that exceeds one entry.
+    /// A leading piece of a compressed record that exceeds one entry, or a reserve.
     Part,
     /// The last piece of a compressed record.
     Record { parts: Vec<u64> },

@@ -13,6 +13,7 @@ use super::download::Pack;
 use super::envelope::{BodyKind, open_header};
 use super::error::{FileError, Result, retry_after_collection};
 use super::record::Operation;
+use super::reserve::is_quota_exceeded;
 use super::upload::{PackBuilder, group_chunks};
 use super::vault::Shared;
 use super::{Vault, VaultPath};
@@ -42,6 +43,8 @@ pub struct GarbageReport {
     pub rewritten_bytes: u64,
     /// Packs that stay because they belong to an upload that is running or was interrupted.
     pub unfinished_pack_count: usize,
+    /// True if mostly unused packs stay because the quota leaves no room to rewrite them.
+    pub lacks_quota: bool,
 }
 
 impl Vault {
@@ -69,8 +72,12 @@ impl Vault {
         }
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
-            self.append_record(vec![Operation::DiscardVersions { path: options.path.clone(), log_size, keep_count }])
-                .await?;
+            self.append_freeing_record(vec![Operation::DiscardVersions {
+                path: options.path.clone(),
+                log_size,
+                keep_count,
+            }])
+            .await?;
         }
         let is_collectable = |pack: &PackUsage| options.includes_unfinished || !pack.is_uncommitted;
         let is_unused = |pack: &PackUsage| pack.live_chunks.is_empty() && is_collectable(pack);
@@ -80,9 +87,14 @@ impl Vault {
         }
         // Deleting comes first, because rewriting needs free quota.
         let mut report = GarbageReport { deleted_pack_count: self.delete_packs(unused).await?, ..Default::default() };
-        let rewritten;
-        (rewritten, report.rewritten_bytes) = retry_after_collection(|| self.rewrite_sparse_packs()).await?;
-        report.deleted_pack_count += self.delete_packs(rewritten).await?;
+        match retry_after_collection(|| self.rewrite_sparse_packs()).await {
+            Ok((rewritten, byte_count)) => {
+                report.rewritten_bytes = byte_count;
+                report.deleted_pack_count += self.delete_packs(rewritten).await?;
+            }
+            Err(error) if is_quota_exceeded(&error) => report.lacks_quota = true,
+            Err(error) => return Err(error),
+        }
         report.unfinished_pack_count = self.list_packs(|pack| pack.is_uncommitted, drop).len();
         Ok(report)
     }
@@ -102,7 +114,7 @@ impl Vault {
         } else {
             self.0.state.read().catalog.list_tree(path, None)?;
         }
-        let (sequence, _) = self.append_record(operations).await?;
+        let sequence = self.append_freeing_record(operations).await?;
         let catalog = &self.0.state.read().catalog;
         Ok(catalog.walk_tree(path).filter(|(_, versions)| versions.iter().any(|item| item.number == sequence)).count())
     }
@@ -115,7 +127,8 @@ impl Vault {
     async fn delete_packs(&self, packs: Vec<u64>) -> Result<usize> {
         let mut deleted_count = self.delete_retired_packs().await?;
         for batch in packs.chunks(MAX_RETIREMENTS_PER_RECORD) {
-            self.append_record(batch.iter().map(|&sequence| Operation::RetirePack { sequence }).collect()).await?;
+            self.append_freeing_record(batch.iter().map(|&sequence| Operation::RetirePack { sequence }).collect())
+                .await?;
             deleted_count += self.delete_retired_packs().await?;
         }
         Ok(deleted_count)
@@ -132,7 +145,8 @@ impl Vault {
 
     /// Copies the live chunks of mostly unused packs into new ones. Returns the old packs and the bytes written.
     async fn rewrite_sparse_packs(&self) -> Result<(Vec<u64>, u64)> {
-        self.update_keys().await?;
+        self.refresh().await?;
+        self.share_keys().await?;
         let get_live_bytes =
             |pack: &PackUsage| pack.live_chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum::<u64>();
         let is_sparse =

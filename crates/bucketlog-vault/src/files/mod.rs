@@ -20,6 +20,7 @@ mod log;
 mod path;
 mod put;
 mod record;
+mod reserve;
 mod seen;
 mod sync;
 mod upload;

@@ -76,7 +76,7 @@ impl Vault {
     }
 
     async fn try_put_tree(&self, local: &Path, remote: &VaultPath) -> Result<PutReport> {
-        self.update_keys().await?;
+        self.refresh().await?;
         let mut remote = remote.clone();
         if !local.metadata().with_path(local)?.is_dir() && self.0.state.read().catalog.is_directory(&remote) {
             remote = remote.join(local.file_name().unwrap_or_default().as_encoded_bytes())?;
@@ -89,6 +89,7 @@ impl Vault {
                 local.display()
             )));
         }
+        self.prepare_upload().await?;
         let paths: Vec<VaultPath> = tree.items.keys().cloned().collect();
         let upload = self.read_files(&mut tree, &paths, ReadMode::Upload).await?;
         let mut report =
@@ -116,10 +117,11 @@ impl Vault {
     }
 
     async fn try_write_file(&self, path: &VaultPath, contents: Bytes) -> Result<PutReport> {
-        self.update_keys().await?;
+        self.refresh().await?;
         if self.0.state.read().catalog.is_directory(path) {
             return Err(FileError::InvalidInput(format!("{path} is a directory; choose another path for the file")));
         }
+        self.prepare_upload().await?;
         self.0.total_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         let claimed = ClaimedChunks::default();
         let create_job = |offset: usize| {

@@ -101,4 +101,6 @@ pub(super) enum Operation {
     DiscardVersions { path: VaultPath, log_size: u64, keep_count: u32 },
     /// Allows the deletion of the pack, unless a version uses it at this point of the log.
     RetirePack { sequence: u64 },
+    /// Marks an entry as padding, which any writer may delete when the bucket is full.
+    AddReserve { sequence: u64 },
 }

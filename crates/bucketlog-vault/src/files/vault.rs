@@ -171,12 +171,6 @@ impl Vault {
         self.replay_log(self.0.log.fetch_size().await?).await
     }
 
-    /// Prepares a write, which must not use a key that a revoked device holds.
-    pub(super) async fn update_keys(&self) -> Result<()> {
-        self.refresh().await?;
-        self.share_keys().await
-    }
-
     /// Gives the file key to newly granted keys, or replaces it if one of its holders was revoked.
     pub(super) async fn share_keys(&self) -> Result<()> {
         let Some(share) = self.0.state.read().keyring.prepare_share() else { return Ok(()) };

@@ -2,7 +2,7 @@
 
 use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
 
-use crate::support::{MIB, TestBucket, describe_tree, generate_bytes, parse_path};
+use crate::support::{FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, describe_tree, generate_bytes, parse_path};
 
 #[tokio::test]
 async fn deletion_frees_space_and_keeps_shared_chunks() {
@@ -67,7 +67,7 @@ async fn put_that_reuses_chunks_survives_their_deletion_in_every_order() {
         let new_device = bucket.open_device().await;
         assert_eq!(new_device.list_remote().await, ["new"]);
         assert!(new_device.read_remote("new").await == contents, "{pauses_put} {append_count}");
-        assert!(bucket.count_stored_bytes() < MIB + 20_000);
+        assert!(bucket.count_stored_bytes() < RESERVE_BYTES + MIB + 20_000);
     }
 }
 
@@ -114,7 +114,11 @@ async fn interrupted_deletion_loses_nothing_and_continues() {
         assert!(other.read_remote("tree/kept").await == kept);
         other.vault.collect_garbage(&GarbageOptions { includes_unfinished: true, ..Default::default() }).await.unwrap();
         assert!(other.read_remote("tree/kept").await == kept);
-        assert!(bucket.count_stored_bytes() < 120_000, "{append_count}: {}", bucket.count_stored_bytes());
+        assert!(
+            bucket.count_stored_bytes() < RESERVE_BYTES + 120_000,
+            "{append_count}: {}",
+            bucket.count_stored_bytes()
+        );
         if is_complete {
             assert!(append_count > 5);
             break;
@@ -128,13 +132,27 @@ async fn entries_that_an_application_deleted_are_reported_and_never_reused() {
     let device = bucket.open_device().await;
     let path = parse_path("file");
     device.vault.write_file(&path, "text").await.unwrap();
-    device.log.delete_entries(std::iter::once(0..1).collect()).await.unwrap();
+    device.log.delete_entries(std::iter::once(FIRST_PACK..FIRST_PACK + 1).collect()).await.unwrap();
     assert!(matches!(device.vault.read_file(&path, None).await, Err(FileError::ContentDeleted { .. })));
     device.vault.write_file(&path, "text").await.unwrap();
     assert_eq!(device.read_remote("file").await, b"text");
 
-    device.log.delete_entries(std::iter::once(1..2).collect()).await.unwrap();
+    device.log.delete_entries(std::iter::once(FIRST_PACK + 1..FIRST_PACK + 2).collect()).await.unwrap();
     let new_device = bucket.open_device().await;
     let result = new_device.vault.collect_garbage(&GarbageOptions::default()).await;
-    assert!(matches!(result, Err(FileError::Malformed { sequence: 1, .. })), "{result:?}");
+    assert!(matches!(result, Err(FileError::Malformed { sequence, .. }) if sequence == FIRST_PACK + 1), "{result:?}");
+}
+
+#[tokio::test]
+async fn full_bucket_can_delete_files_repeatedly() {
+    let device = TestBucket::new().open_device().await;
+    device.log.control.send_modify(|control| control.quota_bytes = Some(2 * MIB));
+    for length in [MIB + MIB / 2, MIB] {
+        device.vault.write_file(&parse_path("large"), generate_bytes(length)).await.unwrap();
+        for blob_length in [10_000, 10] {
+            while device.log.append_blob(generate_bytes(blob_length).into()).await.is_ok() {}
+        }
+        assert!(device.vault.write_file(&parse_path("note"), "refused").await.is_err());
+        assert_eq!(device.vault.delete_tree(&parse_path("large")).await.unwrap().1.deleted_pack_count, 2);
+    }
 }

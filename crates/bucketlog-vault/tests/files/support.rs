@@ -7,9 +7,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bucketlog_client::Error;
+use bucketlog_client::{Error, Refusal};
 use bucketlog_proof::deletion::Deletion;
-use bucketlog_proof::{EntryKind, Policy, encode};
+use bucketlog_proof::market::LimitError;
+use bucketlog_proof::{BucketId, EntryKind, Policy, encode};
 use bucketlog_vault::files::{EntryLog, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath};
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use bytes::Bytes;
@@ -20,6 +21,9 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 
 pub const MIB: usize = 1 << 20;
+pub const RESERVE_BYTES: usize = 64 << 10;
+/// The reserve and its record come first.
+pub const FIRST_PACK: u64 = 2;
 
 /// One bucket and its owner's keys.
 pub struct TestBucket {
@@ -42,6 +46,7 @@ pub struct Control {
     /// True if the others wait instead of failing.
     pub is_pausing: bool,
     pub has_paused_append: bool,
+    pub quota_bytes: Option<usize>,
 }
 
 pub struct Device {
@@ -148,8 +153,18 @@ impl EntryLog for MemoryLog {
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         assert!(blob.len() <= bucketlog_proof::limits::MAX_BLOB_BYTES);
-        async { self.admit_append().await.map(|()| push_entry(&mut self.entries.lock(), EntryKind::Blob, blob)) }
-            .boxed()
+        async {
+            self.admit_append().await?;
+            let mut entries = self.entries.lock();
+            let blobs = entries.iter().filter(|entry| entry.kind == EntryKind::Blob);
+            let live_bytes = blob.len() + blobs.map(|entry| entry.blob.len()).sum::<usize>();
+            if let Some(quota_bytes) = self.control.borrow().quota_bytes.filter(|quota| live_bytes > *quota) {
+                let refusal = Refusal::Limit(LimitError::QuotaExceeded { quota_bytes: quota_bytes as u64 });
+                return Err(Error::Refused { bucket: BucketId([0; 32]), refusal });
+            }
+            Ok(push_entry(&mut entries, EntryKind::Blob, blob))
+        }
+        .boxed()
     }
 
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {

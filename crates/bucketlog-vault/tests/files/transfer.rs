@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketlog_vault::files::{EntryLog, FileError, SkipReason, VaultPath};
 
-use crate::support::{MIB, TestBucket, describe_tree, generate_bytes, parse_path};
+use crate::support::{FIRST_PACK, MIB, TestBucket, describe_tree, generate_bytes, parse_path};
 
 #[tokio::test]
 async fn names_types_modes_and_times_survive_a_restore() {
@@ -196,10 +196,10 @@ async fn failed_restore_leaves_no_partial_file() {
     let bucket = TestBucket::new();
     let device = bucket.open_device().await;
     device.vault.write_file(&parse_path("file"), generate_bytes(3 * MIB)).await.unwrap();
-    bucket.entries.lock()[1].blob = generate_bytes(100).into();
+    bucket.entries.lock()[FIRST_PACK as usize + 1].blob = generate_bytes(100).into();
     device.write_local("target/file", "earlier contents");
     let result = device.vault.get_tree(&parse_path("file"), &device.get_path("target"), None).await;
-    assert!(matches!(result, Err(FileError::Malformed { sequence: 1, .. })), "{result:?}");
+    assert!(matches!(result, Err(FileError::Malformed { sequence, .. }) if sequence == FIRST_PACK + 1), "{result:?}");
     assert_eq!(fs::read(device.get_path("target/file")).unwrap(), b"earlier contents");
     device.vault.close().await;
     assert_eq!(device.home.path().join("target").read_dir().unwrap().count(), 1);

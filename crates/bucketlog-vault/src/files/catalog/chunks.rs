@@ -48,6 +48,8 @@ pub(in crate::files) struct ChunkIndex {
     /// Retired or deleted entries, which can never be indexed again.
     released: BTreeSet<u64>,
     awaiting_deletion: BTreeSet<u64>,
+    /// The undeleted entries that hold quota in reserve.
+    pub reserves: BTreeSet<u64>,
 }
 
 impl ChunkIndex {
@@ -124,6 +126,7 @@ impl ChunkIndex {
     pub fn release_entry(&mut self, sequence: u64) {
         self.released.insert(sequence);
         self.awaiting_deletion.remove(&sequence);
+        self.reserves.remove(&sequence);
         for hash in self.packs.remove(&sequence).unwrap_or_default().chunks {
             let Some(chunk) = self.chunks.get_mut(&hash) else { continue };
             chunk.location.take_if(|location| location.pack == sequence);

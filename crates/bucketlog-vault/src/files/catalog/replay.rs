@@ -29,6 +29,10 @@ impl Catalog {
         for operation in operations {
             match operation {
                 Operation::IndexPack { .. } => {}
+                Operation::AddReserve { sequence: reserve } => {
+                    let is_valid = reserve < sequence && !self.chunks.is_known_entry(reserve);
+                    self.chunks.reserves.extend(is_valid.then_some(reserve));
+                }
                 Operation::Write { path, base, node } => self.write_path(path, base, node, &removal),
                 Operation::Remove { path, base } => self.remove_path(path, |number| number == base, &removal),
                 Operation::RemoveTree { path, log_size } => {

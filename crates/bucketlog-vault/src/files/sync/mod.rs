@@ -97,7 +97,7 @@ impl Vault {
         let missing: Vec<VaultPath> = changed.iter().filter(lacks_content).cloned().collect();
         let mut operations = Vec::new();
         if !missing.is_empty() {
-            self.share_keys().await?;
+            self.prepare_upload().await?;
             operations = self.read_files(&mut pass.tree, &missing, ReadMode::Upload).await?.operations;
         }
         let changed: Vec<VaultPath> = changed.into_iter().filter(|path| pass.tree.items.contains_key(path)).collect();

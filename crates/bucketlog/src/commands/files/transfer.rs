@@ -102,13 +102,17 @@ pub async fn collect_garbage(
 }
 
 fn describe_garbage(report: &GarbageReport) -> (Value, String) {
-    let GarbageReport { deleted_pack_count, rewritten_bytes, unfinished_pack_count } = *report;
+    let GarbageReport { deleted_pack_count, rewritten_bytes, unfinished_pack_count, lacks_quota } = *report;
     let mut text =
         format!("Deleted {deleted_pack_count} packs, after moving {} out of them.", HumanBytes(rewritten_bytes));
     if unfinished_pack_count > 0 {
         text += &format!(
             "\nKept {unfinished_pack_count} packs of unfinished uploads; `bucketlog gc --unfinished` deletes them."
         );
+    }
+    if lacks_quota {
+        text +=
+            "\nThe quota leaves no room to rewrite partly used packs; delete more, or raise it with `bucketlog fund`.";
     }
     let json = json!({
         "deleted_pack_count": deleted_pack_count,
