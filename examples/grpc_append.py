@@ -98,7 +98,9 @@ class Client:
         identity = self.public_key + self.sign_message("tls-certificate", encode_u32(len(key_info)) + key_info)
         name, now = x509.Name.from_rfc4514_string(f"CN={SERVER_NAME}"), datetime.now(UTC)
         builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now + timedelta(days=1))
-        builder = builder.add_extension(x509.UnrecognizedExtension(IDENTITY_EXTENSION, IDENTITY_PREFIX + identity), False)
+        builder = builder.add_extension(
+            x509.UnrecognizedExtension(IDENTITY_EXTENSION, IDENTITY_PREFIX + identity), False
+        )
         certificate = builder.sign(key, hashes.SHA256()).public_bytes(Encoding.PEM)
         return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()), certificate
 

@@ -77,7 +77,9 @@ class ExampleTest(unittest.TestCase):
     def test_sdk_example_writes_a_valid_proof(self) -> None:
         proof_file = self.directory / "proof.json"
         run_command(BUILD_DIRECTORY / "examples/append_and_prove", self.network_file, proof_file)
-        output = run_command(BUILD_DIRECTORY / "bucketlog", "--network", self.network_file, "--json", "verify", proof_file)
+        output = run_command(
+            BUILD_DIRECTORY / "bucketlog", "--network", self.network_file, "--json", "verify", proof_file
+        )
         self.assertTrue(json.loads(output)["valid"])
 
     def test_notes_sync_live_in_both_directions(self) -> None:
