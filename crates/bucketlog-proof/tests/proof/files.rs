@@ -164,3 +164,42 @@ fn errors_name_the_cause() {
     let (expected, actual) = (fixture.genesis.network_id(), fixture.network);
     assert_eq!(message, format!("network mismatch: expected {expected}, actual {actual}"));
 }
+
+/// Seals the fixture's log, and starts epoch 2 on other primaries with the checkpoint that `alter` leaves.
+fn build_continuity_file(alter: fn(&mut Checkpoint, &mut Checkpoint)) -> file::ContinuityFile {
+    let mut fixture = Fixture::new();
+    let mut seal = Checkpoint { is_sealed: true, ..fixture.checkpoint };
+    let mut first = seal.to_successor(2).unwrap();
+    alter(&mut seal, &mut first);
+    let [seal, first] = [(seal, [10, 11, 12]), (first, [12, 13, 14])].map(|(checkpoint, seeds)| {
+        (fixture.checkpoint, fixture.providers) = (checkpoint, seeds.map(derive_key));
+        let primaries = Primaries(fixture.providers.each_ref().map(SigningKey::public_key));
+        let record = Record::Bucket(BucketRecord { epoch: checkpoint.epoch, primaries, ..fixture.record });
+        file::EpochCheckpoint {
+            checkpoint: fixture.get_signed_checkpoint(),
+            bucket_record: fixture.prove_record(record),
+        }
+    });
+    file::ContinuityFile::new(fixture.network, seal, first)
+}
+
+#[test]
+fn continuity_file_needs_the_exact_successor_of_a_seal() {
+    let text = build_continuity_file(|_, _| ()).to_json();
+    assert!(verify_text(&text).unwrap().to_string().contains("ended at size 7"));
+    for variant in list_alterations(&serde_json::from_str(&text).unwrap()) {
+        assert!(verify_text(&variant.to_string()).is_err(), "{variant}");
+    }
+    let signed_alterations: [fn(&mut Checkpoint, &mut Checkpoint); 7] = [
+        |seal, _| seal.is_sealed = false,
+        |seal, _| seal.epoch = 2,
+        |_, first| first.size += 1,
+        |_, first| first.root.0[0] ^= 1,
+        |_, first| first.round += 1,
+        |_, first| first.is_sealed = true,
+        |_, first| first.byte_count -= 1,
+    ];
+    for (index, alter) in signed_alterations.into_iter().enumerate() {
+        assert!(verify_text(&build_continuity_file(alter).to_json()).is_err(), "alteration {index}");
+    }
+}
