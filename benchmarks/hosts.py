@@ -91,7 +91,7 @@ def create_genesis(arguments, nodes):
     with tempfile.TemporaryDirectory() as directory:
         ledger_nodes = [node for node in nodes if node.role == "ledger"]
         identities = [init_node(arguments, node, Path(directory, node.name))["identity"] for node in ledger_nodes]
-    genesis = run_command(arguments, "ledger", "genesis", "--window", arguments.window, *identities)
+    genesis = run_command(arguments, "ledger", "genesis", "--test-network", "--window", arguments.window, *identities)
     write_file(arguments.dir / "network.json", genesis)
 
 

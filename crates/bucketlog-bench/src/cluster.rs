@@ -61,6 +61,7 @@ impl TestCluster {
             window,
             provider_settings,
             ledger_settings: options.ledger_setting.iter().flat_map(Clone::clone).collect(),
+            ..ClusterOptions::default()
         };
         let mut cluster = Cluster::open_or_create(directory.path(), &cluster_options)?;
         let node_names = list_node_names(provider_count, options);

@@ -16,6 +16,7 @@ pub struct Genesis {
     #[serde(default)]
     pub window: WindowConfig,
     /// The ledger stores these parameters with its first transaction, and ignores later edits.
+    #[serde(default)]
     pub market: MarketConfig,
 }
 

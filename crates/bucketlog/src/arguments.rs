@@ -13,6 +13,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::files::FileCommand;
+use crate::commands::market::{MarketCommand, MarketOptions, OperatorCommand};
 use crate::context::Context;
 
 const MAX_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -42,7 +43,7 @@ pub enum Command {
         #[command(subcommand)]
         command: ClusterCommand,
     },
-    /// Configure or run a provider
+    /// Configure or run a provider, and manage its stake, offer and earnings
     #[command(subcommand)]
     Provider(ProviderCommand),
     /// Configure or run a ledger node, or write a genesis file
@@ -53,6 +54,9 @@ pub enum Command {
         /// The bucket's three primaries [default: active providers of three operators]
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, conflicts_with = "recover")]
         providers: Option<Primaries>,
+        /// Print a request with which a payer creates the bucket; afterwards run `init` again
+        #[arg(long, conflicts_with = "recover")]
+        request: bool,
         /// Read a recovery phrase from stdin and find its bucket
         #[arg(long)]
         recover: bool,
@@ -113,8 +117,8 @@ pub enum Command {
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries)]
         providers: Option<Primaries>,
     },
-    /// List the registered providers and measure their latency
-    Providers,
+    #[command(flatten)]
+    Market(MarketCommand),
     /// List the kept receipts of writes that are not known to be saved
     Receipts {
         /// Also write each receipt to a file in this directory, for `verify`
@@ -148,6 +152,15 @@ pub struct MigrateOptions {
     /// The three new primaries, which may include current ones
     #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, group = "destination")]
     pub to: Option<Primaries>,
+    /// Move to the providers at which the bucket costs least, after showing the saving
+    #[arg(long, group = "destination")]
+    pub cheapest: bool,
+    /// Move to the providers with the lowest latency from this machine, after showing the gain and the cost
+    #[arg(long, group = "destination")]
+    pub fastest: bool,
+    /// With --cheapest or --fastest: show the comparison, and do not move
+    #[arg(long, conflicts_with_all = ["to", "cancel", "no_wait", "proof"])]
+    pub dry_run: bool,
     /// Abort the migration that is in progress
     #[arg(long, group = "destination", conflicts_with_all = ["no_wait", "proof"])]
     pub cancel: bool,
@@ -208,6 +221,8 @@ pub enum ProviderCommand {
         #[arg(long, value_name = "FILE", default_value = "provider.toml")]
         config: PathBuf,
     },
+    #[command(flatten)]
+    Operator(OperatorCommand),
 }
 
 #[derive(Subcommand)]
@@ -222,6 +237,8 @@ pub enum LedgerCommand {
         /// The length of a leader's window
         #[arg(long, value_name = "DURATION", value_parser = parse_window, default_value = "60s")]
         window: NonZeroU64,
+        #[command(flatten)]
+        market: MarketOptions,
     },
     /// Run a ledger node in the foreground until SIGTERM
     Run {

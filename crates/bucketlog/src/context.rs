@@ -103,7 +103,7 @@ impl Context {
         Ok(self.create_client(genesis, Arc::new(store))?.open_bucket(access.bucket(), keys.signing_key()).await?)
     }
 
-    fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
+    pub fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
         let mut config = ClientConfig::default();
         if let Some(timeout) = self.timeout {
             (config.append_timeout, config.read_timeout, config.migration_timeout) = (timeout, timeout, timeout);

@@ -45,7 +45,7 @@ pub fn format_genesis(genesis: &Genesis) -> String {
     serde_json::to_string_pretty(genesis).expect("every field serializes to JSON") + "\n"
 }
 
-/// Checks that the ledger nodes are distinct and have well-formed addresses.
+/// Checks that the ledger nodes are distinct and have well-formed addresses, and the market's bounds.
 pub fn check_genesis(genesis: &Genesis) -> Result<()> {
     let node_count = genesis.ledger_nodes.len();
     ensure!(
@@ -58,7 +58,7 @@ pub fn check_genesis(genesis: &Genesis) -> Result<()> {
         ensure!(keys.insert(node.key), "ledger node key {} appears twice", node.key);
         ensure!(addresses.insert(&node.address), "ledger node address {} appears twice", node.address);
     }
-    Ok(())
+    genesis.market.check_limits().map_err(|error| anyhow!("market: {error}"))
 }
 
 /// Checks that `address` is a `host:port` to which another process can connect.

@@ -64,6 +64,8 @@ fn get_hint(error: &ClientError) -> Option<&'static str> {
             Some("retry when another primary is up, or pass --allow-missing to export the entries before them")
         }
         ClientError::EntryNotFound { .. } => Some("sequence numbers start at 0; `bucketlog head` shows the size"),
+        // A rejection by the market names its own next step.
+        ClientError::LedgerRejected(reason) if reason.contains("; ") => None,
         ClientError::LedgerRejected(_) => Some("`bucketlog providers` lists the registered providers and operators"),
         _ => None,
     }

@@ -1,13 +1,11 @@
 //! The providers that a client knows, from the ledger or from its store.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{Primaries, ProviderId, ProviderRecord, ProviderStatus};
+use bucketlog_proof::{ProviderId, ProviderRecord};
 use foldhash::HashMap;
 use parking_lot::RwLock;
-use rand::seq::SliceRandom;
 use tokio::sync::{Mutex, Notify, OnceCell};
 use tokio::time::{sleep, timeout};
 
@@ -60,22 +58,6 @@ impl Client {
             Err(_) => format!("no answer within {:?}", shared.config.read_timeout),
         };
         Err(Error::Unavailable { reason: format!("provider {:.12}: {cause}", provider.id) })
-    }
-
-    /// Selects 3 active providers of distinct operators at random, and prefers healthy ones.
-    pub async fn select_primaries(&self) -> Result<Primaries, Error> {
-        let mut providers = self.list_providers().await?;
-        providers.retain(|info| info.record.status == ProviderStatus::Active);
-        providers.shuffle(&mut rand::rng());
-        providers.sort_by_key(|info| !info.is_healthy);
-        let mut operators = HashSet::new();
-        providers.retain(|info| operators.insert(info.record.operator));
-        match providers.first_chunk() {
-            Some(selected) => Ok(Primaries(selected.each_ref().map(|info| info.record.provider))),
-            None => Err(Error::Unavailable {
-                reason: format!("a bucket needs active providers of 3 operators, but {} have one", operators.len()),
-            }),
-        }
     }
 }
 

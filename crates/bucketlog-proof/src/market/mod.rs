@@ -56,6 +56,13 @@ pub struct Allocation {
     pub credits: Credits,
 }
 
+/// A network without credits, which is enough for a verifier.
+impl Default for MarketConfig {
+    fn default() -> Self {
+        Self::with_allocations(Vec::new())
+    }
+}
+
 impl MarketConfig {
     /// Returns the default parameters of a network whose only credits are `allocations`.
     pub fn with_allocations(allocations: Vec<Allocation>) -> Self {

@@ -35,6 +35,7 @@ pub struct ClusterOptions {
     pub provider_count: usize,
     pub ledger_node_count: usize,
     pub window: WindowConfig,
+    pub market: MarketConfig,
     /// Keys that are added to, or replace those of, each provider's configuration file, such as `threads`.
     pub provider_settings: Table,
     /// The same for each ledger node.
@@ -47,6 +48,7 @@ impl Default for ClusterOptions {
             provider_count: 6,
             ledger_node_count: 5,
             window: WindowConfig::default(),
+            market: MarketConfig::for_test_network(),
             provider_settings: Table::new(),
             ledger_settings: Table::new(),
         }
@@ -123,7 +125,7 @@ pub(super) fn create_layout(directory: &Path, options: &ClusterOptions) -> Resul
     let genesis = Genesis {
         ledger_nodes: nodes[..ledger_node_count].iter().map(to_ledger_node).collect(),
         window: options.window,
-        market: MarketConfig::for_test_network(),
+        market: options.market.clone(),
     };
     map_in_parallel(nodes.iter(), |node| configure_node(node, &genesis, options))?;
     create_file(&directory.join(NETWORK_FILE_NAME), format_genesis(&genesis).as_bytes(), PUBLIC_MODE)?;

@@ -3,18 +3,31 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::Migrated;
+use bucketlog_client::{Goal, Migrated};
 use bucketlog_proof::Primaries;
 use serde_json::json;
 
+use super::market::{describe_plan, plan_to_json};
 use crate::arguments::MigrateOptions;
 use crate::context::{Context, Session};
-use crate::output::write_stdout;
+use crate::output::{print_diagnostic, write_stdout};
 use crate::progress::{create_byte_bar, set_copy_progress};
 
 pub async fn migrate_bucket(context: &Context, options: MigrateOptions) -> Result<()> {
     let session = context.open_session().await?;
-    let Some(primaries) = options.to else { return cancel_migration(context, &session).await };
+    let primaries = match options.to {
+        Some(primaries) => primaries,
+        None if options.cancel => return cancel_migration(context, &session).await,
+        None => {
+            let goal = if options.cheapest { Goal::Cheapest } else { Goal::Fastest };
+            let plan = context.create_transient_client()?.plan_migration(session.bucket.id(), goal).await?;
+            if options.dry_run {
+                return context.print_result(json!({ "plan": plan_to_json(&plan) }), &describe_plan(&plan));
+            }
+            print_diagnostic(&describe_plan(&plan));
+            plan.proposed.primaries
+        }
+    };
     if options.no_wait {
         let epoch = session.bucket.request_migration(primaries).await?;
         let text =

@@ -8,9 +8,9 @@ mod entries;
 mod evidence;
 pub mod files;
 mod init;
+pub mod market;
 mod migrate;
 mod node;
-mod providers;
 
 use std::fs::File;
 use std::io::Read;
@@ -34,9 +34,15 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             node::init_provider(context, &node, operator_key)
         }
         Command::Provider(ProviderCommand::Run { config }) => bucketlog::node::run_provider_node(&config),
+        Command::Provider(ProviderCommand::Operator(command)) => {
+            block_on(market::run_operator_command(context, command))
+        }
         Command::Ledger(LedgerCommand::Init(node)) => node::init_ledger_node(context, &node),
-        Command::Ledger(LedgerCommand::Genesis { nodes, window }) => node::print_genesis(nodes, window),
+        Command::Ledger(LedgerCommand::Genesis { nodes, window, market }) => {
+            node::print_genesis(nodes, window, market.into_config())
+        }
         Command::Ledger(LedgerCommand::Run { config }) => bucketlog::node::run_ledger_node(&config),
+        Command::Init { providers, request: true, .. } => block_on(market::print_bucket_request(context, providers)),
         Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
         Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),
         Command::Files(command) => block_on_threads(files::run_file_command(context, command)),
@@ -51,7 +57,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             block_on_threads(archive::export_bucket(context, &file, allow_missing))
         }
         Command::Import { file, providers } => block_on_threads(archive::import_archive(context, &file, providers)),
-        Command::Providers => block_on(providers::list_providers(context)),
+        Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Key => access::print_key(context),
         Command::Grant { key, read_only } => block_on(access::grant_key(context, key, read_only)),

@@ -37,7 +37,7 @@ pub fn init_provider(context: &Context, options: &NodeOptions, operator_key_file
 
     let text = format!(
         "Provider: {id}\nOperator: {} (the provider does not need {})\nStart it with: bucketlog provider run --config \
-         {config_file:?}",
+         {config_file:?}\nThen see its next step with: bucketlog provider status --config {config_file:?}",
         operator.key,
         operator_key_file.display()
     );
@@ -61,13 +61,9 @@ pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> 
 }
 
 /// Sorts the nodes by key, so that operators who list them in different orders get the same network ID.
-pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64) -> Result<()> {
+pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64, market: MarketConfig) -> Result<()> {
     ledger_nodes.sort_by_key(|node| node.key);
-    let genesis = Genesis {
-        ledger_nodes,
-        window: WindowConfig { length_ms: window_ms, is_aligned: false },
-        market: MarketConfig::for_test_network(),
-    };
+    let genesis = Genesis { ledger_nodes, window: WindowConfig { length_ms: window_ms, is_aligned: false }, market };
     check_genesis(&genesis)?;
     write_stdout(format_genesis(&genesis).as_bytes())
 }

@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getppid, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -21,13 +21,17 @@ pub(super) fn prepare_process() -> Result<()> {
         ensure!(is_parent_running, "parent process {parent_pid} has exited");
     }
     let filter = EnvFilter::try_from_env("BUCKETLOG_LOG").unwrap_or_else(|_| "warn,bucketlog=info".into());
-    tracing_subscriber::fmt()
+    let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         // The default reports a failed write with `eprintln!`, which panics when the log's disk is full.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match std::env::var("BUCKETLOG_LOG_FORMAT").as_deref() {
+        Ok("json") => subscriber.json().flatten_event(true).init(),
+        Ok("text") | Err(_) => subscriber.init(),
+        Ok(format) => bail!("BUCKETLOG_LOG_FORMAT is {format:?}, expected \"text\" or \"json\""),
+    }
     if let Err(error) = raise_open_file_limit() {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }

@@ -37,9 +37,9 @@ fn nodes_run_from_configuration_files() {
 
     let identities = [0, 1, 2].map(|index| init_node(index, &[])["identity"].as_str().unwrap().to_owned());
     let [a, b, c] = identities.each_ref().map(String::as_str);
-    let genesis = client.get_stdout(&["ledger", "genesis", a, b, c], b"");
-    assert_eq!(client.get_stdout(&["ledger", "genesis", c, a, b], b""), genesis);
-    client.assert_failure(&["ledger", "genesis", a, a], b"", 1, "appears twice");
+    let genesis = client.get_stdout(&["ledger", "genesis", "--test-network", a, b, c], b"");
+    assert_eq!(client.get_stdout(&["ledger", "genesis", "--test-network", c, a, b], b""), genesis);
+    client.assert_failure(&["ledger", "genesis", "--test-network", a, a], b"", 1, "appears twice");
     for machine in &machines[..3] {
         fs::write(machine.get_path("node/network.json"), &genesis).unwrap();
     }

@@ -9,5 +9,6 @@ mod faults;
 mod harness;
 mod local_cluster;
 mod malformed;
+mod market;
 mod migration;
 mod migration_sdk;

@@ -1,0 +1,88 @@
+//! Accounts, offers and payments.
+
+mod selection;
+
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::market::{
+    Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
+};
+use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey, Transaction};
+
+pub use self::selection::{Goal, MigrationPlan, ProviderSet};
+use crate::{Client, Error};
+
+impl Client {
+    /// Returns the balance of `key`. Every key has an account.
+    pub async fn get_account(&self, key: PublicKey) -> Result<Account, Error> {
+        match self.ledger().query_market(&MarketQuery::Account(key)).await? {
+            MarketAnswer::Account(account) => Ok(account),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns what `bucket` has paid for.
+    pub async fn get_agreement(&self, bucket: BucketId) -> Result<Agreement, Error> {
+        match self.ledger().query_market(&MarketQuery::Agreement(bucket)).await? {
+            MarketAnswer::Agreement(agreement) => Ok(*agreement.ok_or(Error::BucketNotFound { bucket })?),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns every provider's offer, finances and track record.
+    pub async fn list_listings(&self) -> Result<Vec<Listing>, Error> {
+        match self.ledger().query_market(&MarketQuery::Listings).await? {
+            MarketAnswer::Listings(listings) => Ok(listings),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Executes `action` on the account of `sender`, at most once. An account runs one action at a time.
+    ///
+    /// After [`Error::Unavailable`] the action may or may not have taken effect. [`Account::nonce`] tells which.
+    pub async fn execute_action(&self, sender: &SigningKey, action: MarketAction) -> Result<(), Error> {
+        let nonce = self.get_account(sender.public_key()).await?.nonce;
+        let operation = Operation::Market(MarketOperation { nonce, action });
+        self.ledger().submit(&Transaction::sign(operation, sender, self.network_id())).await?;
+        Ok(())
+    }
+
+    /// Returns what `sender` would pay for `purchase` now. It may name any number of buckets.
+    pub async fn quote_purchase(&self, sender: PublicKey, purchase: &Purchase) -> Result<Credits, Error> {
+        let mut total = Credits::ZERO;
+        for buckets in purchase.buckets.chunks(MAX_BUCKETS_PER_TRANSACTION) {
+            total += self.quote_chunk(sender, select_buckets(purchase, buckets)).await?;
+        }
+        Ok(total)
+    }
+
+    /// Pays for any number of buckets of which `sender` is the payer or the owner. It needs no other key.
+    ///
+    /// The total stays within `purchase.max_cost`. It can be repeated after an error, and then pays only for the rest.
+    pub async fn fund_buckets(&self, sender: &SigningKey, purchase: &Purchase) -> Result<(), Error> {
+        let mut budget = purchase.max_cost;
+        for buckets in purchase.buckets.chunks(MAX_BUCKETS_PER_TRANSACTION) {
+            let chunk = select_buckets(purchase, buckets);
+            // The cost can change slightly if a billing period ends before the purchase is executed.
+            let cost = self.quote_chunk(sender.public_key(), chunk.clone()).await?;
+            let max_cost = budget.min(cost + cost / 100);
+            self.execute_action(sender, MarketAction::Purchase(Purchase { max_cost, ..chunk })).await?;
+            budget -= max_cost;
+        }
+        Ok(())
+    }
+
+    async fn quote_chunk(&self, sender: PublicKey, purchase: Purchase) -> Result<Credits, Error> {
+        match self.ledger().query_market(&MarketQuery::Cost(sender, purchase)).await? {
+            MarketAnswer::Cost(result) => result.map_err(Error::LedgerRejected),
+            _ => Err(report_mismatch()),
+        }
+    }
+}
+
+fn select_buckets(purchase: &Purchase, buckets: &[BucketId]) -> Purchase {
+    Purchase { buckets: buckets.to_vec(), ..*purchase }
+}
+
+fn report_mismatch() -> Error {
+    Error::Verification { reason: "the ledger's answer does not match the query".to_owned() }
+}

@@ -1,0 +1,187 @@
+//! Choosing a bucket's providers from the ledger's listings.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bucketlog_proof::market::Listing;
+use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, ProviderStatus};
+use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
+
+use crate::{Client, Error};
+
+const MAX_CONCURRENT_PROBES: usize = 64;
+/// A latency is the lowest of this many round trips, which removes most queueing delay.
+const PROBE_COUNT: usize = 3;
+/// A new bucket avoids providers that cost more than this multiple of the median.
+const MAX_PRICE_FACTOR: u64 = 2;
+/// A provider replaces a primary only if it is this much faster, and also 10% faster. Less is measurement noise.
+const MIN_LATENCY_GAIN: Duration = Duration::from_millis(1);
+
+/// What a migration should minimize.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// The monthly cost of the bucket's plan.
+    Cheapest,
+    /// The round-trip time from this client.
+    Fastest,
+}
+
+/// Three providers, with what they cost one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProviderSet {
+    /// The providers, of three different operators.
+    pub primaries: Primaries,
+    /// The cost of the bucket's plan at all three.
+    pub monthly_cost: Credits,
+    /// The mean round-trip time, or `None` if a provider does not answer.
+    pub latency: Option<Duration>,
+}
+
+/// The best set for a [`Goal`], beside the current one. They are equal if no move helps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MigrationPlan {
+    /// The bucket's primaries, at their agreed prices.
+    pub current: ProviderSet,
+    /// A primary that stays keeps its agreed prices. A joining one has its offer's.
+    pub proposed: ProviderSet,
+}
+
+struct Candidate<'a> {
+    listing: &'a Listing,
+    monthly_cost: Credits,
+    latency: Option<Duration>,
+    is_primary: bool,
+}
+
+impl Client {
+    /// Selects at random 3 providers of distinct operators that can take a new bucket.
+    ///
+    /// It prefers healthy providers, and those that cost at most twice the median.
+    pub async fn select_primaries(&self) -> Result<Primaries, Error> {
+        let (listings, config) = (self.list_listings().await?, &self.genesis().market);
+        let quote_cost = |listing: &Listing| {
+            Some(listing.quote_prices(config, &config.initial_plan).ok()?.get_monthly_cost(&config.initial_plan))
+        };
+        let build_candidate =
+            |listing| Some(Candidate { listing, monthly_cost: quote_cost(listing)?, latency: None, is_primary: false });
+        let mut candidates: Vec<Candidate> = listings.iter().filter_map(build_candidate).collect();
+        candidates.sort_by_key(|candidate| candidate.monthly_cost);
+        let median_cost = candidates.get(candidates.len() / 2).map_or(Credits::ZERO, |median| median.monthly_cost);
+        candidates.shuffle(&mut rand::rng());
+        candidates.sort_by_cached_key(|candidate| {
+            let is_healthy = self.shared().directory.get_provider(&candidate.listing.id()).get_health().is_available();
+            (!is_healthy, candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR)
+        });
+        Ok(select_set(&candidates)?.primaries)
+    }
+
+    /// Measures the round-trip time to each of `providers`. It is `None` for one that does not answer.
+    pub async fn measure_latencies(&self, providers: &[ProviderId]) -> Vec<Option<Duration>> {
+        let measure_lowest = async |provider: ProviderId| {
+            let mut lowest = Duration::MAX;
+            for _ in 0..PROBE_COUNT {
+                lowest = lowest.min(self.measure_latency(&provider).await.ok()?);
+            }
+            Some(lowest)
+        };
+        stream::iter(providers.iter().copied().map(measure_lowest)).buffered(MAX_CONCURRENT_PROBES).collect().await
+    }
+
+    /// Finds the best providers for `bucket` among those that answer and can take it. It changes nothing.
+    pub async fn plan_migration(&self, bucket: BucketId, goal: Goal) -> Result<MigrationPlan, Error> {
+        let primaries =
+            self.ledger().get_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?.record.primaries;
+        let (agreement, listings) = (self.get_agreement(bucket).await?, self.list_listings().await?);
+        let build_candidate = |listing| {
+            let index = primaries.get_index(&Listing::id(listing)).ok();
+            let prices = match index {
+                Some(index) => agreement.prices[index],
+                None => listing.quote_prices(&self.genesis().market, &agreement.plan).ok()?,
+            };
+            let monthly_cost = prices.get_monthly_cost(&agreement.plan);
+            Some(Candidate { listing, monthly_cost, latency: None, is_primary: index.is_some() })
+        };
+        let mut candidates: Vec<Candidate> = listings.iter().filter_map(build_candidate).collect();
+        let providers: Vec<ProviderId> = candidates.iter().map(|candidate| candidate.listing.id()).collect();
+        for (candidate, latency) in candidates.iter_mut().zip(self.measure_latencies(&providers).await) {
+            candidate.latency = latency;
+        }
+        candidates.sort_by_key(|candidate| !candidate.is_primary);
+        let current = ProviderSet { primaries, ..select_set(&candidates)? };
+        candidates.retain(|item| item.latency.is_some() && item.listing.record.status == ProviderStatus::Active);
+        rank_candidates(&mut candidates, goal);
+        let best = select_set(&candidates)?;
+        let is_unchanged = best.primaries.0.iter().all(|provider| primaries.0.contains(provider));
+        Ok(MigrationPlan { current, proposed: if is_unchanged { current } else { best } })
+    }
+}
+
+/// Sorts the best first. A primary wins a tie, because moving has a cost.
+fn rank_candidates(candidates: &mut [Candidate], goal: Goal) {
+    match goal {
+        Goal::Cheapest => candidates.sort_by_key(|item| (item.monthly_cost, !item.is_primary, item.latency)),
+        Goal::Fastest => candidates.sort_by_key(|item| {
+            let handicap =
+                |latency: Duration| if item.is_primary { Duration::ZERO } else { MIN_LATENCY_GAIN.max(latency / 10) };
+            item.latency.map(|latency| latency + handicap(latency))
+        }),
+    }
+}
+
+/// Takes the first candidate of each of the first three operators.
+fn select_set(candidates: &[Candidate]) -> Result<ProviderSet, Error> {
+    let mut operators = HashSet::new();
+    let distinct: Vec<&Candidate> =
+        candidates.iter().filter(|item| operators.insert(item.listing.record.operator)).collect();
+    let selected = distinct.first_chunk::<3>().ok_or_else(|| Error::Unavailable {
+        reason: format!(
+            "a bucket needs 3 operators with an active provider that has an offer, a stake and free capacity, but {} \
+             have one",
+            distinct.len()
+        ),
+    })?;
+    Ok(ProviderSet {
+        primaries: Primaries(selected.map(|item| item.listing.id())),
+        monthly_cost: selected.iter().map(|item| item.monthly_cost).sum(),
+        latency: selected.iter().map(|item| item.latency).sum::<Option<Duration>>().map(|sum| sum / 3),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{ProviderRecord, PublicKey};
+
+    use super::*;
+
+    /// Each row is an operator, a monthly cost and a latency in milliseconds. The first three are the primaries.
+    fn select_indexes(rows: &[(u8, u32, u64)], goal: Goal) -> [u8; 3] {
+        let build_listing = |(index, row): (u8, &(u8, u32, u64))| {
+            let (provider, operator) = (PublicKey([index; 32]), PublicKey([row.0; 32]));
+            let status = ProviderStatus::Active;
+            Listing::new(ProviderRecord { provider, operator, address: String::new(), incarnation: 1, status })
+        };
+        let listings: Vec<Listing> = (0..).zip(rows).map(build_listing).collect();
+        let candidates = listings.iter().zip(rows).enumerate().map(|(index, (listing, row))| Candidate {
+            listing,
+            monthly_cost: Credits::from_whole(row.1),
+            latency: Some(Duration::from_millis(row.2)),
+            is_primary: index < 3,
+        });
+        let mut candidates: Vec<Candidate> = candidates.rev().collect();
+        rank_candidates(&mut candidates, goal);
+        select_set(&candidates).unwrap().primaries.0.map(|provider| provider.0[0])
+    }
+
+    #[test]
+    fn cheapest_set_has_distinct_operators_and_keeps_a_primary_on_a_tie() {
+        let rows = [(0, 5, 9), (1, 9, 9), (2, 3, 9), (3, 1, 9), (3, 2, 9), (4, 5, 1)];
+        assert_eq!(select_indexes(&rows, Goal::Cheapest), [3, 2, 0]);
+    }
+
+    #[test]
+    fn fastest_set_ignores_a_small_gain() {
+        let rows = [(0, 1, 50), (1, 1, 51), (2, 1, 200), (3, 1, 48), (4, 1, 10)];
+        assert_eq!(select_indexes(&rows, Goal::Fastest), [4, 0, 1]);
+    }
+}

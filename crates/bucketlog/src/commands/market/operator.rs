@@ -1,0 +1,131 @@
+//! The commands with which an operator manages a provider's listing.
+
+use anyhow::{Context as _, Result};
+use bucketlog::files::load_key;
+use bucketlog::node::NodeSetup;
+use bucketlog_client::Client;
+use bucketlog_proof::market::{Listing, MarketAction, MarketConfig, Offer, Prices};
+use bucketlog_proof::{Credits, ProviderId, ProviderStatus};
+use bytesize::ByteSize;
+
+use super::arguments::{OfferOptions, OperatorCommand, ProviderSelector};
+use super::providers::listing_to_json;
+use crate::context::Context;
+
+pub async fn run_operator_command(context: &Context, command: OperatorCommand) -> Result<()> {
+    use OperatorCommand::{Exit, Offer, Stake, Status, Unstake, Withdraw};
+    let (Status(selector)
+    | Exit(selector)
+    | Unstake(selector)
+    | Stake { selector, .. }
+    | Offer { selector, .. }
+    | Withdraw { selector, .. }) = &command;
+    let (client, provider) = connect_to_ledger(context, selector)?;
+    let listing = find_listing(&client, provider).await?;
+    let (action, outcome) = match &command {
+        Status(_) => return print_listing(context, &client, &listing, "").await,
+        &Stake { amount, .. } => (MarketAction::Stake { provider, amount }, format!("Staked {amount} credits.")),
+        Offer { options, .. } => {
+            let offer = build_offer(options, listing.offer)?;
+            (MarketAction::PublishOffer { provider, offer }, "Published the offer.".to_owned())
+        }
+        Withdraw { amount, .. } => {
+            let amount = amount.unwrap_or(listing.finances.earnings);
+            (MarketAction::Withdraw { provider, amount }, format!("Withdrew {amount} credits."))
+        }
+        Exit(_) => (MarketAction::Exit { provider }, "The provider is leaving the network.".to_owned()),
+        Unstake(_) => (MarketAction::Unstake { provider }, "Returned the stake.".to_owned()),
+    };
+    let key_file = selector.operator_key.clone().unwrap_or_else(|| selector.config.with_file_name("operator.key"));
+    let key = load_key(&key_file).context("cannot load the operator's key; pass --operator-key FILE")?;
+    client.execute_action(&key, action).await?;
+    print_listing(context, &client, &find_listing(&client, provider).await?, &format!("{outcome}\n\n")).await
+}
+
+fn connect_to_ledger(context: &Context, selector: &ProviderSelector) -> Result<(Client, ProviderId)> {
+    if let Some(provider) = selector.id {
+        return Ok((context.create_transient_client()?, provider));
+    }
+    let setup = NodeSetup::<toml::Table>::load(&selector.config)
+        .context("pass --config FILE, or --id ID and --network FILE")?;
+    Ok((
+        context.create_client(setup.genesis, std::sync::Arc::new(bucketlog_client::MemoryStore::default()))?,
+        setup.key.public_key(),
+    ))
+}
+
+async fn find_listing(client: &Client, provider: ProviderId) -> Result<Listing> {
+    let listing = client.list_listings().await?.into_iter().find(|listing| listing.id() == provider);
+    listing.with_context(|| {
+        format!("provider {provider} is not registered; it registers when `bucketlog provider run` starts")
+    })
+}
+
+fn build_offer(options: &OfferOptions, previous: Option<Offer>) -> Result<Offer> {
+    let build = || {
+        let previous = previous.as_ref();
+        let storage_price = options.storage_price.or(previous.map(|offer| offer.prices.storage_price))?;
+        let write_price = options.write_price.or(previous.map(|offer| offer.prices.write_price))?;
+        let capacity_bytes = options.capacity.or(previous.map(|offer| offer.capacity_bytes))?;
+        let region = options.region.as_ref().or(previous.map(|offer| &offer.region))?.trim().to_owned();
+        Some(Offer { prices: Prices { storage_price, write_price }, capacity_bytes, region })
+    };
+    build().context("a first offer needs --storage-price, --write-price, --capacity and --region")
+}
+
+async fn print_listing(context: &Context, client: &Client, listing: &Listing, preamble: &str) -> Result<()> {
+    let (Listing { record, finances, custody, .. }, config) = (listing, &client.genesis().market);
+    let balance = client.get_account(record.operator).await?.balance;
+    let describe_offer = |offer: &Offer| {
+        let Prices { storage_price, write_price } = offer.prices;
+        format!("{storage_price} credits per GiB-month, {write_price} per GiB written, region {:?}", offer.region)
+    };
+    let capacity = ByteSize(listing.offer.as_ref().map_or(0, |offer| offer.capacity_bytes));
+    let lines = [
+        format!("Provider: {} ({}, {})", record.provider, record.status, record.address),
+        format!("Operator: {} (balance {} credits)", record.operator, balance.round()),
+        format!("Offer:    {}", listing.offer.as_ref().map_or("none".to_owned(), describe_offer)),
+        format!("Capacity: {} of {capacity} reserved", ByteSize(listing.reserved_bytes)),
+        format!(
+            "Buckets:  {} held, {} arriving, {} awaiting release",
+            custody.primary_count, custody.joining_count, custody.retained_count
+        ),
+        format!(
+            "Stake:    {} credits (minimum {}, slashed so far {})",
+            finances.stake, config.min_stake, finances.total_slashed
+        ),
+        format!(
+            "Earnings: {} credits to withdraw ({} earned and {} charged in fees so far)",
+            finances.earnings, finances.total_earned, finances.total_fees
+        ),
+        format!("Income:   {} credits per month", listing.monthly_income.round()),
+    ];
+    let advice = get_next_step(listing, config).map_or(String::new(), |step| format!("\nNext:     {step}"));
+    let mut json = listing_to_json(listing, config);
+    json["operator_balance"] = balance.to_string().into();
+    context.print_result(json, &format!("{preamble}{}{advice}", lines.join("\n")))
+}
+
+fn get_next_step(listing: &Listing, config: &MarketConfig) -> Option<String> {
+    let stake = listing.finances.stake;
+    Some(if listing.is_exiting {
+        match (listing.custody.is_empty(), stake > Credits::ZERO) {
+            (false, _) => "keep the provider running until its buckets have moved".to_owned(),
+            (true, true) => {
+                "stop the provider, and run `bucketlog provider unstake` after the unbonding period".to_owned()
+            }
+            (true, false) => return None,
+        }
+    } else if listing.record.status == ProviderStatus::Evicted {
+        "run `bucketlog provider exit` to recover what remains of the stake".to_owned()
+    } else if stake < config.min_stake {
+        format!("to accept buckets, run `bucketlog provider stake {}` or more", config.min_stake - stake)
+    } else if listing.offer.is_none() {
+        "to accept buckets, publish an offer with `bucketlog provider offer`".to_owned()
+    } else {
+        format!(
+            "the provider accepts no new bucket, because {}",
+            listing.quote_prices(config, &config.initial_plan).err()?
+        )
+    })
+}

@@ -1,0 +1,86 @@
+//! `status`.
+
+use anyhow::Result;
+use bucketlog_proof::file::format_time;
+use bucketlog_proof::market::{Agreement, Listing};
+use bucketlog_proof::{Checkpoint, Operation, Transaction};
+use bytesize::ByteSize;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::format_table;
+
+/// The ledger's part is shown even if the primaries do not answer, because that is when it is most needed.
+pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
+    let (session, client) = (context.open_session().await?, context.create_transient_client()?);
+    let bucket = session.bucket.id();
+    let (record, agreement, listings) =
+        futures::try_join!(session.bucket.refresh_record(), client.get_agreement(bucket), client.list_listings())?;
+    let head = session.bucket.head().await;
+
+    let (mut providers, mut rows) = (Vec::new(), Vec::new());
+    for (provider, prices) in record.primaries.0.iter().zip(agreement.prices) {
+        let Some(Listing { record, offer, .. }) = listings.iter().find(|item| item.id() == *provider) else { continue };
+        let (cost, region) = (prices.get_monthly_cost(&agreement.plan), offer.as_ref().map(|offer| &offer.region));
+        providers.push(json!({ "id": provider, "address": record.address, "status": record.status, "region": region, "monthly_cost": cost }));
+        let region = region.cloned().unwrap_or_default();
+        rows.push([
+            provider.to_string(),
+            record.status.to_string(),
+            cost.round().to_string(),
+            record.address.clone(),
+            region,
+        ]);
+    }
+    let checkpoint = head.as_ref().ok().map(|head| head.checkpoint);
+    let checkpoint_text = checkpoint.map_or("unknown".to_owned(), |checkpoint| {
+        format!("round {}, {} entries, root {}", checkpoint.round, checkpoint.size, checkpoint.root)
+    });
+    let describe_use = |get_bytes: fn(Checkpoint) -> u64, limit_bytes| {
+        let used = checkpoint.map_or("unknown".to_owned(), |checkpoint| ByteSize(get_bytes(checkpoint)).to_string());
+        format!("{used} of {}", ByteSize(limit_bytes))
+    };
+    let written = describe_use(|checkpoint| checkpoint.byte_count, agreement.limits.write_limit_bytes);
+    let lines = [
+        format!("Bucket:     {bucket} (epoch {})", record.epoch),
+        format!("Checkpoint: {checkpoint_text}"),
+        format!("Storage:    {}", describe_use(|checkpoint| checkpoint.live_byte_count, agreement.plan.quota_bytes)),
+        format!("Written:    {written}; each paid month adds {}", ByteSize(agreement.plan.monthly_write_bytes)),
+        format!(
+            "Cost:       {} credits per month, {} in escrow",
+            agreement.get_monthly_cost().round(),
+            agreement.escrow.round()
+        ),
+        format!("Term:       {}", describe_term(&agreement)),
+    ];
+    let table = format_table(["PROVIDER", "STATUS", "CREDITS/MONTH", "ADDRESS", "REGION"], rows);
+    let json = json!({
+        "bucket": bucket,
+        "epoch": record.epoch,
+        "providers": providers,
+        "checkpoint": checkpoint,
+        "payer": agreement.payer,
+        "plan": agreement.plan,
+        "limits": agreement.limits,
+        "monthly_cost": agreement.get_monthly_cost(),
+        "escrow": agreement.escrow,
+        "is_paid": agreement.is_paid(),
+        "kept_until_ms": agreement.kept_until_ms,
+    });
+    context.print_result(json, &format!("{}\n\n{table}", lines.join("\n")))?;
+    if let Some(signed) = head?.signed.filter(|_| is_published) {
+        let operation = Operation::PostCheckpoint(Box::new(signed));
+        let transaction = Transaction::sign(operation, session.keys.signing_key(), &session.network);
+        client.ledger().submit(&transaction).await.map_err(bucketlog_client::Error::from)?;
+    }
+    Ok(())
+}
+
+fn describe_term(agreement: &Agreement) -> String {
+    let [paid_until, kept_until] = [agreement.limits.paid_until_ms, agreement.kept_until_ms].map(format_time);
+    if agreement.is_paid() {
+        format!("paid until {paid_until}")
+    } else {
+        format!("READ-ONLY since {paid_until}, kept until {kept_until}; run `bucketlog fund` or `bucketlog export`")
+    }
+}

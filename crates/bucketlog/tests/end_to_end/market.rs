@@ -1,0 +1,154 @@
+//! A network without test credits, on which every step is paid for.
+
+use std::path::PathBuf;
+
+use bucketlog::cluster::ClusterOptions;
+use bucketlog_proof::Credits;
+use bucketlog_proof::market::{Allocation, MarketConfig, Plan};
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, User, wait_until};
+
+const QUOTA_BYTES: u64 = 100_000;
+
+struct Market {
+    cluster: TestCluster,
+    /// Holds all initial credits in the account of `payer.key`.
+    treasury: User,
+}
+
+impl Market {
+    /// Starts providers that have no stake and no offer yet.
+    fn start(provider_count: usize) -> Self {
+        let treasury = User::new(None);
+        let account =
+            serde_json::from_value(treasury.get_json(&["account", "--key-file", "payer.key"])["account"].take());
+        let allocation = Allocation { account: account.unwrap(), credits: Credits::from_whole(1_000_000) };
+        let market = MarketConfig {
+            initial_plan: Plan { quota_bytes: QUOTA_BYTES, monthly_write_bytes: 1 << 30 },
+            billing_period_ms: 200.try_into().unwrap(),
+            unbonding_period_ms: 500,
+            ..MarketConfig::with_allocations(vec![allocation])
+        };
+        let options = ClusterOptions { provider_count, ledger_node_count: 1, market, ..ClusterOptions::default() };
+        let cluster = TestCluster::start_with(options);
+        Self { treasury: User { network_file: Some(cluster.cluster.network_file()), ..treasury }, cluster }
+    }
+
+    fn get_config_file(&self, index: usize) -> PathBuf {
+        self.cluster.cluster.get_node(&format!("provider-{index}")).unwrap().config_file()
+    }
+
+    fn get_provider_id(&self, index: usize) -> String {
+        self.run_operator_command(index, &["status"])["id"].as_str().unwrap().to_owned()
+    }
+
+    fn run_operator_command(&self, index: usize, arguments: &[&str]) -> Value {
+        let config_file = self.get_config_file(index);
+        self.treasury.get_json(&[&["provider"], arguments, &["--config", config_file.to_str().unwrap()]].concat())
+    }
+
+    fn send_credits(&self, recipient: &Value, amount: &str) {
+        self.treasury.get_json(&[
+            "account",
+            "--key-file",
+            "payer.key",
+            "transfer",
+            recipient.as_str().unwrap(),
+            amount,
+        ]);
+    }
+
+    fn open_provider(&self, index: usize, price: &str) {
+        self.send_credits(&self.run_operator_command(index, &["status"])["operator"], "1500");
+        self.run_operator_command(index, &["stake", "1500"]);
+        let offer = ["offer", "--storage-price", price, "--write-price", price, "--capacity", "1 GB", "--region", "eu"];
+        assert_eq!(self.run_operator_command(index, &offer)["is_accepting"], true);
+    }
+
+    /// Returns a user with credits and a bucket on providers 0 to 2.
+    fn create_owner(&self) -> User {
+        let user = self.cluster.create_user();
+        self.send_credits(&user.get_json(&["account"])["account"], "100");
+        user.get_json(&["init", "--providers", &[0, 1, 2].map(|index| self.get_provider_id(index)).join(",")]);
+        user
+    }
+}
+
+fn parse_credits(value: &Value) -> Credits {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_payer_funds_buckets_without_their_keys() {
+    let market = Market::start(3);
+    let users = [(); 2].map(|()| market.cluster.create_user());
+    users[0].assert_failure(&["init"], b"", 4, "has an offer, a stake and free capacity");
+    (0..3).for_each(|index| market.open_provider(index, "0.5"));
+    users[0].assert_failure(&["init"], b"", 1, "has 0 credits");
+
+    let requests = users.each_ref().map(|user| user.get_stdout(&["init", "--request"], b"")).join(&b"\r\n"[..]);
+    let buckets = market.treasury.get_stdout(&["account", "--key-file", "payer.key", "create-buckets", "-"], &requests);
+    let fund = ["--json", "account", "--key-file", "payer.key", "fund", "-", "--term", "90d"];
+    let result: Value = serde_json::from_slice(&market.treasury.get_stdout(&fund, &buckets)).unwrap();
+    assert_eq!((result["bucket_count"].as_u64(), parse_credits(&result["cost"]).to_whole()), (Some(2), 6));
+    for user in &users {
+        user.get_json(&["init"]);
+        assert_eq!(user.append_blob(b"note"), 0);
+        let status = user.get_json(&["status"]);
+        assert_eq!(parse_credits(&status["escrow"]).to_whole(), 4);
+        assert_eq!(status["checkpoint"]["size"], 1);
+    }
+    users[0].assert_failure(&["fund", "--term", "1year"], b"", 1, "has 0 credits");
+    market.treasury.assert_failure(&["account", "create-buckets", "-"], &buckets, 1, "line 1 of -");
+}
+
+#[test]
+fn payment_follows_a_migration_to_the_cheapest_providers() {
+    let market = Market::start(4);
+    for (index, price) in ["0.9", "0.2", "0.2", "0.1"].into_iter().enumerate() {
+        market.open_provider(index, price);
+    }
+    let user = market.create_owner();
+    user.append_blob(b"note");
+    let before = user.get_json(&["status"]);
+    let plan = user.get_json(&["migrate", "--cheapest", "--dry-run"])["plan"].take();
+    assert_eq!(plan["current"]["monthly_cost"], before["monthly_cost"]);
+    assert_eq!(user.get_json(&["status"])["epoch"], 0);
+
+    let output = user.run_command(&["migrate", "--cheapest"], b"");
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("Saving: 0.8"), "{output:?}");
+    let after = user.get_json(&["status"]);
+    assert_eq!(after["monthly_cost"], plan["proposed"]["monthly_cost"]);
+    assert!(after["limits"]["paid_until_ms"].as_u64() > before["limits"]["paid_until_ms"].as_u64());
+    assert_eq!(market.run_operator_command(0, &["status"])["monthly_income"], "0");
+    wait_until("the new primary earns", || {
+        (parse_credits(&market.run_operator_command(3, &["status"])["finances"]["earnings"]) > Credits::ZERO)
+            .then_some(())
+    });
+    assert_eq!(user.read_blob(0), b"note");
+}
+
+#[test]
+fn an_operator_earns_exits_and_recovers_its_stake() {
+    let market = Market::start(4);
+    (0..4).for_each(|index| market.open_provider(index, "0.5"));
+    let user = market.create_owner();
+    user.append_blob(b"note");
+    wait_until("the provider earns", || {
+        (market.run_operator_command(0, &["withdraw"])["operator_balance"] != "0").then_some(())
+    });
+
+    let config_file = market.get_config_file(0);
+    let unstake = ["provider", "unstake", "--config", config_file.to_str().unwrap()];
+    market.treasury.assert_failure(&unstake, b"", 1, "bucketlog provider exit");
+    assert_eq!(market.run_operator_command(0, &["exit"])["is_accepting"], false);
+    wait_until("the stake returns", || market.treasury.run_command(&unstake, b"").status.success().then_some(()));
+    let status = market.run_operator_command(0, &["withdraw"]);
+    let [earned, fees] = ["total_earned", "total_fees"].map(|key| parse_credits(&status["finances"][key]));
+    assert_eq!(parse_credits(&status["operator_balance"]) + fees, Credits::from_whole(1500) + earned);
+
+    market.cluster.kill_node("provider-0");
+    assert!(user.get_json(&["head"])["providers"].as_array().unwrap().contains(&json!(market.get_provider_id(3))));
+    assert_eq!((user.append_blob(b"later"), user.read_blob(0)), (1, b"note".to_vec()));
+}
