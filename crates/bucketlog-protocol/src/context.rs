@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bucketlog_proof::{CachingVerifier, MigrationStep, ProviderId, Statement, StatementSignature, VerifyError};
 
 use crate::api::{AppendReply, Refusal};
+use crate::bucket::Equivocations;
 use crate::peers::PeerTable;
+use crate::receipt_clock::ReceiptClock;
 use crate::storage::JournalSequence;
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
 
@@ -55,7 +57,9 @@ pub(crate) struct Context<S> {
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
     pub now: Now,
+    pub receipt_clock: ReceiptClock,
     pub outputs: Vec<Output>,
+    pub equivocations: Equivocations,
     /// Statements to sign, each once the journal is durable up to its sequence number.
     pub unsigned: Vec<(JournalSequence, Statement)>,
     /// Migration steps to post, each once the journal is durable up to its sequence number.
@@ -79,7 +83,9 @@ impl<S: Storage> Context<S> {
             is_ledger_connected: false,
             is_ledger_late: false,
             now: Now { monotonic_us: 0, unix_ms: 0 },
+            receipt_clock: ReceiptClock::default(),
             outputs: Vec::new(),
+            equivocations: Equivocations::default(),
             unsigned: Vec::new(),
             unsent_steps: Vec::new(),
             capacity_us: 0,
@@ -102,6 +108,11 @@ impl<S: Storage> Context<S> {
 
     pub fn now_us(&self) -> u64 {
         self.now.monotonic_us
+    }
+
+    /// Returns the estimated ledger time, which dates proposals and ends paid terms.
+    pub fn get_ledger_time_ms(&self) -> u64 {
+        self.receipt_clock.get_time_ms(self.now)
     }
 
     /// Returns this provider's incarnation at the feed's current position.

@@ -15,6 +15,7 @@ mod peers;
 mod pending;
 mod preload;
 mod queue;
+mod receipt_clock;
 mod round;
 mod shard;
 pub mod storage;

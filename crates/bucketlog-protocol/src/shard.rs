@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::vec::Drain;
 
+use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::{
     BatchPosition, BucketId, BucketRecord, CachingVerifier, MigrationRecord, SignedDigest, Statement,
     StatementSignature,
@@ -92,6 +93,11 @@ impl<S: Storage> Shard<S> {
         self.context.outputs.drain(..)
     }
 
+    /// Returns conflicting statements of peers, which the driver reports to the ledger.
+    pub fn drain_equivocations(&mut self) -> Drain<'_, Equivocation> {
+        self.context.equivocations.unreported.drain(..)
+    }
+
     /// Returns the monotonic time of the next timer.
     pub fn get_deadline_us(&self) -> Option<u64> {
         self.table.get_deadline_us(&self.context)
@@ -166,6 +172,7 @@ impl<S: Storage> Shard<S> {
                 })?;
             }
             Input::PeerLink { peer, is_connected } => context.peers.get_mut(peer).is_connected = is_connected,
+            Input::LedgerTime { time_ms } => context.receipt_clock.record_ledger_time(time_ms, context.now),
             Input::LedgerLink { is_connected } => context.is_ledger_connected = is_connected,
             Input::Provider(record) => context.peers.apply_record(&record),
             Input::Bucket(record) if record.epoch == 0 => self.create_bucket(record, Role::FOUNDING)?,

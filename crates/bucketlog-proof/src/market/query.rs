@@ -14,6 +14,8 @@ pub enum MarketQuery {
     Listings,
     /// What this account would pay for this purchase now. Its `max_cost` is ignored.
     Cost(PublicKey, Purchase),
+    /// The ledger time, in which paid terms and the deadlines of receipts count.
+    Time,
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -24,6 +26,7 @@ pub enum MarketAnswer {
     Listings(Vec<Listing>),
     /// The cost, or the reason for which the ledger would reject the purchase.
     Cost(Result<Credits, String>),
+    Time(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

@@ -116,7 +116,7 @@ impl Bucket {
                 Refusal::Unauthorized
             });
         }
-        if let Err(error) = self.get_allowance(context.now.unix_ms).add_entry(&entry.entry.header) {
+        if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {
             return Err(if self.is_lagging(context) { Refusal::CatchingUp } else { error.into() });
         }
         if !self.has_quorum(context) {

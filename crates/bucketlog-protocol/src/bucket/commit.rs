@@ -73,6 +73,7 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         signed: SignedCheckpoint,
     ) -> Result<(), StorageError> {
+        self.examine_cosignatures(context, &signed);
         let own_proposal = self.round.as_ref().and_then(|round| round.get_own_proposal());
         if let Some(lost) = own_proposal.filter(|candidate| candidate.checkpoint != signed.checkpoint) {
             self.lost_proposal = Some(lost.staged);

@@ -10,6 +10,7 @@ mod admission;
 mod catch_up;
 mod commit;
 mod completion;
+mod equivocation;
 mod handover;
 mod membership;
 mod persistence;
@@ -26,6 +27,7 @@ use bucketlog_proof::error::check_field;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition, ProviderId, RoundValue, SignedCheckpoint, VerifyError};
 
 use self::catch_up::CatchUp;
+pub(crate) use self::equivocation::Equivocations;
 use self::handover::Handover;
 use self::proposing::Leadership;
 use self::reservation::Reservation;

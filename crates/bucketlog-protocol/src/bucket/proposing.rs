@@ -115,7 +115,7 @@ impl Bucket {
         if self.queue.is_empty() && !is_seal {
             return Ok(());
         }
-        let mut allowance = self.get_round_allowance(context.now.unix_ms);
+        let mut allowance = self.get_round_allowance(context.get_ledger_time_ms());
         let mut is_admitted =
             |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
         let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
@@ -135,7 +135,7 @@ impl Bucket {
             parent: self.checkpoint.digest(),
             entry_count: list.tree.size(),
             entries_root: list.tree.root(),
-            time_ms: context.now.unix_ms,
+            time_ms: context.get_ledger_time_ms(),
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
         let live_byte_count = self.count_live_bytes_after(context, &list)?;

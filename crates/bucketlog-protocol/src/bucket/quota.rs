@@ -64,7 +64,7 @@ impl Bucket {
     /// Refuses the queued entries that a round could not contain even alone, such as the loser of a race for the last
     /// of the quota. The latest checkpoint proves this to the holder of a receipt.
     pub(super) fn refuse_entries_over_limits(&mut self, context: &mut Context<impl Storage>) {
-        let allowance = self.get_round_allowance(context.now.unix_ms);
+        let allowance = self.get_round_allowance(context.get_ledger_time_ms());
         if { allowance }.add_blob_bytes(self.queue.byte_count() as u64).is_ok() || self.is_lagging(context) {
             return;
         }

@@ -48,16 +48,18 @@ impl Bucket {
         if self.end.frontier.size() == 0 { Ok(None) } else { context.storage.find_entry(&self.id(), id) }
     }
 
-    /// Checks that primary `signer_index` signed `statement`.
+    /// Checks that primary `signer_index` signed `statement`, and reports it if that is an equivocation.
     pub(super) fn verify_peer_statement(
         &self,
-        context: &Context<impl Storage>,
+        context: &mut Context<impl Storage>,
         signer_index: usize,
         statement: &Statement,
         signature: &StatementSignature,
     ) -> Result<(), VerifyError> {
         check_field("signer", self.get_primary(signer_index), signature.signer)?;
-        context.verify_statement(statement, signature)
+        context.verify_statement(statement, signature)?;
+        self.detect_equivocation(context, signer_index, statement, signature);
+        Ok(())
     }
 
     /// Checks that `list` is the entry list of `proposal`, and that it may extend the log.

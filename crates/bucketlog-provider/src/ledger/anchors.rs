@@ -1,14 +1,15 @@
-//! Posts an anchor, or a heartbeat if there is no new checkpoint, once a second.
+//! Posts an anchor, or a heartbeat if there is no new checkpoint, once a second, and reads the ledger's clock.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::mmr::get_empty_root;
 use bucketlog_proof::{AnchorRecord, BatchPosition, Operation};
-use bucketlog_protocol::{Storage, StorageError};
+use bucketlog_protocol::{Input, Storage, StorageError};
 use bucketlog_rpc::LedgerError;
 use bucketlog_store::{Anchor, Store};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::registration::check_registration;
 use super::submit_operation;
@@ -17,6 +18,7 @@ use crate::node::run_blocking;
 use crate::session::{Session, StartupCheck};
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
+const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCheck) -> Result<(), SessionError> {
     // The first heartbeat would overwrite the position that this check needs.
@@ -24,6 +26,8 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
         session.report_error(error);
         return Ok(());
     }
+    read_ledger_clock(&session).await;
+    session.spawn_task("ledger clock", follow_ledger_clock(session.clone()));
     session.ledger_witness.record_confirmation();
     drop(startup_check);
     let store = &session.store;
@@ -60,6 +64,20 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             _ => {}
         }
         sleep_until(start_time + ANCHOR_INTERVAL).await;
+    }
+}
+
+async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> {
+    loop {
+        sleep(CLOCK_INTERVAL).await;
+        read_ledger_clock(&session).await;
+    }
+}
+
+/// Passes the ledger's time to the shards, which date their receipts by it.
+async fn read_ledger_clock(session: &Session) {
+    if let Ok(MarketAnswer::Time(time_ms)) = session.node.ledger.query_market(&MarketQuery::Time).await {
+        session.shards.broadcast_input(Input::LedgerTime { time_ms });
     }
 }
 

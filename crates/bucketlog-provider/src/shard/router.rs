@@ -140,6 +140,6 @@ fn get_bucket(input: &Input) -> Option<BucketId> {
         Input::Migration(record) => Some(record.bucket()),
         Input::Agreement(record) => Some(record.bucket),
         Input::Decision(value) => Some(value.bucket),
-        Input::PeerLink { .. } | Input::LedgerLink { .. } | Input::Provider(_) => None,
+        Input::PeerLink { .. } | Input::LedgerLink { .. } | Input::LedgerTime { .. } | Input::Provider(_) => None,
     }
 }

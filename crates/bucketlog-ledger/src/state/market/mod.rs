@@ -149,6 +149,7 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce })
             }
             MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
+            MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             MarketQuery::Cost(sender, purchase) => {
                 let result = split_error(self.prepare_purchase(sender, purchase))?;
