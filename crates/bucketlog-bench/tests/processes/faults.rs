@@ -15,6 +15,12 @@ fn writes_are_saved_with_the_whole_ledger_down() {
 }
 
 #[test]
+fn writes_are_saved_after_a_takeover_with_the_whole_ledger_down() {
+    let outage = list_role_rows(500, "kill", "ledger", "");
+    run_load_with_faults("--rate 300", &format!("{outage} 1500,pause,provider-0 2500,resume,provider-0"));
+}
+
+#[test]
 fn writes_are_saved_through_two_way_and_one_way_partitions() {
     run_with_faults(
         "500,isolate,provider-0 1500,heal,provider-0 2000,isolate,provider-1,inbound 3000,heal,provider-1

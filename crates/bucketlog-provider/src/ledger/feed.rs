@@ -7,8 +7,9 @@ use bucketlog_proof::Record;
 use bucketlog_protocol::Input;
 use bucketlog_rpc::ledger::FeedRecord;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::disputes::{restore_disputes, track_disputes};
 use crate::error::SessionError;
@@ -18,17 +19,27 @@ use crate::{metadata, peer};
 /// The silence after which the ledger counts as unreachable. It allows for one failover or election.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Holds true while the feed is live and has no backlog. Receivers are notified after each batch of records.
+/// The silence after which the ledger counts as late: two of its keepalive intervals, and a margin.
+const LATE_TIMEOUT: Duration = Duration::from_millis(450);
+
 #[derive(Default)]
-pub(crate) struct FeedState(watch::Sender<bool>);
+pub(crate) struct FeedState {
+    /// Holds true while the feed is live and has no backlog. Receivers are notified after each batch of records.
+    is_current: watch::Sender<bool>,
+    last_batch_time: Mutex<Option<Instant>>,
+}
 
 impl FeedState {
     pub fn is_current(&self) -> bool {
-        *self.0.borrow()
+        *self.is_current.borrow()
+    }
+
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.last_batch_time.lock().is_none_or(|time| now >= time + LATE_TIMEOUT)
     }
 
     pub fn subscribe_progress(&self) -> watch::Receiver<bool> {
-        self.0.subscribe()
+        self.is_current.subscribe()
     }
 }
 
@@ -39,6 +50,9 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
     let mut is_connected = false;
     loop {
         let batch = timeout(LEDGER_TIMEOUT, batches.next()).await.ok().flatten();
+        if batch.is_some() {
+            *session.feed.last_batch_time.lock() = Some(Instant::now());
+        }
         if is_connected != batch.is_some() {
             is_connected = batch.is_some();
             tracing::info!(is_connected, "the ledger link changed");
@@ -50,9 +64,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             apply_records(&session, group).await?;
         }
         session
-            .feed
-            .0
-            .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
+            .feed.is_current.send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
     }
 }
 

@@ -42,6 +42,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         }
         session.counters.steps.add(1);
         session.counters.step_inputs.add(delivery.inputs.len());
+        shard.set_ledger_late(session.feed.is_late(step_time));
         shard.step(&mut delivery.inputs, read_clocks(step_time - origin))?;
         delivery.release_senders();
         outputs.extend(shard.drain_outputs());
