@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, MigrationStep, ProviderId};
 use bucketlog_protocol::{Identity, Input};
-use bucketlog_rpc::{Routes, bind_listener, serve};
+use bucketlog_rpc::{Routes, bind_listener, serve_with_links};
 use bucketlog_store::Store;
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -96,8 +96,9 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     }
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
     let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
-    let tls = node.tls.clone();
-    session.spawn_task("server", async move { match serve(&listener, &tls, routes).await {} });
+    let (tls, link_session) = (node.tls.clone(), session.clone());
+    let accept_link = move |stream| peer::accept_link(link_session, stream);
+    session.spawn_task("server", async move { match serve_with_links(&listener, &tls, routes, accept_link).await {} });
     tokio::select! {
         biased;
         Some(error) = error_receiver.recv() => return Err(error),

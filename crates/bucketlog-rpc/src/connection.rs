@@ -11,10 +11,13 @@ use bucketlog_proof::{NetworkId, PublicKey};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::Status;
 use tonic::service::Routes;
@@ -23,7 +26,8 @@ use tower::ServiceExt;
 
 use crate::budget::{ConnectionBudget, ServerBudget, attach_permits};
 use crate::inbound::BudgetedBody;
-use crate::tls::{SERVER_NAME, TlsIdentity, parse_binding};
+use crate::link::{LINK_PROTOCOL, LinkStream};
+use crate::tls::{HTTP2_PROTOCOL, SERVER_NAME, TlsIdentity, parse_binding};
 use crate::wire::sanitize_text;
 
 /// The largest gRPC message. It holds a full round with its signatures.
@@ -31,6 +35,7 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 /// The most open connections of one listener. Further ones wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 16_384;
+const READ_BUFFER_BYTES: usize = 32 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -44,24 +49,19 @@ const CLIENT_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Buffered, because rustls reads at most 4 KiB per call.
+pub(crate) type Socket = BufReader<TcpStream>;
+
 /// Returns a channel to the node at `address` (`host:port`), which must prove the identity `server`.
 ///
 /// The channel has one connection, which it opens on first use and again after a failure. Calls have no timeout of
 /// their own, but fail within 8 s once the server is silent. Requires a tokio runtime.
 pub fn connect(identity: &TlsIdentity, address: &str, server: PublicKey) -> Channel {
-    let connector = TlsConnector::from(Arc::new(identity.build_client_config(server)));
+    let config = Arc::new(identity.build_client_config(server, HTTP2_PROTOCOL));
     let address: Arc<str> = address.into();
     let open_stream = move |_| {
-        let (connector, address) = (connector.clone(), address.clone());
-        async move {
-            let handshake = async {
-                let stream = TcpStream::connect(&*address).await?;
-                stream.set_nodelay(true)?;
-                connector.connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, stream).await
-            };
-            let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            result.map(TokioIo::new).map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
-        }
+        let (config, address) = (config.clone(), address.clone());
+        async move { open_tls_stream(config, &address).await.map(TokioIo::new) }
     };
     // The connector performs TLS, so tonic sees a plaintext endpoint.
     Endpoint::from_static("http://bucketlog")
@@ -71,6 +71,20 @@ pub fn connect(identity: &TlsIdentity, address: &str, server: PublicKey) -> Chan
         .http2_keep_alive_interval(CLIENT_KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT)
         .connect_with_connector_lazy(tower::service_fn(open_stream))
+}
+
+pub(crate) async fn open_tls_stream(config: Arc<ClientConfig>, address: &str) -> io::Result<TlsStream<Socket>> {
+    let handshake = async {
+        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        TlsConnector::from(config).connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, socket).await
+    };
+    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    result.map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
+}
+
+fn prepare_socket(stream: TcpStream) -> io::Result<Socket> {
+    stream.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
 }
 
 /// Binds `address` with `SO_REUSEADDR`, so that a restarted node gets its port back at once.
@@ -86,6 +100,16 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves `routes` until the future is dropped, which closes every connection.
 pub async fn serve(listener: &TcpListener, identity: &TlsIdentity, routes: Routes) -> Infallible {
+    serve_with_links(listener, identity, routes, drop).await
+}
+
+/// Like [`serve`], and passes each link that is opened on the same port to `accept_link`.
+pub async fn serve_with_links(
+    listener: &TcpListener,
+    identity: &TlsIdentity,
+    routes: Routes,
+    accept_link: impl FnOnce(LinkStream) + Clone + Send + 'static,
+) -> Infallible {
     let acceptor = TlsAcceptor::from(Arc::new(identity.build_server_config()));
     let routes = routes.prepare();
     let mut connections = JoinSet::new();
@@ -98,8 +122,9 @@ pub async fn serve(listener: &TcpListener, identity: &TlsIdentity, routes: Route
                         tracing::debug!(%address, "the host has too many connections");
                         continue;
                     };
+                    let network = identity.network();
                     let connection =
-                        serve_connection(stream, acceptor.clone(), identity.network(), routes.clone(), budget);
+                        serve_connection(stream, acceptor.clone(), network, routes.clone(), accept_link.clone(), budget);
                     connections.spawn(async move {
                         if let Err(error) = connection.await {
                             tracing::debug!(%address, %error, "connection failed");
@@ -140,13 +165,17 @@ async fn serve_connection(
     acceptor: TlsAcceptor,
     network: NetworkId,
     routes: Routes,
+    accept_link: impl FnOnce(LinkStream),
     budget: ConnectionBudget,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    stream.set_nodelay(true)?;
-    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(prepare_socket(stream)?)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).ok_or("no client certificate")?;
     // The handshake has verified the binding.
     let caller = Caller(parse_binding(certificate, &network)?.signer);
+    if stream.get_ref().1.alpn_protocol() == Some(LINK_PROTOCOL) {
+        accept_link(LinkStream::new(stream.into(), caller.0)?);
+        return Ok(());
+    }
     let service = ServiceExt::<hyper::Request<BudgetedBody>>::map_request(
         routes,
         move |mut request: hyper::Request<Incoming>| {

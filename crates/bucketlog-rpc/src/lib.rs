@@ -7,6 +7,7 @@ pub mod codec;
 mod connection;
 mod inbound;
 pub mod ledger;
+mod link;
 mod monitoring;
 pub mod provider;
 mod raft;
@@ -19,8 +20,9 @@ pub mod proto {
 }
 
 pub use budget::{ConnectionBudget, Permit, ResponsePermits};
-pub use connection::{MAX_MESSAGE_BYTES, bind_listener, connect, describe_status, get_caller, serve};
+pub use connection::{MAX_MESSAGE_BYTES, bind_listener, connect, describe_status, get_caller, serve, serve_with_links};
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
+pub use link::{FrameReader, FrameWriter, LinkStream};
 pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};
 pub use provider::{ProviderClient, ProviderError};
 pub use raft::{RaftClient, RaftService, create_raft_server};

@@ -20,6 +20,9 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use x509_parser::oid_registry::Oid;
 
+use crate::link::LINK_PROTOCOL;
+
+pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
 pub(crate) const SERVER_NAME: &str = "bucketlog";
 /// The identity extension. The arc 2.25 (ITU-T X.667) needs no registration.
@@ -63,14 +66,14 @@ impl TlsIdentity {
         self.network
     }
 
-    pub(crate) fn build_client_config(&self, server: PublicKey) -> ClientConfig {
+    pub(crate) fn build_client_config(&self, server: PublicKey, protocol: &[u8]) -> ClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.crypto.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("aws-lc-rs supports TLS 1.3")
             .dangerous()
             .with_custom_certificate_verifier(self.build_verifier(Some(server)))
             .with_client_cert_resolver(self.certificate.clone());
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.alpn_protocols = vec![protocol.to_vec()];
         config.resumption = Resumption::disabled();
         config
     }
@@ -81,7 +84,7 @@ impl TlsIdentity {
             .expect("aws-lc-rs supports TLS 1.3")
             .with_client_cert_verifier(self.build_verifier(None))
             .with_cert_resolver(self.certificate.clone());
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec()];
         config.send_tls13_tickets = 0;
         config
     }

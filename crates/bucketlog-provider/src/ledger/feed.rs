@@ -64,7 +64,9 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             apply_records(&session, group).await?;
         }
         session
-            .feed.is_current.send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
+            .feed
+            .is_current
+            .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
     }
 }
 

@@ -1,19 +1,18 @@
-//! A link: one bidirectional stream between two providers, which starts with a rollback check in each direction.
+//! A link: one connection between two providers, which starts with a rollback check in each direction.
 //!
 //! Either side dials while it has no link, so a restarted provider never waits for its peers' retry timers.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, decode};
+use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, encode};
 use bucketlog_protocol::{Input, Message};
-use bucketlog_rpc::proto::Payload;
-use bucketlog_rpc::{describe_status, encode_bytes};
-use futures::stream::{self, Stream, StreamExt};
+use bucketlog_rpc::{FrameReader, FrameWriter, LinkStream};
+use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{Status, Streaming};
 
 use super::outbox::MAX_FRAME_MESSAGES;
 use super::{Outbox, Peer};
@@ -21,6 +20,9 @@ use crate::error::SessionError;
 use crate::session::{Session, StartupCheck};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A link closes after this many intervals without a frame.
+const MAX_SILENT_TICKS: u32 = 5;
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 
@@ -53,10 +55,9 @@ pub(super) async fn maintain_link(
         let start_time = Instant::now();
         address.mark_unchanged();
         if peer.link.borrow().is_none() {
-            let result = timeout(HANDSHAKE_TIMEOUT, dial_link(&session, &peer)).await;
-            if let Err(status) = result.unwrap_or_else(|_| Err(Status::deadline_exceeded("the handshake timed out"))) {
-                tracing::debug!(peer = ?peer.id, error = describe_status(&status), "cannot open a link");
-            }
+            let address = address.borrow().clone();
+            let stream = LinkStream::connect(&session.node.tls, &address, peer.id);
+            open_link(&session, &peer, stream, session.id() < peer.id).await;
         }
         drop(startup_check.take());
         let was_connected = peer.link.borrow().is_some();
@@ -72,51 +73,47 @@ pub(super) async fn maintain_link(
     }
 }
 
-/// Completes the handshake of a link that `peer` dialed, and returns the frames to send on it.
-pub(super) async fn accept_link(
+/// Completes the handshake of a link that another provider dialed. A caller that is not registered is dropped.
+pub(crate) fn accept_link(session: Arc<Session>, stream: LinkStream) {
+    let Some(peer) = session.peers.get_peer(&stream.peer) else { return };
+    session.clone().spawn_task("link handshake", async move {
+        let is_preferred = peer.id < session.id();
+        open_link(&session, &peer, async { Ok(stream) }, is_preferred).await;
+        Ok(())
+    });
+}
+
+async fn open_link(
     session: &Arc<Session>,
     peer: &Arc<Peer>,
-    incoming: Streaming<Payload>,
-) -> Result<impl Stream<Item = Payload> + use<>, Status> {
-    let outbox = Arc::new(Outbox::default());
-    let handshake = start_link(session, peer, incoming, outbox.clone(), peer.id < session.id());
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Status::deadline_exceeded("no handshake arrived"))??;
-    Ok(build_outgoing(session, peer, outbox))
+    stream: impl Future<Output = io::Result<LinkStream>>,
+    is_preferred: bool,
+) {
+    let handshake = async { start_link(session, peer, stream.await?, is_preferred).await };
+    if let Err(error) = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        tracing::debug!(peer = ?peer.id, %error, "cannot open a link");
+    }
 }
 
-async fn dial_link(session: &Arc<Session>, peer: &Arc<Peer>) -> Result<(), Status> {
-    let outbox = Arc::new(Outbox::default());
-    let outbox_guard = OutboxGuard(Some(outbox.clone()));
-    let incoming = peer.create_client(session).link(build_outgoing(session, peer, outbox.clone())).await?.into_inner();
-    start_link(session, peer, incoming, outbox, session.id() < peer.id).await?;
-    outbox_guard.disarm();
-    Ok(())
-}
-
-fn build_outgoing(session: &Session, peer: &Peer, outbox: Arc<Outbox>) -> impl Stream<Item = Payload> + use<> {
-    let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.last_batch.lock().get_batch() };
-    stream::iter([Payload { data: encode_bytes(&hello) }]).chain(outbox.stream_frames())
-}
-
-/// Checks the peer's `Hello`, makes the link the current one, and starts receiving on it.
+/// Exchanges `Hello` frames, makes the link the current one, and starts its task.
 async fn start_link(
     session: &Arc<Session>,
     peer: &Arc<Peer>,
-    mut incoming: Streaming<Payload>,
-    outbox: Arc<Outbox>,
+    mut stream: LinkStream,
     is_preferred: bool,
-) -> Result<(), Status> {
-    let frame = incoming.message().await?.ok_or_else(|| Status::aborted("the link ended before its handshake"))?;
-    let Hello::V1 { boot_id, last_batch } =
-        decode(&frame.data).map_err(|error| Status::invalid_argument(error.to_string()))?;
+) -> io::Result<()> {
+    let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.last_batch.lock().get_batch() };
+    stream.writer.write_frame(&encode(&hello)).await?;
+    let Hello::V1 { boot_id, last_batch } = borsh::from_slice(&stream.reader.read_frame().await?)?;
     if let Some(batch) = last_batch
         && let Err(error) = session.check_position(&batch.position, &format!("provider {}", peer.id))
         && DirectVerifier.verify_signature(&batch.to_signed_digest(&session.identity.network, session.id())).is_ok()
     {
         session.report_error(error);
-        return Err(Status::unavailable("the provider lost disk state and is restarting"));
+        return Err(io::Error::other("this provider lost disk state and is restarting"));
     }
     peer.is_witness.store(true, Ordering::Release);
+    let outbox = Arc::new(Outbox::default());
     let is_installed = peer.link.send_if_modified(|current| {
         match current {
             Some(link) if link.peer_boot_id == boot_id && link.is_preferred && !is_preferred => return false,
@@ -127,31 +124,31 @@ async fn start_link(
         true
     });
     if !is_installed {
-        return Err(Status::already_exists("the providers already have a link"));
+        return Err(io::Error::other("the providers already have a link"));
     }
-    session.spawn_task("link", run_link(session.clone(), peer.clone(), incoming, outbox));
+    session.spawn_task("link", run_link(session.clone(), peer.clone(), stream, outbox));
     Ok(())
 }
 
-/// Receives until the link fails or is replaced.
+/// Sends and receives until the link fails or is replaced.
 async fn run_link(
     session: Arc<Session>,
     peer: Arc<Peer>,
-    incoming: Streaming<Payload>,
+    stream: LinkStream,
     outbox: Arc<Outbox>,
 ) -> Result<(), SessionError> {
-    let _outbox_guard = OutboxGuard(Some(outbox.clone()));
-    let is_current = |link: &Option<Link>| link.as_ref().is_some_and(|link| Arc::ptr_eq(&link.outbox, &outbox));
-    let mut link = peer.link.subscribe();
+    let silent_tick_count = AtomicU32::new(0);
     let result = tokio::select! {
         biased;
-        result = receive_frames(&session, &peer, incoming) => result,
-        _ = link.wait_for(|link| !is_current(link)) => return Ok(()),
+        result = send_frames(stream.writer, outbox.clone()) => result,
+        result = receive_frames(&session, &peer, stream.reader, &silent_tick_count) => result,
+        error = keep_alive(&outbox, &silent_tick_count) => Err(error),
     };
+    outbox.close();
     peer.link.send_if_modified(|current| {
         let is_removed = current.take_if(|link| Arc::ptr_eq(&link.outbox, &outbox)).is_some();
         if is_removed {
-            tracing::debug!(peer = ?peer.id, error = result.as_ref().err().map(describe_status), "the link is down");
+            tracing::debug!(peer = ?peer.id, ?result, "the link is down");
             session.shards.broadcast_input(Input::PeerLink { peer: peer.id, is_connected: false });
         }
         is_removed
@@ -159,45 +156,53 @@ async fn run_link(
     Ok(())
 }
 
-async fn receive_frames(session: &Session, peer: &Peer, mut incoming: Streaming<Payload>) -> Result<(), Status> {
-    while let Some(Payload { data }) = incoming.message().await? {
-        let (inputs, byte_count) = (decode_frame(peer, &data)?, data.len());
-        drop(data);
-        session.counters.received_frames.add(1);
-        session.counters.received_bytes.add(byte_count);
-        session.shards.send_inputs(inputs, byte_count).await;
+async fn send_frames(mut writer: FrameWriter, outbox: Arc<Outbox>) -> io::Result<()> {
+    let mut frames = outbox.stream_frames();
+    while let Some(frame) = frames.next().await {
+        writer.write_frame(&frame).await?;
     }
     Ok(())
 }
 
-fn decode_frame(peer: &Peer, mut frame: &[u8]) -> Result<Vec<Input>, Status> {
+async fn receive_frames(
+    session: &Session,
+    peer: &Peer,
+    mut reader: FrameReader,
+    silent_tick_count: &AtomicU32,
+) -> io::Result<()> {
+    loop {
+        let frame = reader.read_frame().await?;
+        silent_tick_count.store(0, Ordering::Relaxed);
+        let (inputs, byte_count) = (decode_frame(peer, &frame)?, frame.len());
+        drop(frame);
+        session.counters.received_frames.add(1);
+        session.counters.received_bytes.add(byte_count);
+        session.shards.send_inputs(inputs, byte_count).await;
+    }
+}
+
+/// Sends a frame in every interval, and returns once the peer has sent none for several.
+async fn keep_alive(outbox: &Outbox, silent_tick_count: &AtomicU32) -> io::Error {
+    while silent_tick_count.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
+        let flush_count = outbox.get_flush_count();
+        sleep(KEEPALIVE_INTERVAL).await;
+        if outbox.get_flush_count() == flush_count {
+            outbox.send_keepalive();
+        }
+    }
+    io::ErrorKind::TimedOut.into()
+}
+
+fn decode_frame(peer: &Peer, mut frame: &[u8]) -> io::Result<Vec<Input>> {
     let mut inputs = Vec::new();
     let mut last_batch = peer.last_batch.lock();
     while !frame.is_empty() {
         if inputs.len() == MAX_FRAME_MESSAGES {
-            return Err(Status::invalid_argument(format!("a frame has more than {MAX_FRAME_MESSAGES} messages")));
+            return Err(io::Error::other(format!("a frame has more than {MAX_FRAME_MESSAGES} messages")));
         }
-        let message = Message::deserialize(&mut frame)
-            .map_err(|error| Status::invalid_argument(format!("malformed message: {error}")))?;
+        let message = Message::deserialize(&mut frame)?;
         last_batch.observe_message(&peer.id, &message);
         inputs.push(Input::Message { sender: peer.id, message });
     }
     Ok(inputs)
-}
-
-/// Ends the outgoing half of a link when its owner returns or is cancelled.
-struct OutboxGuard(Option<Arc<Outbox>>);
-
-impl OutboxGuard {
-    fn disarm(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for OutboxGuard {
-    fn drop(&mut self) {
-        if let Some(outbox) = &self.0 {
-            outbox.close();
-        }
-    }
 }

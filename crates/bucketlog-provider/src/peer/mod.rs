@@ -23,6 +23,7 @@ use self::fetch::{FetchSlots, PeerFetches};
 pub(crate) use self::fetch::{fetch_entry, start_fetch};
 use self::last_batch::LastBatch;
 use self::link::Link;
+pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};
 pub(crate) use self::server::create_server;
 use crate::error::SessionError;

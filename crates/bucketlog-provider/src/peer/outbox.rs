@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker};
 
 use borsh::BorshSerialize;
 use bucketlog_protocol::Message;
-use bucketlog_rpc::proto::Payload;
+
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 
@@ -91,6 +91,17 @@ impl Outbox {
         });
     }
 
+    /// Flushes, with an empty frame if nothing is queued.
+    pub fn send_keepalive(&self) {
+        self.wake_stream(|state| {
+            if state.frames.is_empty() {
+                state.frames.push_back(Vec::new());
+                state.last_frame_message_count = 0;
+            }
+            state.schedule = Schedule::Sending;
+        });
+    }
+
     pub fn get_flush_count(&self) -> u64 {
         self.0.lock().flush_count
     }
@@ -103,11 +114,11 @@ impl Outbox {
         });
     }
 
-    pub fn stream_frames(self: Arc<Self>) -> impl Stream<Item = Payload> {
+    pub fn stream_frames(self: Arc<Self>) -> impl Stream<Item = Vec<u8>> {
         stream::poll_fn(move |context| self.poll_frame(context))
     }
 
-    fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Option<Payload>> {
+    fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
         let state = &mut *self.0.lock();
         if state.is_closed {
             return Poll::Ready(None);
@@ -115,7 +126,7 @@ impl Outbox {
         if state.schedule == Schedule::Sending {
             if let Some(frame) = state.frames.pop_front() {
                 state.byte_count -= frame.len();
-                return Poll::Ready(Some(Payload { data: frame.into() }));
+                return Poll::Ready(Some(frame));
             }
             state.schedule = Schedule::None;
         }
@@ -155,7 +166,7 @@ mod tests {
         assert_eq!(outbox.queue_message(&build_message(2), true), QueueResult::NeedsFlush);
         assert_eq!(outbox.queue_message(&build_message(3), true), QueueResult::Queued);
         outbox.flush();
-        assert_eq!(frames.next().now_or_never().unwrap().unwrap().data, encode(&[1, 2, 3].map(build_message)));
+        assert_eq!(frames.next().now_or_never().unwrap().unwrap(), encode(&[1, 2, 3].map(build_message)));
         assert_eq!(frames.next().now_or_never(), None);
         assert_eq!(outbox.queue_message(&build_message(4), false), QueueResult::NeedsLazyFlush { flush_count: 1 });
     }
@@ -170,7 +181,7 @@ mod tests {
 
         outbox.flush();
         let frame = outbox.clone().stream_frames().next().now_or_never().unwrap().unwrap();
-        assert_eq!(frame.data.len(), MAX_FRAME_MESSAGES * message_bytes);
+        assert_eq!(frame.len(), MAX_FRAME_MESSAGES * message_bytes);
         assert_eq!(outbox.queue_message(&message, true), QueueResult::Queued);
     }
 }

@@ -8,14 +8,11 @@ use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
 use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, get_caller};
-use futures::stream::{BoxStream, StreamExt};
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Response, Status};
 
-use super::Peer;
 use super::fetch::FetchCall;
-use super::link::accept_link;
 use crate::reader;
 use crate::session::Session;
 
@@ -30,30 +27,17 @@ pub(crate) fn create_server(session: &Arc<Session>) -> InterceptedService<Replic
 #[derive(Clone)]
 pub(crate) struct PeerService(Arc<Session>);
 
-impl PeerService {
-    fn authenticate_peer<T>(&self, request: &Request<T>) -> Result<Arc<Peer>, Status> {
-        let caller = get_caller(request)?;
-        let peer = self.0.peers.get_peer(&caller);
-        peer.ok_or_else(|| Status::permission_denied(format!("{caller} is not a registered provider")))
-    }
-}
-
 /// Refuses other callers before their request body is read.
 impl Interceptor for PeerService {
     fn call(&mut self, request: Request<()>) -> Result<Request<()>, Status> {
-        self.authenticate_peer(&request).map(|_| request)
+        let caller = get_caller(&request)?;
+        let peer = self.0.peers.get_peer(&caller);
+        peer.map(|_| request).ok_or_else(|| Status::permission_denied(format!("{caller} is not a registered provider")))
     }
 }
 
 #[tonic::async_trait]
 impl Replication for PeerService {
-    type LinkStream = BoxStream<'static, Result<Payload, Status>>;
-
-    async fn link(&self, request: Request<Streaming<Payload>>) -> Result<Response<Self::LinkStream>, Status> {
-        let peer = self.authenticate_peer(&request)?;
-        Ok(Response::new(accept_link(&self.0, &peer, request.into_inner()).await?.map(Ok).boxed()))
-    }
-
     async fn fetch(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let call = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
         let (fetch, max_count, may_repair) = match call {

@@ -7,6 +7,7 @@ use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_protocol::api::{AppendReply, FetchRequest, Refusal};
 use bucketlog_protocol::{Input, LogReader, Output};
 use bucketlog_provider::ShardHook;
+use bucketlog_rpc::LinkStream;
 use bucketlog_rpc::proto::provider_client::ProviderClient as RawClient;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
 use bucketlog_rpc::provider::{AppendRequest, AppendResponse, MAX_APPEND_BATCH_BYTES, ReadRequest};
@@ -68,8 +69,12 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
 
     let mut client = ReplicationClient::new(cluster.open_channel(0, &cluster.identity));
     assert_eq!(client.fetch(call.clone()).await.unwrap_err().code(), Code::PermissionDenied);
-    assert_eq!(client.link(stream::empty()).await.unwrap_err().code(), Code::PermissionDenied);
+    let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
+    let mut link = LinkStream::connect(&cluster.identity, address, provider).await.unwrap();
+    assert!(link.reader.read_frame().await.is_err());
     let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
+    let mut link = LinkStream::connect(&primary, address, provider).await.unwrap();
+    assert!(link.reader.read_frame().await.is_ok());
     assert!(ReplicationClient::new(cluster.open_channel(0, &primary)).fetch(call.clone()).await.is_ok());
 
     let outsider = cluster.register_outsider().await;
