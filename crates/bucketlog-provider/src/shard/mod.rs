@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod pacing;
+mod reports;
 mod router;
 
 use std::pin::pin;
@@ -50,6 +51,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             hook.intercept_outputs(&mut outputs, &session.store);
         }
         dispatcher.dispatch_outputs(&mut outputs, step_time);
+        shard.drain_equivocations().for_each(|statements| reports::report_equivocation(&session, statements));
         let statistics = shard.get_statistics();
         *mailbox.statistics.lock() = statistics;
 
