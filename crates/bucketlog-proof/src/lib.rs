@@ -1,5 +1,6 @@
 //! Bucketlog's signed formats and their verifiers. This crate performs no I/O.
 
+pub mod audit;
 pub mod checkpoint;
 pub mod credits;
 pub mod deletion;

@@ -107,6 +107,7 @@ pub enum Record {
     Verdict(Box<Verdict>),
     Dispute(DisputeRecord),
     Migration(MigrationRecord),
+    Audit(crate::audit::AuditRecord),
 }
 
 impl Record {

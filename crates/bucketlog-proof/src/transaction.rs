@@ -24,6 +24,7 @@ pub enum Operation {
     Market(MarketOperation),
     Dispute(DisputeOperation),
     Migration(MigrationOperation),
+    Audit(crate::audit::AuditOperation),
 }
 
 impl Canonical for Operation {

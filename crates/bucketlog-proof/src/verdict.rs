@@ -25,6 +25,7 @@ pub struct Verdict {
 pub enum Fault {
     LapsedReceipt(LapsedReceipt),
     Equivocation(Box<Equivocation>),
+    FailedChallenge(Box<crate::audit::FailedChallenge>),
 }
 
 /// Nobody answered a dispute with a checkpoint that was anchored in time, or with proof that the entry was invalid.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::transaction::OperatorCertificate;
@@ -10,9 +11,10 @@ use bucketlog_protocol::ShardConfig;
 use bucketlog_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::RunError;
+use crate::{BlobHook, RunError};
 
 const MAX_THREADS: usize = 256;
+const MAX_AUDIT_SAMPLES_PER_SECOND: u32 = 256;
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
 /// A setting that is `None` has the default of [`ShardConfig`] or [`StoreConfig`].
@@ -45,6 +47,15 @@ pub struct ProviderConfig {
     pub cache_bytes: Option<u64>,
     /// New writes are refused while every disk has less free space than this.
     pub min_free_bytes: Option<u64>,
+    /// The bytes per second on which this provider audits the other primaries of its buckets. 0 disables audits.
+    #[serde(default = "get_default_audit_rate")]
+    pub audit_samples_per_second: u32,
+    /// The time in which the whole store is read and repaired. 0 disables scrubbing.
+    #[serde(default = "get_default_scrub_interval", with = "humantime_serde")]
+    pub scrub_interval: Duration,
+    /// Only tests set this.
+    #[serde(skip)]
+    pub blob_hook: Option<Arc<dyn BlobHook>>,
 }
 
 impl ProviderConfig {
@@ -68,12 +79,19 @@ impl ProviderConfig {
             cached_bucket_count: None,
             cache_bytes: None,
             min_free_bytes: None,
+            audit_samples_per_second: get_default_audit_rate(),
+            scrub_interval: get_default_scrub_interval(),
+            blob_hook: None,
         }
     }
 
     pub(crate) fn check_limits(&self) -> Result<(), RunError> {
         if !(1..=MAX_THREADS).contains(&self.threads) {
             return Err(RunError::Config(format!("threads is {}, expected 1 to {MAX_THREADS}", self.threads)));
+        }
+        if self.audit_samples_per_second > MAX_AUDIT_SAMPLES_PER_SECOND {
+            let (rate, limit) = (self.audit_samples_per_second, MAX_AUDIT_SAMPLES_PER_SECOND);
+            return Err(RunError::Config(format!("audit_samples_per_second is {rate}, expected at most {limit}")));
         }
         for (name, delay) in [("max_step_interval", Some(self.max_step_interval)), ("vote_timeout", self.vote_timeout)]
         {
@@ -111,4 +129,12 @@ fn get_default_threads() -> usize {
 
 fn get_default_step_interval() -> Duration {
     Duration::from_millis(4)
+}
+
+fn get_default_audit_rate() -> u32 {
+    4
+}
+
+fn get_default_scrub_interval() -> Duration {
+    Duration::from_hours(7 * 24)
 }

@@ -3,6 +3,7 @@
 //! [`run_provider`] runs one *session* after another. A session lasts from opening the store until the process stops
 //! or the disk turns out to have lost state, and has one boot ID and one incarnation.
 
+mod audit;
 mod config;
 mod error;
 #[cfg(feature = "fuzzing")]
@@ -19,6 +20,7 @@ mod session;
 mod shard;
 mod witnesses;
 
+pub use audit::{BlobHook, RepairMode};
 pub use config::ProviderConfig;
 pub use error::RunError;
 pub use hook::{HookFactory, ShardHook};

@@ -4,11 +4,12 @@ use borsh::BorshDeserialize;
 use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch, decode, encode};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
-use bucketlog_store::Store;
+use bucketlog_store::{ScrubCursor, Store};
 
 pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
-pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
+pub(crate) const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
+const PROVIDER_PREFIX: &str = "1/provider/";
 pub(crate) const LAST_BATCH_PREFIX: &str = "1/last-batch/";
 
 /// Returns the incarnation that this disk registered.
@@ -58,6 +59,14 @@ pub(crate) fn save_last_batches(store: &Store, batches: &[(ProviderId, SignedBat
         write_changes(store, &changes)?;
     }
     Ok(())
+}
+
+pub(crate) fn load_scrub_cursor(store: &Store) -> Result<ScrubCursor, StorageError> {
+    Ok(load_value(store, SCRUB_CURSOR_KEY)?.unwrap_or_default())
+}
+
+pub(crate) fn save_scrub_cursor(store: &Store, cursor: &ScrubCursor) -> Result<(), StorageError> {
+    write_changes(store, &[(SCRUB_CURSOR_KEY.to_owned(), Some(encode(cursor)))]).map(drop)
 }
 
 fn write_changes(store: &Store, changes: &[(String, Option<Vec<u8>>)]) -> Result<JournalSequence, StorageError> {

@@ -58,6 +58,7 @@ impl Monitor for ProviderMonitor {
         let Some(session) = self.session.lock().upgrade() else { return };
         let shards = session.shards.list_statistics();
         let sum = |get_value: fn(&ShardStatistics) -> u64| shards.iter().map(get_value).sum();
+        let audits = &session.audits.counters;
         let (counters, store) = (&session.counters, session.store.get_statistics());
         for (name, help, value) in [
             ("proposed_rounds", "Own proposals that reached a checkpoint", sum(|shard| shard.proposed_round_count)),
@@ -77,6 +78,13 @@ impl Monitor for ProviderMonitor {
             ("anchors", "Anchors that the ledger confirmed", counters.anchors.get()),
             ("reads", "Read, proof and subscription responses", counters.reads.get()),
             ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),
+            ("audit_passed_samples", "Blobs for which a peer returned the expected hash", audits.passed_samples.get()),
+            ("audit_failures", "Audits that a peer failed or did not answer", audits.failed_audits.get()),
+            ("audit_escalations", "Failed audits that were taken to the ledger", audits.escalations.get()),
+            ("answered_challenges", "Challenges answered on the ledger", audits.answered_challenges.get()),
+            ("declared_losses", "Losses declared on the ledger", audits.declared_losses.get()),
+            ("refused_fetches", "Fetches of old entries with no declared loss", audits.refused_fetches.get()),
+            ("scrubbed_bytes", "Bytes that the scrub has read", audits.scrubbed_bytes.get()),
             ("damaged_entries", "Reads that found a damaged entry", store.damaged_entry_count),
             ("journal_syncs", "Journal syncs", store.sync_count),
         ] {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::audit::MAX_SAMPLE_COUNT;
 use bucketlog_proof::{BucketId, ProviderId};
 use bucketlog_protocol::api::{FetchRequest, Refusal, read_range};
 use bucketlog_protocol::storage::BucketState;
@@ -10,23 +11,35 @@ use bucketlog_rpc::encode_bytes;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
+use crate::audit::{self, RepairMode};
 use crate::node::run_blocking;
 use crate::peer;
 use crate::session::Session;
 
-/// The most threads that read for clients and for peers. Each has its own, so that neither can starve the other.
+/// The most threads that read for each purpose. Each has its own, so that none can starve another.
 const CLIENT_THREAD_COUNT: usize = 16;
 const PEER_THREAD_COUNT: usize = 4;
+const CHALLENGE_THREAD_COUNT: usize = 4;
+const BACKGROUND_THREAD_COUNT: usize = 2;
+/// The most damaged entries that one read repairs. It is enough for every sample of a challenge.
+const MAX_REPAIR_COUNT: usize = MAX_SAMPLE_COUNT as usize;
 
 pub(crate) struct Reader {
     pub client_threads: ReadThreads,
-    peer_threads: ReadThreads,
+    pub peer_threads: ReadThreads,
+    pub challenge_threads: ReadThreads,
+    pub background_threads: ReadThreads,
 }
 
 impl Default for Reader {
     fn default() -> Self {
         let create_threads = |count| ReadThreads(Arc::new(Semaphore::new(count)));
-        Self { client_threads: create_threads(CLIENT_THREAD_COUNT), peer_threads: create_threads(PEER_THREAD_COUNT) }
+        Self {
+            client_threads: create_threads(CLIENT_THREAD_COUNT),
+            peer_threads: create_threads(PEER_THREAD_COUNT),
+            challenge_threads: create_threads(CHALLENGE_THREAD_COUNT),
+            background_threads: create_threads(BACKGROUND_THREAD_COUNT),
+        }
     }
 }
 
@@ -78,17 +91,38 @@ impl ReadThreads {
         bucket: BucketId,
         read: impl FnOnce(&Session, BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> Result<T, ReadError> {
-        let result = self.read_bucket(session, bucket, read.clone()).await;
-        if let Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. })) = result
-            && self.repair_entry(session, bucket, sequence).await?
-        {
-            return self.read_bucket(session, bucket, read).await;
+        for _ in 0..MAX_REPAIR_COUNT {
+            match self.read_bucket(session, bucket, read.clone()).await {
+                Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. }))
+                    if self.repair_entry(session, bucket, sequence).await? => {}
+                result => return result,
+            }
         }
-        result
+        self.read_bucket(session, bucket, read).await
+    }
+
+    /// Copies an entry from a peer. Unless it is recent, peers supply it only after its loss is declared.
+    pub async fn repair_entry(
+        &self,
+        session: &Arc<Session>,
+        bucket: BucketId,
+        sequence: u64,
+    ) -> Result<bool, ReadError> {
+        let hook = session.node.config.blob_hook.as_ref();
+        let mode = hook.map_or(RepairMode::DeclareAndFetch, |hook| hook.get_repair_mode());
+        let mut is_repaired = mode != RepairMode::None && self.copy_entry(session, bucket, sequence).await?;
+        if !is_repaired && mode == RepairMode::DeclareAndFetch {
+            audit::declare_entry_loss(session, bucket, sequence).await;
+            is_repaired = self.copy_entry(session, bucket, sequence).await?;
+        }
+        if let Some(hook) = hook.filter(|_| is_repaired) {
+            hook.handle_repair(&bucket, sequence);
+        }
+        Ok(is_repaired)
     }
 
     /// Replaces an entry with the first peer's copy that matches the local leaf. Returns false if none does.
-    async fn repair_entry(&self, session: &Arc<Session>, bucket: BucketId, sequence: u64) -> Result<bool, ReadError> {
+    async fn copy_entry(&self, session: &Arc<Session>, bucket: BucketId, sequence: u64) -> Result<bool, ReadError> {
         let primaries = self.read_bucket(session, bucket, |_, state| Ok(state.info.record.primaries)).await?;
         for peer in primaries.0.iter().filter(|primary| **primary != session.id()) {
             let Some(entry) = peer::fetch_entry(session, peer, bucket, sequence).await else { continue };
@@ -111,10 +145,12 @@ pub(crate) async fn read_for_peer(
     max_count: u64,
     may_repair: bool,
 ) -> Result<Bytes, Refusal> {
+    let max_count = audit::limit_fetch(session, caller, request, max_count).await?;
     let read = move |session: &Session, state: BucketState| {
         if !state.info.is_member(&caller) {
             return Err(Refusal::Unauthorized.into());
         }
+        let max_count = audit::limit_read(session, &state.checkpoint, request.first_sequence, max_count)?;
         Ok(encode_bytes(&read_range(&session.store, &request.bucket, request.first_sequence, max_count)?))
     };
     let threads = &session.reader.peer_threads;

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::{self, Audits};
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
@@ -38,6 +39,7 @@ pub(crate) struct Session {
     pub peers: PeerTable,
     pub clients: Clients,
     pub reader: Reader,
+    pub audits: Audits,
     pub feed: FeedState,
     pub ledger_witness: LedgerWitness,
     pub submissions: SubmissionQueue,
@@ -75,6 +77,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         peers: PeerTable::default(),
         clients: Clients::default(),
         reader: Reader::default(),
+        audits: Audits::default(),
         feed: FeedState::default(),
         ledger_witness: LedgerWitness::default(),
         submissions,
@@ -122,6 +125,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
+    audit::spawn_tasks(&session);
     session.is_started.store(true, Ordering::Relaxed);
     tracing::info!(provider = %session.id(), incarnation, address = %node.config.listen_address, "serving");
     tokio::select! {

@@ -71,6 +71,14 @@ impl LedgerService for ScriptedNode {
         self.answer_call(None).await
     }
 
+    async fn get_audit_status(
+        &self,
+        _: ProviderId,
+        _: Option<BucketId>,
+    ) -> Result<bucketlog_rpc::ledger::AuditStatus, LedgerError> {
+        Err(LedgerError::Rejected("the script has no audits".into()))
+    }
+
     async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(None).await
     }

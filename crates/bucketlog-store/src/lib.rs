@@ -16,6 +16,7 @@ mod range_reader;
 mod reader;
 mod record;
 mod recovery;
+mod sampling;
 mod scrub;
 mod state;
 mod store;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, ProviderRecord, RecordProof, Transaction};
+use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::LedgerStatus;
 use bucketlog_rpc::{LedgerError, LedgerService};
 use futures::stream::BoxStream;
@@ -161,6 +162,14 @@ impl LedgerService for Service {
     async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
         self.0.configure_market().await?;
         self.0.query_state(Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
+    }
+
+    async fn get_audit_status(
+        &self,
+        provider: ProviderId,
+        bucket: Option<BucketId>,
+    ) -> Result<AuditStatus, LedgerError> {
+        self.0.query_state(Consistency::Linearizable, move |view| view.get_audit_status(&provider, bucket)).await
     }
 
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {

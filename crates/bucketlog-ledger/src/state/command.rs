@@ -47,6 +47,7 @@ pub enum Command {
     },
     Dispute(DisputeCommand),
     Migration(MigrationCommand),
+    Audit(super::AuditCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -103,6 +104,9 @@ impl Command {
             }
             Operation::Migration(operation) => {
                 Ok(Self::Migration(MigrationCommand::verify(sender, operation, network, verifier)?))
+            }
+            Operation::Audit(operation) => {
+                Ok(Self::Audit(super::AuditCommand::verify(sender, operation, network, verifier)?))
             }
             Operation::PostCheckpoint(signed) => Ok(verify_checkpoint(signed, network, verifier)?),
             Operation::Dispute(operation) => {

@@ -29,6 +29,7 @@ pub(super) enum Deadline {
     /// Each names a bucket and the target epoch of its migration.
     MigrationCheck(BucketId, u32),
     SealTimeout(BucketId, u32),
+    AuditSweep(ProviderId),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -77,6 +78,7 @@ impl<S: Store> Ledger<S> {
         match deadline {
             Deadline::MigrationCheck(bucket, epoch) => self.check_migration(&bucket, epoch)?,
             Deadline::SealTimeout(bucket, epoch) => self.expire_seal(&bucket, epoch)?,
+            Deadline::AuditSweep(provider) => self.sweep_audits(&provider)?,
             Deadline::SuspensionEnd(provider) => self.end_suspension(&provider),
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }

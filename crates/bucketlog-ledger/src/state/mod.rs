@@ -4,6 +4,7 @@
 //! queries. Each concern has one module, which owns its tables, its commands' rules and its queries.
 
 mod anchors;
+mod audits;
 mod buckets;
 mod clock;
 mod command;
@@ -25,6 +26,7 @@ use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::{Frontier, ProviderId};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
+pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
 pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
@@ -108,7 +110,9 @@ impl<S: Store> Ledger<S> {
     /// After an error the store holds part of the command's writes, and must be discarded.
     pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
         self.advance_clock(timestamp_ms);
+        let liveness = self.get_liveness(command);
         let result = split_error(self.execute_command(command))?;
+        self.start_due_recovery(command, liveness)?;
         self.expire_heartbeats()?;
         self.handle_due_deadlines()?;
         self.index_memberships();
@@ -134,6 +138,7 @@ impl<S: Store> Ledger<S> {
             Command::RegisterProvider(registration) => self.register_provider(registration),
             Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
+            Command::Audit(command) => self.execute_audit(command),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),

@@ -29,6 +29,7 @@ pub(super) struct ProviderRow {
     /// The highest position in any of the provider's anchors and heartbeats.
     position: Option<BatchPosition>,
     pub heartbeat_uptime_ms: u64,
+    pub heartbeat_time_ms: u64,
     /// Stays set while the provider has another status.
     pub is_exiting: bool,
     pub is_offline: bool,
@@ -43,6 +44,7 @@ impl ProviderRow {
             record_index: 0,
             position: None,
             heartbeat_uptime_ms: 0,
+            heartbeat_time_ms: 0,
             is_exiting: false,
             is_offline: false,
             standing,
@@ -60,7 +62,7 @@ impl ProviderRow {
     }
 
     fn mark_online(&mut self, clock: &Clock) {
-        self.heartbeat_uptime_ms = clock.uptime_ms;
+        (self.heartbeat_uptime_ms, self.heartbeat_time_ms) = (clock.uptime_ms, clock.time_ms);
         if std::mem::take(&mut self.is_offline) {
             self.standing.record_return(clock.time_ms);
         }
@@ -177,6 +179,12 @@ impl<S: Store> View<'_, S> {
     pub fn get_provider(&self, provider: &ProviderId) -> Result<Option<ProviderEntry>, StoreError> {
         let custody = self.get_custody(provider)?;
         Ok(PROVIDERS.get(self.store, provider)?.map(|row| row.into_entry(custody)))
+    }
+
+    /// Returns the uptime since the provider's last heartbeat, or 0 if it is not registered.
+    pub(super) fn get_silence_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
+        let row = PROVIDERS.get(self.store, provider)?;
+        Ok(row.map_or(0, |row| self.summary.clock.uptime_ms.saturating_sub(row.heartbeat_uptime_ms)))
     }
 
     /// Returns all providers in the order of their IDs.

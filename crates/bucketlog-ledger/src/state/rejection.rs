@@ -24,6 +24,8 @@ pub enum Rejection {
     EvictedProvider { provider: ProviderId },
     #[error("bucket {bucket} does not exist")]
     UnknownBucket { bucket: BucketId },
+    #[error("provider {provider} has no custody of bucket {bucket}: it is not a primary, or is still joining")]
+    NoCustody { provider: ProviderId, bucket: BucketId },
     #[error("bucket {bucket} already exists with other primaries")]
     BucketExists { bucket: BucketId },
     #[error("operator {operator} runs more than one of the bucket's primaries")]

@@ -1,5 +1,6 @@
 //! Receipt disputes, equivocation reports and sanctions in the state machine.
 
+mod challenges;
 mod equivocation;
 #[allow(dead_code, reason = "other test programs use the rest")]
 #[path = "../fixtures/mod.rs"]

@@ -1,9 +1,11 @@
 //! The ledger's rules for migrations and repairs. The simulator runs them against real providers.
 
 use bucketlog_ledger::state::{
-    Command, Ledger, MAX_OPEN_REPAIRS, MigrationCommand, Outcome, SEAL_TIMEOUT_MS, TICK_INTERVAL_MS,
-    VerifiedMigrationRequest,
+    AuditAction, AuditCommand, Command, Ledger, MAX_OPEN_REPAIRS, MigrationCommand, Outcome, SEAL_TIMEOUT_MS,
+    TICK_INTERVAL_MS, VerifiedMigrationRequest,
 };
+use bucketlog_proof::Canonical;
+use bucketlog_proof::audit::{ByteRange, ChallengeRequest};
 use bucketlog_proof::market::MarketAction;
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{
@@ -68,8 +70,11 @@ impl Harness {
 
     /// Activates the open migration with the signatures of the target's last two primaries.
     pub fn activate_target(&mut self, bucket_index: u32) -> BucketRecord {
-        let entry = self.get_entry(bucket_index);
-        let (seal, target) = (create_seal(&entry.record), entry.migration.target.unwrap());
+        self.activate_with_seal(bucket_index, create_seal(&self.get_entry(bucket_index).record))
+    }
+
+    fn activate_with_seal(&mut self, bucket_index: u32, seal: Box<SignedCheckpoint>) -> BucketRecord {
+        let target = self.get_entry(bucket_index).migration.target.unwrap();
         let [_, signers @ ..] = target.primaries.0;
         let first_checkpoint = label_checkpoint(seal.checkpoint.to_successor(target.epoch).unwrap(), signers);
         self.report_step(signers[0], MigrationStep::Activate { seal, first_checkpoint });
@@ -90,6 +95,48 @@ impl Harness {
                 self.ledger.apply(&Command::PostAnchor(anchor), self.time_ms).unwrap().result.unwrap();
             }
         }
+    }
+
+    fn execute_audit(&mut self, sender: ProviderId, action: AuditAction) -> Outcome {
+        self.apply_command(&Command::Audit(AuditCommand { sender, entropy: Digest([0; 32]), action })).unwrap()
+    }
+
+    /// Passes the provider's running challenges, and returns their number.
+    fn pass_challenges(&mut self, index: u8) -> usize {
+        let challenges = self.view().get_audit_status(&get_provider(index), None).unwrap().challenges;
+        for (case, challenge) in &challenges {
+            self.execute_audit(
+                get_provider(index),
+                AuditAction::AnswerChallenge { case: *case, challenge: challenge.digest() },
+            );
+        }
+        challenges.len()
+    }
+
+    /// Opens a challenge on a checkpoint of bucket 0 whose signatures count as verified.
+    fn challenge_provider(&mut self, index: u8, checkpoint: &SignedCheckpoint) -> Result<(), String> {
+        let (provider, bytes) = (get_provider(index), ByteRange::from_checkpoint(&checkpoint.checkpoint));
+        let request = ChallengeRequest {
+            provider,
+            checkpoint: checkpoint.clone(),
+            bytes,
+            sample_count: 1,
+            nonce: rand::random(),
+        };
+        match self.execute_audit(PAYER, AuditAction::OpenChallenges(vec![(request, true)])) {
+            Outcome::Items(mut results) => results.remove(0),
+            outcome => panic!("unexpected outcome: {outcome:?}"),
+        }
+    }
+
+    /// Moves bucket 0, with 100 bytes, to providers 3, 4 and 2, of which 3 has not signed. Returns the seal.
+    fn migrate_blobs(&mut self) -> SignedCheckpoint {
+        let mut seal = create_seal(&self.get_entry(0).record);
+        seal.checkpoint.byte_count = 100;
+        self.challenge_provider(0, &seal).unwrap();
+        self.request_migration(1, Some([3, 4, 2])).unwrap();
+        self.activate_with_seal(0, seal.clone());
+        *seal
     }
 
     fn start_exit(&mut self, index: u8) {
@@ -255,4 +302,45 @@ fn repair_waits_for_two_online_primaries_and_yields_to_the_owner() {
     assert_eq!(harness.get_entry(0).migration.target, None);
     harness.run_heartbeats(6_000, &[0]);
     assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries.0[1..], [1, 2].map(get_provider));
+}
+
+#[test]
+fn former_primaries_are_released_only_after_each_joining_one_passes_a_challenge() {
+    let mut harness = Harness::with_bucket();
+    harness.migrate_blobs();
+    let is_joining = |harness: &Harness, index| {
+        harness.view().get_audit_status(&get_provider(index), Some(get_bucket_id(0))).unwrap().is_joining
+    };
+    assert_eq!([2, 3, 4].map(|index| is_joining(&harness, index)), [false, true, false]);
+    assert_eq!([2, 3, 4].map(|index| harness.pass_challenges(index)), [0, 0, 1]);
+    harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
+    assert_eq!((harness.get_entry(0).migration.retained_count, is_joining(&harness, 3)), (2, false));
+    assert_eq!(harness.pass_challenges(3), 1);
+    assert_eq!(harness.get_entry(0).migration.retained_count, 0);
+}
+
+#[test]
+fn joining_primary_that_fails_its_challenge_is_evicted_and_releases_nobody() {
+    let mut harness = Harness::with_bucket();
+    harness.migrate_blobs();
+    harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
+    harness.pass_challenges(3);
+    harness.run_heartbeats(31_000, &[]);
+    let status = harness.view().get_provider(&get_provider(4)).unwrap().unwrap().record.status;
+    assert_eq!((status, harness.get_entry(0).migration.retained_count), (bucketlog_proof::ProviderStatus::Evicted, 2));
+}
+
+#[test]
+fn schedule_10_former_primary_is_not_blamed_for_a_challenge_before_or_after_its_release() {
+    let mut harness = Harness::with_bucket();
+    let seal = harness.migrate_blobs();
+    let first_checkpoint = label_checkpoint(seal.checkpoint.to_successor(1).unwrap(), [4, 2].map(get_provider));
+    assert!(harness.challenge_provider(3, &first_checkpoint).unwrap_err().contains("still joining"));
+    harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
+    assert_eq!([3, 4].map(|index| harness.pass_challenges(index)), [1, 1]);
+    assert!(harness.challenge_provider(0, &seal).unwrap_err().contains("epoch"));
+    assert!(harness.challenge_provider(0, &first_checkpoint).unwrap_err().contains("no custody"));
+    harness.run_heartbeats(60_000, &[]);
+    assert_eq!((harness.view().list_verdicts(0).unwrap(), harness.pass_challenges(0)), (Vec::new(), 0));
+    assert_eq!(harness.view().get_supply().unwrap().held, bucketlog_proof::Credits::ZERO);
 }

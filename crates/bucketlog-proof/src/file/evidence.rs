@@ -29,6 +29,7 @@ pub struct EvidenceFile {
 pub enum Evidence {
     LapsedReceipt(Box<LapsedReceiptEvidence>),
     Equivocation(Box<EquivocationEvidence>),
+    FailedChallenge(Box<super::FailedChallengeEvidence>),
 }
 
 /// A receipt, and the ledger's verdict on its dispute.
@@ -80,6 +81,7 @@ impl EvidenceFile {
         match &self.evidence {
             Evidence::LapsedReceipt(evidence) => evidence.verify(genesis),
             Evidence::Equivocation(evidence) => evidence.verify(genesis),
+            Evidence::FailedChallenge(evidence) => evidence.verify(genesis),
         }
     }
 }

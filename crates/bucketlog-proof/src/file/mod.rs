@@ -1,6 +1,7 @@
 //! Self-contained JSON files that anyone can verify offline with the genesis file. See `docs/formats.md`.
 
 pub mod archive;
+mod challenge;
 mod continuity;
 mod evidence;
 mod proof;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::challenge::FailedChallengeEvidence;
 pub use self::continuity::{ContinuityFile, ContinuitySummary, EpochCheckpoint};
 pub use self::evidence::{EquivocationEvidence, Evidence, EvidenceFile, EvidenceSummary, LapsedReceiptEvidence};
 pub use self::proof::{AnchorProof, AnchorSummary, ProofFile, ProofSummary};

@@ -1,6 +1,7 @@
 //! Tests of the crate's public API.
 
 mod archive;
+mod audit;
 mod deletions;
 mod evidence;
 mod files;

@@ -80,11 +80,9 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
             Record::Bucket(record) => inputs.push(Input::Bucket(*record)),
             Record::Migration(record) => inputs.push(Input::Migration(record.clone())),
             Record::Decision(value) => inputs.push(Input::Decision(*value)),
-            Record::Anchor(_)
-            | Record::Checkpoint(_)
-            | Record::Agreement(_)
-            | Record::Verdict(_)
-            | Record::Dispute(_) => {}
+            Record::Agreement(record) => inputs.push(Input::Agreement(*record)),
+            Record::Audit(_) => session.audits.status_change.notify_one(),
+            Record::Anchor(_) | Record::Checkpoint(_) | Record::Verdict(_) | Record::Dispute(_) => {}
         }
     }
     if !inputs.is_empty() {

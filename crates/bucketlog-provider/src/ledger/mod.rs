@@ -19,6 +19,6 @@ pub(crate) use self::registration::register_incarnation;
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;
 
-async fn submit_operation(node: &Node, operation: Operation) -> Result<Outcome, LedgerError> {
+pub(crate) async fn submit_operation(node: &Node, operation: Operation) -> Result<Outcome, LedgerError> {
     node.ledger.submit(&Transaction::sign(operation, &node.key, &node.tls.network())).await
 }

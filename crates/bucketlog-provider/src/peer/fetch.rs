@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Entry, ProviderId, decode};
+use bucketlog_proof::{BucketId, Digest, Entry, ProviderId, decode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::api::{FetchRequest, FetchResponse};
 use bucketlog_rpc::proto::Payload;
@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Peer;
+use crate::audit::{self, PeerAudit};
 use crate::session::Session;
 
 /// The most responses that are held in memory, from all peers and from one.
@@ -65,6 +66,7 @@ pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: 
             Some((call_peer(session, &peer, FetchCall::Range(request)).await?, slot))
         };
         let (response, _slot) = timeout(FETCH_TIMEOUT, fetch).await.ok().flatten().unzip();
+        response.iter().for_each(|response| audit::report_refused_fetch(session, request, response));
         let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
         let byte_count = entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum();
         let input = Input::Fetched { peer: peer_id, bucket: request.bucket, response: response.map(Box::new) };
@@ -83,6 +85,14 @@ pub(crate) async fn fetch_entry(
     let peer = session.peers.get_peer(peer)?;
     let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence });
     timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.into_iter().next()
+}
+
+/// Returns the peer's unverified answer to `audit`.
+pub(crate) async fn call_audit(session: &Session, peer: &ProviderId, audit: &PeerAudit) -> Option<Vec<Digest>> {
+    let peer = session.peers.get_peer(peer)?;
+    let result = get_bulk_client(session, &peer).audit(Payload { data: encode_bytes(audit) }).await;
+    let log_failure = |status: &_| tracing::debug!(peer = ?peer.id, error = describe_status(status), "an audit failed");
+    decode(&result.inspect_err(log_failure).ok()?.get_ref().data).ok()
 }
 
 async fn call_peer(session: &Session, peer: &Peer, call: FetchCall) -> Option<FetchResponse> {

@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use self::fetch::{FetchSlots, PeerFetches};
-pub(crate) use self::fetch::{fetch_entry, start_fetch};
+pub(crate) use self::fetch::{call_audit, fetch_entry, start_fetch};
 use self::last_batch::LastBatch;
 use self::link::Link;
 pub(crate) use self::link::accept_link;

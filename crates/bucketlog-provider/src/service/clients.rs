@@ -57,7 +57,7 @@ impl Clients {
 }
 
 /// Waits for the shard's answer to an [`Input::Settle`].
-pub(super) async fn settle_bucket(
+pub(crate) async fn settle_bucket(
     session: &Session,
     bucket: BucketId,
     min_round: u64,

@@ -18,7 +18,7 @@ use futures::stream::{BoxStream, StreamExt};
 use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
-pub(crate) use self::clients::Clients;
+pub(crate) use self::clients::{Clients, settle_bucket};
 use self::read::ReadCall;
 use crate::session::Session;
 
@@ -53,6 +53,12 @@ impl Provider for ClientService {
         let (call, request) = self.start_read(request)?;
         let response = call.prove_entry(request).await.map_err(encode_refusal)?;
         Ok(call.permits.build_response(response.into_proto()))
+    }
+
+    async fn sample(&self, request: Request<proto::SampleRequest>) -> Reply<proto::SampleResponse> {
+        let (call, request) = self.start_read(request)?;
+        let answer = call.sample_bucket(request).await.map_err(encode_refusal)?;
+        Ok(call.permits.build_response(proto::SampleResponse { answer: bucketlog_rpc::encode_bytes(&answer) }))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {

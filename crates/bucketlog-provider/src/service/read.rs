@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::audit::ChallengeAnswer;
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::mmr::prove_consistency;
-use bucketlog_proof::{BucketId, PublicKey, ReadGrant, SignatureVerifier};
+use bucketlog_proof::{BucketId, Checkpoint, PublicKey, ReadGrant, SignatureVerifier};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
 use bucketlog_protocol::storage::{BucketState, Role};
-use bucketlog_rpc::provider::{AnchorPath, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse};
+use bucketlog_rpc::provider::{
+    AnchorPath, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
+};
 use bucketlog_rpc::{ConnectionBudget, ResponsePermits};
 
 use super::clients::settle_bucket;
 use super::wait_for_bucket;
+use crate::audit;
 use crate::reader::ReadError;
 use crate::session::Session;
 
@@ -42,7 +46,8 @@ impl ReadCall {
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let access =
             Access { bucket, needs_grant: max_count > 0, min_round, is_fresh, grant, session_key: self.session_key };
-        self.run_read(access, move |session| {
+        self.run_read(access, move |session, state| {
+            let max_count = audit::limit_read(session, &state.checkpoint, first_sequence, max_count)?;
             let FetchResponse { checkpoint, range } = read_range(&session.store, &bucket, first_sequence, max_count)?;
             let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
             if range.is_none() && max_count > 0 && first_sequence < size {
@@ -70,7 +75,7 @@ impl ReadCall {
             grant: Some(grant),
             session_key: self.session_key,
         };
-        self.run_read(access, move |session| {
+        self.run_read(access, move |session, _| {
             let store = &session.store;
             let latest = store.get_latest_checkpoint(&bucket)?;
             let size = latest.as_ref().map_or(0, |stored| stored.signed.checkpoint.size);
@@ -87,13 +92,29 @@ impl ReadCall {
         .await
     }
 
+    pub async fn sample_bucket(
+        &self,
+        SampleRequest { grant, challenge }: SampleRequest,
+    ) -> Result<ChallengeAnswer, Refusal> {
+        let Checkpoint { bucket, round: min_round, .. } = challenge.request.checkpoint.checkpoint;
+        let access = Access {
+            bucket,
+            needs_grant: true,
+            min_round,
+            is_fresh: false,
+            grant: Some(grant),
+            session_key: self.session_key,
+        };
+        self.run_read(access, move |session, _| audit::build_answer(session, &challenge)).await
+    }
+
     /// Runs `read` once the bucket satisfies `access`.
     ///
     /// The shard is involved only if the read is fresh, or if a first attempt fails and a later round might help.
     async fn run_read<T: Send + 'static>(
         &self,
         access: Access,
-        read: impl FnOnce(&Session) -> Result<T, ReadError> + Clone + Send + 'static,
+        read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> Result<T, Refusal> {
         let (session, bucket) = (&*self.session, access.bucket);
         let mut is_fresh = access.is_fresh;
@@ -118,13 +139,13 @@ impl ReadCall {
     async fn attempt_read<T: Send + 'static>(
         &self,
         access: Access,
-        read: impl FnOnce(&Session) -> Result<T, ReadError> + Clone + Send + 'static,
+        read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> Result<T, ReadError> {
         let permit = self.budget.reserve_response().await;
         let bucket = access.bucket;
         let checked_read = move |session: &Session, state: BucketState| {
             access.check_state(session, &state)?;
-            read(session)
+            read(session, &state)
         };
         let threads = &self.session.reader.client_threads;
         let response = threads.read_with_repair(&self.session, bucket, checked_read).await?;

@@ -22,6 +22,18 @@ async fn assert_provider_votes(cluster: &mut Cluster, index: usize, bucket: &Buc
     assert_eq!(bucket.append_blob(&cluster.connect_provider(index), "vote").await, expected_sequence);
 }
 
+/// Overwrites byte 500 of `blob` on the disk of provider `index`.
+pub async fn damage_blob(cluster: &Cluster, index: usize, blob: &[u8]) {
+    cluster.wait_for_metric(index, "journal_unsynced_bytes", 0).await;
+    for segment in fs::read_dir(cluster.configs[index].data_directory.join("journal")).unwrap() {
+        let path = segment.unwrap().path();
+        let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        for (offset, _) in bytes.windows(blob.len()).enumerate().filter(|(_, window)| *window == blob) {
+            std::os::unix::fs::FileExt::write_all_at(&file, &[0xff], offset as u64 + 500).unwrap();
+        }
+    }
+}
+
 /// Saves "old", copies provider 0's disk, saves "new", and restores the copy. Provider 0 is stopped on return.
 async fn roll_back_disk(cluster: &mut Cluster) -> Bucket {
     let bucket = Bucket::create(cluster).await;
@@ -213,14 +225,7 @@ async fn damaged_entry_is_repaired_from_a_peer() {
     for blob in &blobs {
         bucket.append_blob(&client, blob.clone()).await;
     }
-    cluster.wait_for_metric(0, "journal_unsynced_bytes", 0).await;
-    for segment in fs::read_dir(cluster.configs[0].data_directory.join("journal")).unwrap() {
-        let path = segment.unwrap().path();
-        let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
-        for (offset, _) in bytes.windows(1000).enumerate().filter(|(_, window)| *window == blobs[1]) {
-            std::os::unix::fs::FileExt::write_all_at(&file, &[0xff], offset as u64 + 500).unwrap();
-        }
-    }
+    damage_blob(&cluster, 0, &blobs[1]).await;
     assert_eq!(bucket.read_blobs(&client, 3).await, blobs);
     assert_eq!(cluster.get_metric(0, "repaired_entries_total").await, Some(1));
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));

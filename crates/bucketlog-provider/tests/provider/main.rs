@@ -1,5 +1,6 @@
 //! Providers and a ledger in one process, each on its own runtime, called over loopback without the SDK.
 
+mod audits;
 mod bucket;
 mod cluster;
 mod faults;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status, Streaming};
 
-use super::{BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
 use crate::{MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect, encode_bytes, proto};
 
@@ -111,6 +111,19 @@ impl LedgerClient {
         let request = proto::QueryMarketRequest { query: encode_bytes(query) };
         let response = self.call(request, |mut node, request| async move { node.query_market(request).await }).await?;
         bucketlog_proof::decode(&response.answer).map_err(report_malformed)
+    }
+
+    /// Returns what `provider` must answer and what it may copy, with its declared losses in `bucket`. Linearizable.
+    pub async fn get_audit_status(
+        &self,
+        provider: ProviderId,
+        bucket: Option<BucketId>,
+    ) -> Result<AuditStatus, LedgerError> {
+        let request =
+            proto::AuditStatusRequest { provider: encode_bytes(&provider), bucket: bucket.as_ref().map(encode_bytes) };
+        let response =
+            self.call(request, |mut node, request| async move { node.get_audit_status(request).await }).await?;
+        bucketlog_proof::decode(&response.status).map_err(report_malformed)
     }
 
     /// Returns the status of any node that answers.

@@ -1,5 +1,6 @@
 //! The ledger's public interface.
 
+mod audit;
 mod client;
 mod convert;
 mod server;
@@ -8,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
 
+pub use audit::{AuditStatus, Recovery};
 pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use server::{LedgerService, create_ledger_server};

@@ -8,7 +8,7 @@ use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderRecord, RecordProof,
 use futures::stream::{BoxStream, StreamExt};
 use tonic::{Request, Response, Status};
 
-use super::{BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::wire::encode_list;
 use crate::{Wire, encode_bytes, proto};
@@ -60,6 +60,13 @@ pub trait LedgerService: Send + Sync + 'static {
 
     /// Linearizable.
     fn query_market(&self, query: MarketQuery) -> impl Future<Output = Result<MarketAnswer, LedgerError>> + Send;
+
+    /// Linearizable.
+    fn get_audit_status(
+        &self,
+        provider: ProviderId,
+        bucket: Option<BucketId>,
+    ) -> impl Future<Output = Result<AuditStatus, LedgerError>> + Send;
 
     /// Streams the feed of `provider`, which need not be registered, from history index `from_index` on.
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>>;
@@ -128,6 +135,13 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     async fn query_market(&self, request: Request<proto::QueryMarketRequest>) -> Reply<proto::QueryMarketResponse> {
         let answer = self.0.query_market(decode_argument(&request.get_ref().query)?).await?;
         Ok(Response::new(proto::QueryMarketResponse { answer: encode_bytes(&answer) }))
+    }
+
+    async fn get_audit_status(&self, request: Request<proto::AuditStatusRequest>) -> Reply<proto::AuditStatusResponse> {
+        let proto::AuditStatusRequest { provider, bucket } = request.into_inner();
+        let bucket = bucket.map(|bucket| decode_argument(&bucket)).transpose()?;
+        let status = self.0.get_audit_status(decode_argument(&provider)?, bucket).await?;
+        Ok(Response::new(proto::AuditStatusResponse { status: encode_bytes(&status) }))
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {

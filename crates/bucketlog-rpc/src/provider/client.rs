@@ -1,9 +1,13 @@
 //! Calls to one provider.
 
+use bucketlog_proof::audit::ChallengeAnswer;
+use bucketlog_proof::decode;
 use futures::stream::{BoxStream, Stream, StreamExt};
 use tonic::transport::Channel;
 
-use super::{AppendRequest, AppendResponse, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse};
+use super::{
+    AppendRequest, AppendResponse, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse, SampleRequest,
+};
 use crate::{MAX_MESSAGE_BYTES, Wire, proto};
 
 /// Clones share the connection. Calls have no timeout and are not retried.
@@ -44,6 +48,10 @@ impl ProviderClient {
     /// Fails with `Refusal::Invalid` if the provider's log has no entry at `request.sequence`.
     pub async fn prove(&self, request: ProveRequest) -> Result<ProveResponse, ProviderError> {
         Ok(Wire::from_proto(self.0.clone().prove(request.into_proto()).await?.into_inner())?)
+    }
+
+    pub async fn sample(&self, request: SampleRequest) -> Result<ChallengeAnswer, ProviderError> {
+        Ok(decode(&self.0.clone().sample(request.into_proto()).await?.into_inner().answer)?)
     }
 
     /// The first response answers `request` at once. Each later one continues after the last entry that was sent,

@@ -260,3 +260,15 @@ impl Wire for ProveResponse {
         })
     }
 }
+
+impl Wire for super::SampleRequest {
+    type Proto = proto::SampleRequest;
+
+    fn into_proto(self) -> Self::Proto {
+        proto::SampleRequest { grant: encode_bytes(&self.grant), challenge: encode_bytes(&self.challenge) }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        Ok(Self { grant: decode(&message.grant)?, challenge: decode(&message.challenge)? })
+    }
+}

@@ -93,6 +93,12 @@ pub struct ProveResponse {
     pub anchor: Option<AnchorPath>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SampleRequest {
+    pub grant: ReadGrant,
+    pub challenge: bucketlog_proof::audit::Challenge,
+}
+
 /// A checkpoint's path to the root of one of the answering provider's anchors, which may not be on the ledger yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AnchorPath {

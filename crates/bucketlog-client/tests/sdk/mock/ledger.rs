@@ -68,6 +68,14 @@ impl LedgerService for World {
         self.answer_call(self.find_bucket(bucket).map(|record| self.sign_record(Record::Bucket(record)))).await
     }
 
+    async fn get_audit_status(
+        &self,
+        _: ProviderId,
+        _: Option<BucketId>,
+    ) -> Result<bucketlog_rpc::ledger::AuditStatus, LedgerError> {
+        reject_call()
+    }
+
     async fn prove_case(&self, _: Digest) -> Result<Option<RecordProof>, LedgerError> {
         reject_call()
     }

@@ -125,6 +125,10 @@ impl proto::provider_server::Provider for MockProvider {
         Ok(Response::new(self.world.handle_read(self.index, &request).await?.into_proto()))
     }
 
+    async fn sample(&self, _: Request<proto::SampleRequest>) -> Result<Response<proto::SampleResponse>, Status> {
+        Err(Status::unimplemented("audits are tested against real providers"))
+    }
+
     async fn prove(&self, request: Request<proto::ProveRequest>) -> Reply<proto::ProveResponse> {
         let ProveRequest { mut sequence, .. } = Wire::from_proto(request.into_inner()).unwrap();
         self.world.admit_read(self.index).await?;

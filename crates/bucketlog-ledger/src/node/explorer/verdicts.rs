@@ -45,6 +45,7 @@ fn render_verdict(item: &FeedRecord, now_ms: u64) -> Option<Markup> {
     let fault = match verdict.fault {
         Fault::LapsedReceipt(_) => "A receipt was not checkpointed in time",
         Fault::Equivocation(_) => "Signed two conflicting statements",
+        Fault::FailedChallenge(_) => "Failed a storage challenge",
     };
     let (tone, sanction) = match verdict.sanction {
         Sanction::None => ("neutral", "none"),

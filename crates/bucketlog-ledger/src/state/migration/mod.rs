@@ -45,7 +45,9 @@ struct MigrationRow {
     is_sealed: bool,
     /// The active primaries that have not confirmed their copy.
     unconfirmed: Vec<ProviderId>,
-    /// Former primaries, which keep their copies until `unconfirmed` is empty.
+    /// The active primaries that joined with blobs to copy, and have not passed a storage challenge on them.
+    unproven: Vec<ProviderId>,
+    /// Former primaries, which keep their copies until `unconfirmed` and `unproven` are empty.
     retained: Vec<ProviderId>,
     /// Destinations of an aborted migration. They are released before the row is saved, unless they join the next one.
     #[borsh(skip)]
@@ -191,7 +193,7 @@ impl<S: Store> Ledger<S> {
         let row = &mut migration.row;
         let mut released = std::mem::take(&mut row.abandoned);
         released.retain(|provider| !joining.contains(provider) && !row.retained.contains(provider));
-        if row.unconfirmed.is_empty() {
+        if row.unconfirmed.is_empty() && row.unproven.is_empty() {
             released.extend(row.retained.extract_if(.., |provider| !joining.contains(provider)));
         }
         for provider in released {
@@ -224,6 +226,15 @@ impl<S: Store> View<'_, S> {
     pub fn has_custody(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
         Ok(self.load_migration(bucket)?.is_some_and(|migration| {
             migration.active.primaries.0.contains(provider) || migration.row.retained.contains(provider)
+        }))
+    }
+
+    /// Returns true if `provider` is copying `bucket` for a migration, before or after its activation.
+    pub(super) fn is_joining(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
+        Ok(self.load_migration(bucket)?.is_some_and(|migration| {
+            let MigrationRow { unconfirmed, unproven, .. } = &migration.row;
+            migration.list_joining().contains(provider)
+                || (unconfirmed.contains(provider) && unproven.contains(provider))
         }))
     }
 

@@ -2,11 +2,12 @@
 
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{
-    BucketRecord, Canonical, MigrationRecord, MigrationStep, ProviderId, Record, RoundValue, SignedCheckpoint,
+    BucketId, BucketRecord, Canonical, MigrationRecord, MigrationStep, ProviderId, Record, RoundValue, SignedCheckpoint,
 };
 
 use super::{Cause, Migration, PAST_EPOCHS, SEAL_TIMEOUT_MS};
 use crate::state::deadlines::Deadline;
+use crate::state::history::get_record;
 use crate::state::{Audience, Ledger, Store, StoreError};
 
 impl<S: Store> Ledger<S> {
@@ -20,13 +21,13 @@ impl<S: Store> Ledger<S> {
                 MigrationStep::Activate { seal, first_checkpoint }
                     if ledger.is_activation(migration, seal, first_checkpoint) =>
                 {
-                    ledger.activate_epoch(migration, seal, first_checkpoint);
+                    ledger.activate_epoch(migration, seal, first_checkpoint)?;
                 }
                 MigrationStep::PostSeal(seal) | MigrationStep::Activate { seal, .. } => {
                     ledger.record_seal(migration, seal);
                 }
                 MigrationStep::Confirm { epoch, .. } if *epoch == migration.active.epoch => {
-                    ledger.confirm_copy(migration, sender);
+                    ledger.confirm_copy(migration, sender)?;
                 }
                 MigrationStep::Decline { epoch, .. }
                     if migration.is_open(*epoch) && migration.list_joining().contains(sender) =>
@@ -61,8 +62,14 @@ impl<S: Store> Ledger<S> {
             && first.signatures.iter().all(|item| self.check_incarnation(&item.signer, item.position.incarnation).is_ok())
     }
 
-    fn activate_epoch(&mut self, migration: &mut Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) {
-        let (source, Some(target)) = (migration.active, migration.get_target()) else { return };
+    fn activate_epoch(
+        &mut self,
+        migration: &mut Migration,
+        seal: &SignedCheckpoint,
+        first: &SignedCheckpoint,
+    ) -> Result<(), StoreError> {
+        let (source, Some(target)) = (migration.active, migration.get_target()) else { return Ok(()) };
+        let joining = migration.list_joining();
         let BucketRecord { bucket, epoch, primaries, .. } = target;
         PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
         migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);
@@ -79,14 +86,43 @@ impl<S: Store> Ledger<S> {
         row.unconfirmed = primaries.0.into_iter().filter(|provider| !has_signed(provider)).collect();
         row.retained.extend(source.primaries.0);
         row.retained.retain(|provider| !primaries.0.contains(provider));
+        row.unproven.extend(joining.into_iter().filter(|_| first.checkpoint.byte_count > 0));
+        let is_kept = self.is_bucket_kept(&bucket)?;
+        row.unproven.retain(|provider| is_kept && primaries.0.contains(provider));
+        for provider in row.unproven.iter().filter(|provider| has_signed(provider)) {
+            self.open_release_challenge(*provider, first.clone())?;
+        }
+        Ok(())
     }
 
-    fn confirm_copy(&mut self, migration: &mut Migration, provider: &ProviderId) {
-        let Some(index) = migration.row.unconfirmed.iter().position(|other| other == provider) else { return };
+    fn confirm_copy(&mut self, migration: &mut Migration, provider: &ProviderId) -> Result<(), StoreError> {
+        let Some(index) = migration.row.unconfirmed.iter().position(|other| other == provider) else { return Ok(()) };
         migration.row.unconfirmed.remove(index);
         let BucketRecord { bucket, epoch, .. } = migration.active;
         let record = MigrationRecord::Confirmed { bucket, epoch, provider: *provider };
         self.append_record(Record::Migration(record), Audience::Provider(*provider));
+        if migration.row.unproven.contains(provider)
+            && let Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) =
+                get_record(&self.store, migration.active_index + 1)?.record
+        {
+            self.open_release_challenge(*provider, *first_checkpoint)?;
+        }
+        Ok(())
+    }
+
+    /// Notes that `provider` has passed its storage challenge in `epoch`, which may release the former primaries.
+    pub(in crate::state) fn record_proven_copy(
+        &mut self,
+        bucket: &BucketId,
+        epoch: u32,
+        provider: &ProviderId,
+    ) -> Result<(), StoreError> {
+        self.update_migration(bucket, |_, migration| {
+            let is_active = migration.active.epoch == epoch;
+            migration.row.unproven.retain(|other| !is_active || other != provider);
+            Ok(())
+        })
+        .map(drop)
     }
 }
 

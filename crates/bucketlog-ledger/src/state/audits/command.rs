@@ -1,0 +1,68 @@
+//! Verifies audit operations before they enter the Raft log, which therefore never holds a sampled byte.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::audit::{AuditOperation, ChallengeRequest, Loss, MAX_CHALLENGES_PER_TRANSACTION};
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::{CachingVerifier, Canonical, Digest, NetworkId, PublicKey, Statement, VerifyError};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AuditCommand {
+    pub sender: PublicKey,
+    /// Drawn by the leader. Later challenges' seeds depend on it.
+    pub entropy: Digest,
+    pub action: AuditAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum AuditAction {
+    /// Each request, and whether both signatures of its checkpoint are valid.
+    OpenChallenges(Vec<(ChallengeRequest, bool)>),
+    /// The sender has validly answered the challenge with this digest.
+    AnswerChallenge {
+        case: Digest,
+        challenge: Digest,
+    },
+    DeclareLoss(Loss),
+    DeclareLag,
+    FinishRecovery {
+        record_index: u64,
+    },
+}
+
+impl AuditCommand {
+    pub(in crate::state) fn verify(
+        sender: PublicKey,
+        operation: &AuditOperation,
+        network: &NetworkId,
+        verifier: &CachingVerifier,
+    ) -> Result<Self, VerifyError> {
+        let action = match operation {
+            AuditOperation::OpenChallenges(requests) => {
+                check_limit("challenge count", requests.len(), MAX_CHALLENGES_PER_TRANSACTION)?;
+                let verify_request = |request: &ChallengeRequest| {
+                    let statement = Statement::Checkpoint(request.checkpoint.checkpoint);
+                    let mut signatures = request.checkpoint.signatures.iter();
+                    (
+                        request.clone(),
+                        signatures.all(|signature| signature.verify(&statement, network, verifier).is_ok()),
+                    )
+                };
+                AuditAction::OpenChallenges(requests.iter().map(verify_request).collect())
+            }
+            AuditOperation::AnswerChallenge { case, challenge, answer } => {
+                check_field("challenged provider", challenge.request.provider, sender)?;
+                answer.verify(challenge, network, verifier)?;
+                AuditAction::AnswerChallenge { case: *case, challenge: challenge.digest() }
+            }
+            AuditOperation::DeclareLoss(loss) => {
+                loss.bytes.check_bounds(u64::MAX)?;
+                AuditAction::DeclareLoss(*loss)
+            }
+            AuditOperation::DeclareLag => AuditAction::DeclareLag,
+            AuditOperation::FinishRecovery { record_index } => {
+                AuditAction::FinishRecovery { record_index: *record_index }
+            }
+        };
+        Ok(Self { sender, entropy: Digest(rand::random()), action })
+    }
+}

@@ -1,0 +1,243 @@
+//! Loss declarations and recovery periods, which let a provider copy old entries from its peers.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, RecoveryKind};
+use bucketlog_proof::market::GIB;
+use bucketlog_proof::{Credits, ProviderId, Record};
+use bucketlog_rpc::ledger::Recovery;
+
+use super::{ProviderAudits, STARTED};
+use crate::state::{ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, Store, StoreError};
+
+const MINUTE_MS: u64 = 60_000;
+const HOUR_MS: u64 = 60 * MINUTE_MS;
+
+/// A provider's latest declarations that are kept. An older one ends early.
+const MAX_DECLARED_LOSSES: usize = 256;
+/// A declared loss may be repaired for this long, plus its length at [`REPAIR_BYTES_PER_MS`], up to the maximum.
+const MIN_REPAIR_TIME_MS: u64 = MINUTE_MS;
+const MAX_REPAIR_TIME_MS: u64 = 24 * HOUR_MS;
+const REPAIR_BYTES_PER_MS: u64 = 10_000;
+/// A declaration costs this much, plus [`LOSS_FEE_PER_GIB`], which is a year of storage at the default price.
+const LOSS_FEE: Credits = Credits::from_millis(10);
+const LOSS_FEE_PER_GIB: Credits = Credits::from_millis(120);
+/// A declaration costs at most this fraction of the minimum stake, which is less than a failed challenge.
+const MAX_LOSS_FEE_DIVISOR: u64 = 20;
+
+const MAX_LAG_PERIOD_MS: u64 = HOUR_MS;
+/// A declared lag is taken to have begun this long before its declaration.
+const LAG_BACKDATE_MS: u64 = MINUTE_MS;
+/// The allowance for recovery from disk losses. It refills at one [`ALLOWANCE_REFILL_DIVISOR`]th of uptime.
+const DISK_LOSS_ALLOWANCE_MS: u64 = 48 * HOUR_MS;
+const ALLOWANCE_REFILL_DIVISOR: u64 = 10;
+/// What one disk loss takes from the allowance at least.
+const MIN_DISK_LOSS_CHARGE_MS: u64 = HOUR_MS / 2;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Declarations {
+    losses: VecDeque<DeclaredLoss>,
+    period: Option<RecoveryPeriod>,
+    /// The uptime at which the allowance for disk losses is full again.
+    refilled_uptime_ms: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct DeclaredLoss {
+    pub loss: Loss,
+    end_uptime_ms: u64,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct RecoveryPeriod {
+    kind: RecoveryKind,
+    record_index: u64,
+    /// The ledger time from which the provider may lack entries.
+    since_time_ms: u64,
+    start_uptime_ms: u64,
+    end_uptime_ms: u64,
+}
+
+pub(in crate::state) struct Liveness {
+    provider: ProviderId,
+    incarnation: u32,
+    heartbeat_time_ms: u64,
+}
+
+impl Declarations {
+    /// Lists the losses whose repair period has not ended.
+    pub fn list_losses(&self, clock: &Clock) -> impl Iterator<Item = &DeclaredLoss> {
+        self.losses.iter().filter(|declared| declared.end_uptime_ms > clock.uptime_ms)
+    }
+
+    /// Returns the time until the repair periods of all positions of `challenge` have ended.
+    pub fn get_repair_time_ms(&self, challenge: &Challenge, clock: &Clock) -> u64 {
+        let overlapping = self.list_losses(clock).filter(|declared| is_overlapping(challenge, &declared.loss));
+        overlapping.map(|declared| declared.end_uptime_ms - clock.uptime_ms).max().unwrap_or(0)
+    }
+
+    pub fn describe_recovery(&self, clock: &Clock) -> Option<Recovery> {
+        let RecoveryPeriod { kind, record_index, since_time_ms, .. } = self.get_period(clock)?;
+        Some(Recovery { kind, record_index, age_ms: clock.time_ms - since_time_ms })
+    }
+
+    pub fn has_lost_disk(&self, clock: &Clock) -> bool {
+        self.get_period(clock).is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
+    }
+
+    pub fn finish_recovery(&mut self, record_index: u64, clock: &Clock) {
+        let Some(period) = self.get_period(clock).filter(|period| period.record_index == record_index) else { return };
+        self.period = None;
+        if period.kind == RecoveryKind::DiskLoss {
+            let charged_uptime_ms = clock.uptime_ms.max(period.start_uptime_ms + MIN_DISK_LOSS_CHARGE_MS);
+            self.refilled_uptime_ms -= (period.end_uptime_ms - charged_uptime_ms) * ALLOWANCE_REFILL_DIVISOR;
+        }
+    }
+
+    fn get_period(&self, clock: &Clock) -> Option<RecoveryPeriod> {
+        self.period.filter(|period| period.end_uptime_ms > clock.uptime_ms)
+    }
+
+    /// Takes the whole allowance, of which [`Self::finish_recovery`] returns the unused part.
+    fn take_allowance_ms(&mut self, clock: &Clock) -> Option<u64> {
+        let used_ms = self.refilled_uptime_ms.saturating_sub(clock.uptime_ms).div_ceil(ALLOWANCE_REFILL_DIVISOR);
+        let allowance_ms = Some(DISK_LOSS_ALLOWANCE_MS - used_ms).filter(|rest| *rest >= MIN_DISK_LOSS_CHARGE_MS)?;
+        self.refilled_uptime_ms = clock.uptime_ms + DISK_LOSS_ALLOWANCE_MS * ALLOWANCE_REFILL_DIVISOR;
+        Some(allowance_ms)
+    }
+}
+
+/// Returns true if `loss` contains one of the first `sample_count` positions, which every answer covers.
+fn is_overlapping(challenge: &Challenge, loss: &Loss) -> bool {
+    let mut positions = challenge.list_positions().take(challenge.request.sample_count.into());
+    challenge.request.bucket() == loss.bucket && positions.any(|position| loss.bytes.contains(position))
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
+        let (provider, bucket, clock) = (audits.provider, loss.bucket, self.summary.clock);
+        let epoch = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record.epoch;
+        if !self.has_custody(&provider, &bucket, epoch)? {
+            return Err(Rejection::NoCustody { provider, bucket }.into());
+        }
+        if audits.row.declarations.list_losses(&clock).any(|declared| declared.loss == *loss) {
+            return Ok(());
+        }
+        self.charge_loss_fee(&provider, loss)?;
+        let repair_time_ms =
+            (MIN_REPAIR_TIME_MS + loss.bytes.get_length() / REPAIR_BYTES_PER_MS).min(MAX_REPAIR_TIME_MS);
+        let losses = &mut audits.row.declarations.losses;
+        losses.retain(|declared| declared.end_uptime_ms > clock.uptime_ms);
+        if losses.len() == MAX_DECLARED_LOSSES {
+            losses.pop_front();
+        }
+        losses.push_back(DeclaredLoss { loss: *loss, end_uptime_ms: clock.uptime_ms + repair_time_ms });
+        self.append_record(Record::Audit(AuditRecord::LossDeclared { provider, loss: *loss }), Audience::Nobody);
+        for running in std::mem::take(&mut audits.row.running) {
+            if running.epoch == epoch && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
+                self.fail_challenge(&running, ChallengeFailure::DeclaredLoss)?;
+            } else {
+                audits.row.running.push(running);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the fee from the balance and then from the stake. A provider that has neither may still repair.
+    fn charge_loss_fee(&mut self, provider: &ProviderId, loss: &Loss) -> Result<(), ApplyError> {
+        let max_fee = self.summary.market.config.min_stake / MAX_LOSS_FEE_DIVISOR;
+        let fee = (LOSS_FEE + LOSS_FEE_PER_GIB * loss.bytes.get_length() / GIB).min(max_fee);
+        let from_balance = fee.min(self.view().get_balance(provider)?);
+        self.hold_credits(provider, from_balance)?;
+        let from_stake = self.slash_stake(provider, fee - from_balance)?;
+        Ok(self.burn_credits(from_balance + from_stake)?)
+    }
+
+    pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) {
+        if audits.row.declarations.get_period(&self.summary.clock).is_none() {
+            let since_time_ms = self.summary.clock.time_ms.saturating_sub(LAG_BACKDATE_MS);
+            self.start_period(audits, RecoveryKind::Lag, since_time_ms, MAX_LAG_PERIOD_MS);
+        }
+    }
+
+    /// Returns the state of the provider for which `command` is a heartbeat, if it is one.
+    pub(in crate::state) fn get_liveness(&self, command: &Command) -> Option<Liveness> {
+        let row = match command {
+            Command::PostAnchor(anchor) => self.providers.get(&anchor.provider),
+            Command::RegisterProvider(registration) => self.providers.get(&registration.provider),
+            _ => None,
+        }?;
+        Some(Liveness {
+            provider: row.record.provider,
+            incarnation: row.record.incarnation,
+            heartbeat_time_ms: row.heartbeat_time_ms,
+        })
+    }
+
+    /// Starts a recovery period if `command`, which followed `previous`, has ended an absence or an incarnation.
+    pub(in crate::state) fn start_due_recovery(
+        &mut self,
+        command: &Command,
+        previous: Option<Liveness>,
+    ) -> Result<(), StoreError> {
+        let Some((previous, current)) = previous.zip(self.get_liveness(command)) else { return Ok(()) };
+        if current.heartbeat_time_ms > previous.heartbeat_time_ms + HEARTBEAT_TIMEOUT_MS {
+            self.record_return(&current.provider, previous.heartbeat_time_ms)?;
+        }
+        if current.incarnation > previous.incarnation {
+            self.record_disk_loss(&current.provider)?;
+        }
+        Ok(())
+    }
+
+    /// Starts a lag period for a provider whose previous heartbeat, at `heartbeat_time_ms`, is long ago.
+    fn record_return(&mut self, provider: &ProviderId, heartbeat_time_ms: u64) -> Result<(), StoreError> {
+        self.update_audits(provider, |ledger, audits| {
+            match audits.row.declarations.get_period(&ledger.summary.clock) {
+                None => ledger.start_period(audits, RecoveryKind::Lag, heartbeat_time_ms, MAX_LAG_PERIOD_MS),
+                Some(period) => {
+                    // A new record tells the provider of the period, and voids a `FinishRecovery` that is in flight.
+                    let record_index = ledger.append_recovery_record(provider, period.kind);
+                    let since_time_ms = period.since_time_ms.min(heartbeat_time_ms);
+                    audits.row.declarations.period = Some(RecoveryPeriod { record_index, since_time_ms, ..period });
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Treats a new incarnation as the declared loss of everything, for as long as the provider's allowance lasts.
+    fn record_disk_loss(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
+        self.update_audits(provider, |ledger, audits| {
+            let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
+            if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
+                declarations.finish_recovery(period.record_index, &clock);
+            }
+            let Some(allowance_ms) = declarations.take_allowance_ms(&clock) else { return Ok(()) };
+            ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
+            for running in std::mem::take(&mut audits.row.running) {
+                if running.challenger.is_some() && ledger.has_custody(provider, &running.bucket, running.epoch)? {
+                    ledger.fail_challenge(&running, ChallengeFailure::DiskLoss)?;
+                } else {
+                    ledger.cancel_challenge(provider, &running)?;
+                    ledger.repeat_release_challenge(audits, &running)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn start_period(&mut self, audits: &mut ProviderAudits, kind: RecoveryKind, since_time_ms: u64, length_ms: u64) {
+        let record_index = self.append_recovery_record(&audits.provider, kind);
+        let start_uptime_ms = self.summary.clock.uptime_ms;
+        let end_uptime_ms = start_uptime_ms + length_ms;
+        audits.row.declarations.period =
+            Some(RecoveryPeriod { kind, record_index, since_time_ms, start_uptime_ms, end_uptime_ms });
+    }
+
+    fn append_recovery_record(&mut self, provider: &ProviderId, kind: RecoveryKind) -> u64 {
+        let record = AuditRecord::RecoveryStarted { provider: *provider, kind };
+        self.append_record(Record::Audit(record), Audience::Provider(*provider))
+    }
+}

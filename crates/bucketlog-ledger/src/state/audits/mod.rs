@@ -1,0 +1,121 @@
+//! Storage challenges, loss declarations and recovery periods. See `docs/audits.md`.
+//!
+//! Each provider has one row with its running challenges and declarations, and a queue of challenges that wait.
+
+mod challenges;
+mod command;
+mod losses;
+mod queue;
+mod release;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::audit::Challenge;
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{BucketId, Digest, ProviderId};
+use bucketlog_rpc::ledger::AuditStatus;
+
+use self::challenges::RunningChallenge;
+pub use self::command::{AuditAction, AuditCommand};
+use self::losses::Declarations;
+use self::queue::QueueState;
+pub use self::queue::{MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
+use super::store::{Table, TableId};
+use super::{ApplyError, Ledger, Outcome, Store, StoreError, View};
+
+const AUDITS: Table<ProviderId, AuditRow> = Table::new(TableId::Audits);
+/// The hash of every audit command's randomness. No query reveals it.
+const ENTROPY: Table<(), Digest> = Table::new(TableId::AuditEntropy);
+/// The terms of each challenge that has started.
+const STARTED: Table<Digest, Challenge> = Table::new(TableId::StartedChallenges);
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct AuditRow {
+    queue: QueueState,
+    running: Vec<RunningChallenge>,
+    /// The uptime up to which the running challenges' clocks have been advanced.
+    clock_uptime_ms: u64,
+    is_sweep_scheduled: bool,
+    declarations: Declarations,
+}
+
+/// One provider's row, during a change.
+struct ProviderAudits {
+    provider: ProviderId,
+    row: AuditRow,
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn execute_audit(&mut self, command: &AuditCommand) -> Result<Outcome, ApplyError> {
+        let AuditCommand { sender, entropy, action } = command;
+        let mixed = hash_tagged("bucketlog/audit-entropy/1", &(ENTROPY.get(&self.store, &())?, entropy));
+        ENTROPY.put(&mut self.store, &(), &mixed);
+        if let AuditAction::OpenChallenges(requests) = action {
+            return Ok(self.open_challenges(sender, requests)?);
+        }
+        self.get_provider_row(sender)?;
+        self.update_audits(sender, |ledger, audits| match action {
+            AuditAction::OpenChallenges(_) => Ok(()),
+            AuditAction::AnswerChallenge { case, challenge } => ledger.pass_challenge(audits, case, challenge),
+            AuditAction::DeclareLoss(loss) => ledger.declare_loss(audits, loss),
+            AuditAction::DeclareLag => {
+                ledger.declare_lag(audits);
+                Ok(())
+            }
+            AuditAction::FinishRecovery { record_index } => {
+                audits.row.declarations.finish_recovery(*record_index, &ledger.summary.clock);
+                Ok(())
+            }
+        })?;
+        Ok(Outcome::Applied)
+    }
+
+    /// Handles [`super::deadlines::Deadline::AuditSweep`].
+    pub(super) fn sweep_audits(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
+        self.update_audits(provider, |ledger, audits| {
+            audits.row.is_sweep_scheduled = false;
+            ledger.expire_challenges(audits)
+        })
+    }
+
+    /// Runs `update` on the provider's row with current clocks, and then starts the queued challenges that fit.
+    /// An `update` that rejects must have changed nothing.
+    fn update_audits<E: From<StoreError>>(
+        &mut self,
+        provider: &ProviderId,
+        update: impl FnOnce(&mut Self, &mut ProviderAudits) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let row = AUDITS.get(&self.store, provider)?.unwrap_or_default();
+        let mut audits = ProviderAudits { provider: *provider, row };
+        self.advance_challenge_clocks(&mut audits);
+        update(self, &mut audits)?;
+        self.start_queued_challenges(&mut audits)?;
+        self.schedule_sweep(&mut audits);
+        AUDITS.put(&mut self.store, provider, &audits.row);
+        Ok(())
+    }
+
+    /// Returns a value that nobody outside the ledger can predict.
+    fn draw_seed(&self, case: &Digest) -> Result<Digest, StoreError> {
+        let inputs = (ENTROPY.get(&self.store, &())?, self.summary.frontier.root(), self.summary.clock.time_ms, case);
+        Ok(hash_tagged("bucketlog/challenge-seed/1", &inputs))
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    /// Returns what `provider` must answer and what it may copy, with the declared losses of `bucket` only.
+    pub fn get_audit_status(&self, provider: &ProviderId, bucket: Option<BucketId>) -> Result<AuditStatus, StoreError> {
+        let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
+        let clock = &self.summary.clock;
+        let load_challenge =
+            |running: &RunningChallenge| Ok((running.case, STARTED.get_required(self.store, &running.case)?));
+        let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
+        Ok(AuditStatus {
+            challenges: row.running.iter().map(load_challenge).collect::<Result<_, StoreError>>()?,
+            queued_count: row.queue.get_length(),
+            losses: losses.map(|declared| declared.loss.bytes).collect(),
+            recovery: row.declarations.describe_recovery(clock),
+            silence_ms: self.get_silence_ms(provider)?,
+            is_joining: bucket.map_or(Ok(false), |bucket| self.is_joining(&bucket, provider))?,
+        })
+    }
+}

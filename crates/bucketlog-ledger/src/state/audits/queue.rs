@@ -1,0 +1,164 @@
+//! Accepts challenges, and starts each provider's in order, at a bounded rate.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeRequest, MAX_SAMPLE_COUNT};
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record, VerifyError};
+
+use super::challenges::RunningChallenge;
+use super::{ProviderAudits, STARTED};
+use crate::state::store::{Table, TableId};
+use crate::state::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, split_error};
+
+/// The most challenges whose deadlines run against one provider at a time.
+pub const MAX_RUNNING_CHALLENGES: usize = 16;
+/// The most samples that start per provider and second of uptime, which is also the largest burst.
+pub const SAMPLES_PER_SECOND: u64 = 256;
+/// A challenge's deposit per sample. If the provider passes, it gets half, and half is burned.
+pub const SAMPLE_DEPOSIT: Credits = Credits::from_millis(1);
+const MAX_QUEUED_CHALLENGES: usize = 1 << 20;
+/// The most queued challenges that one command starts or cancels.
+const MAX_DEQUEUED_CHALLENGES: usize = 256;
+/// What a request with a forged checkpoint costs.
+const FORGERY_FEE: Credits = Credits::from_millis(100);
+
+/// Each provider's challenges, numbered in the order of their arrival.
+const QUEUES: Table<(ProviderId, u64), QueuedChallenge> = Table::new(TableId::ChallengeQueues);
+/// Every challenge that was ever accepted, so that a retry or replay has no effect.
+const CASES: Table<Digest, ()> = Table::new(TableId::ChallengeCases);
+
+const _: () = assert!(MAX_SAMPLE_COUNT as u64 <= SAMPLES_PER_SECOND);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct QueuedChallenge {
+    pub case: Digest,
+    /// `None` for a challenge that the ledger itself opened, which has no deposit.
+    pub challenger: Option<PublicKey>,
+    pub request: ChallengeRequest,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct QueueState {
+    first_index: u64,
+    end_index: u64,
+    /// The uptime, in microseconds, at which the samples that have started are paid off at [`SAMPLES_PER_SECOND`].
+    drained_uptime_us: u64,
+}
+
+impl QueueState {
+    pub fn get_length(&self) -> u64 {
+        self.end_index - self.first_index
+    }
+
+    /// Counts `sample_count` samples against the rate, unless they exceed it.
+    fn admit_samples(&mut self, sample_count: u8, uptime_ms: u64) -> bool {
+        let uptime_us = uptime_ms * 1000;
+        let cost_us = u64::from(sample_count) * 1_000_000 / SAMPLES_PER_SECOND;
+        let drained_uptime_us = self.drained_uptime_us.max(uptime_us) + cost_us;
+        let is_admitted = drained_uptime_us <= uptime_us + 1_000_000;
+        if is_admitted {
+            self.drained_uptime_us = drained_uptime_us;
+        }
+        is_admitted
+    }
+}
+
+pub(super) fn get_deposit(sample_count: u8) -> Credits {
+    SAMPLE_DEPOSIT * u64::from(sample_count)
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn open_challenges(
+        &mut self,
+        challenger: &PublicKey,
+        requests: &[(ChallengeRequest, bool)],
+    ) -> Result<Outcome, StoreError> {
+        let results = requests.iter().map(|(request, is_signed)| {
+            Ok(split_error(self.open_challenge(challenger, request, *is_signed))?.map_err(|error| error.to_string()))
+        });
+        results.collect::<Result<_, _>>().map(Outcome::Items)
+    }
+
+    fn open_challenge(
+        &mut self,
+        challenger: &PublicKey,
+        request: &ChallengeRequest,
+        is_signed: bool,
+    ) -> Result<(), ApplyError> {
+        let (case, bucket) = (request.get_case(challenger), request.bucket());
+        if CASES.get(&self.store, &case)?.is_some() {
+            return Ok(());
+        }
+        request.check_limits().map_err(Rejection::from)?;
+        let record = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        check_field("epoch", record.epoch, request.checkpoint.checkpoint.epoch).map_err(Rejection::from)?;
+        let signers = request.checkpoint.signatures.each_ref().map(|signature| &signature.signer);
+        let signature_check = is_signed.then_some(()).ok_or(VerifyError::InvalidSignature { signer: *signers[0] });
+        if let Err(error) = signature_check.and(record.primaries.check_majority(signers)) {
+            self.hold_credits(challenger, FORGERY_FEE)?;
+            self.burn_credits(FORGERY_FEE)?;
+            return Err(Rejection::from(error).into());
+        }
+        let provider = request.provider;
+        if !self.has_custody(&provider, &bucket, record.epoch)? || self.view().is_joining(&bucket, &provider)? {
+            return Err(Rejection::NoCustody { provider, bucket }.into());
+        }
+        self.update_audits(&provider, |ledger, audits| {
+            let queued_count = audits.row.queue.get_length() as usize;
+            check_limit("queued challenge count", queued_count + 1, MAX_QUEUED_CHALLENGES).map_err(Rejection::from)?;
+            ledger.hold_credits(challenger, get_deposit(request.sample_count))?;
+            let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
+            ledger.enqueue_challenge(audits, &queued);
+            Ok(())
+        })
+    }
+
+    pub(super) fn enqueue_challenge(&mut self, audits: &mut ProviderAudits, queued: &QueuedChallenge) {
+        CASES.put(&mut self.store, &queued.case, &());
+        QUEUES.put(&mut self.store, &(audits.provider, audits.row.queue.end_index), queued);
+        audits.row.queue.end_index += 1;
+    }
+
+    pub(super) fn start_queued_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
+        let clock = self.summary.clock;
+        if audits.row.declarations.has_lost_disk(&clock) {
+            return Ok(());
+        }
+        for _ in 0..audits.row.queue.get_length().min(MAX_DEQUEUED_CHALLENGES as u64) {
+            if audits.row.running.iter().filter(|running| !running.is_reported).count() >= MAX_RUNNING_CHALLENGES {
+                break;
+            }
+            let queued = QUEUES.get_required(&self.store, &(audits.provider, audits.row.queue.first_index))?;
+            let running = RunningChallenge::new(&queued, &clock);
+            if !self.has_custody(&audits.provider, &running.bucket, running.epoch)? {
+                self.cancel_challenge(&audits.provider, &running)?;
+            } else if audits.row.queue.admit_samples(queued.request.sample_count, clock.uptime_ms) {
+                self.start_challenge(audits, queued.request, running)?;
+            } else {
+                break;
+            }
+            audits.row.queue.first_index += 1;
+        }
+        Ok(())
+    }
+
+    fn start_challenge(
+        &mut self,
+        audits: &mut ProviderAudits,
+        request: ChallengeRequest,
+        mut running: RunningChallenge,
+    ) -> Result<(), StoreError> {
+        let Some(entry) = self.view().get_bucket(&running.bucket)? else {
+            return self.cancel_challenge(&audits.provider, &running);
+        };
+        let (case, primaries) = (running.case, entry.record.primaries);
+        let challenge = Challenge { request, primaries, seed: self.draw_seed(&case)? };
+        running.bucket_record_index = entry.record_index;
+        running.remaining_ms += audits.row.declarations.get_repair_time_ms(&challenge, &self.summary.clock);
+        STARTED.put(&mut self.store, &case, &challenge);
+        let record = AuditRecord::ChallengeStarted { case, challenge: Box::new(challenge) };
+        self.append_case_record(&case, Record::Audit(record), Audience::Provider(audits.provider));
+        audits.row.running.push(running);
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! The challenge that each new primary must pass before the old ones are released.
+
+use bucketlog_proof::audit::{ByteRange, ChallengeRequest};
+use bucketlog_proof::{ProviderId, PublicKey, SignedCheckpoint};
+
+use super::queue::QueuedChallenge;
+use super::{ProviderAudits, STARTED};
+use crate::state::audits::challenges::RunningChallenge;
+use crate::state::{Ledger, Store, StoreError};
+
+/// Enough to find a primary that copied little. Repairing one provider opens 150,000 of these challenges.
+const RELEASE_SAMPLE_COUNT: u8 = 4;
+/// Names the ledger's own cases. It has small order, so nobody can sign for it.
+const LEDGER_CHALLENGER: PublicKey = PublicKey([0; 32]);
+
+impl<S: Store> Ledger<S> {
+    /// Challenges `provider` on `checkpoint`, the first of the active epoch, which must have blob bytes.
+    pub(in crate::state) fn open_release_challenge(
+        &mut self,
+        provider: ProviderId,
+        checkpoint: SignedCheckpoint,
+    ) -> Result<(), StoreError> {
+        let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: RELEASE_SAMPLE_COUNT, nonce: 0 };
+        self.update_audits(&provider, |ledger, audits| {
+            ledger.enqueue_release_challenge(audits, request);
+            Ok(())
+        })
+    }
+
+    /// Queues `running` again if it is a release challenge, which the loss of a disk has cancelled.
+    pub(super) fn repeat_release_challenge(
+        &mut self,
+        audits: &mut ProviderAudits,
+        running: &RunningChallenge,
+    ) -> Result<(), StoreError> {
+        if running.challenger.is_none() {
+            let request = STARTED.get_required(&self.store, &running.case)?.request;
+            self.enqueue_release_challenge(
+                audits,
+                ChallengeRequest { nonce: request.nonce.wrapping_add(1), ..request },
+            );
+        }
+        Ok(())
+    }
+
+    fn enqueue_release_challenge(&mut self, audits: &mut ProviderAudits, request: ChallengeRequest) {
+        let case = request.get_case(&LEDGER_CHALLENGER);
+        self.enqueue_challenge(audits, &QueuedChallenge { case, challenger: None, request });
+    }
+}

@@ -1,0 +1,62 @@
+//! Storage challenges, their answers, and a provider's declarations of lost data. See `docs/audits.md`.
+
+mod challenge;
+mod loss;
+mod sample;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+pub use self::challenge::{
+    ByteRange, CHALLENGE_DEADLINE_MS, Challenge, ChallengeFailure, ChallengeRequest, FailedChallenge, MAX_SAMPLE_COUNT,
+};
+pub use self::loss::{Loss, RecoveryKind};
+pub use self::sample::{ChallengeAnswer, Sample, SampleContent};
+use crate::{BucketId, Digest, ProviderId};
+
+/// The most challenges that one transaction opens.
+pub const MAX_CHALLENGES_PER_TRANSACTION: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AuditOperation {
+    /// Opens challenges, each with a deposit from the sender.
+    OpenChallenges(Vec<ChallengeRequest>),
+    /// Answers one of the sender's running challenges. The ledger verifies the answer and keeps none of its bytes.
+    AnswerChallenge { case: Digest, challenge: Box<Challenge>, answer: Box<ChallengeAnswer> },
+    /// The sender has lost these bytes, and pays to copy them from its peers.
+    DeclareLoss(Loss),
+    /// The sender lacks recent rounds, and starts a [`RecoveryKind::Lag`] period.
+    DeclareLag,
+    /// Ends the sender's recovery period, which is identified by the index of its record.
+    FinishRecovery { record_index: u64 },
+}
+
+/// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum AuditRecord {
+    /// The challenge has left the queue. Its seed is public and its deadline runs.
+    ChallengeStarted {
+        case: Digest,
+        challenge: Box<Challenge>,
+    },
+    ChallengePassed {
+        case: Digest,
+        provider: ProviderId,
+        bucket: BucketId,
+    },
+    /// The provider's custody of the checkpoint's epoch ended before the challenge did.
+    ChallengeCancelled {
+        case: Digest,
+        provider: ProviderId,
+        bucket: BucketId,
+    },
+    LossDeclared {
+        provider: ProviderId,
+        loss: Loss,
+    },
+    RecoveryStarted {
+        provider: ProviderId,
+        kind: RecoveryKind,
+    },
+}

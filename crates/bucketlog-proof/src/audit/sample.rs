@@ -1,0 +1,114 @@
+//! The answer to a challenge: the bytes at each position, or the proof that they were deleted.
+
+use bao_tree::io::outboard::PreOrderMemOutboard;
+use bao_tree::io::sync::{DecodeResponseIter, encode_ranges};
+use bao_tree::{BaoTree, BlockSize, ChunkNum, ChunkRanges};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Challenge;
+use crate::error::{check_field, check_limit};
+use crate::limits::MAX_BLOB_BYTES;
+use crate::{
+    DeletionProof, Digest, EntryHeader, EntryProof, NetworkId, SignatureVerifier, SignedCheckpoint, VerifiedCheckpoint,
+    VerifyError,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChallengeAnswer {
+    /// The challenged checkpoint, or a later one of its epoch, which may contain delete entries that it lacks.
+    pub checkpoint: SignedCheckpoint,
+    /// The consistency proof from the challenged checkpoint.
+    pub path: Vec<Digest>,
+    /// One for each of [`Challenge::list_positions`], up to the last live one that the challenge requires.
+    pub samples: Vec<Sample>,
+}
+
+/// The entry that contains one position.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    pub header: EntryHeader,
+    pub proof: EntryProof,
+    pub content: SampleContent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SampleContent {
+    /// The blob's 1,024-byte BLAKE3 chunk at the position, preceded by its parent nodes from the root down.
+    Chunk(Vec<u8>),
+    Deleted(Box<DeletionProof>),
+}
+
+impl ChallengeAnswer {
+    /// Checks that this answers `challenge`, whose own checkpoint the caller trusts. Returns the number of positions
+    /// that are in live blobs.
+    pub fn verify(
+        &self,
+        challenge: &Challenge,
+        network: &NetworkId,
+        verifier: &impl SignatureVerifier,
+    ) -> Result<usize, VerifyError> {
+        let challenged = &challenge.request.checkpoint.checkpoint;
+        challenge.request.check_limits()?;
+        check_field("epoch", challenged.epoch, self.checkpoint.checkpoint.epoch)?;
+        let checkpoint = self.checkpoint.clone().verify(network, &challenged.bucket, &challenge.primaries, verifier)?;
+        checkpoint.verify_extension(challenged.size, &challenged.root, &self.path)?;
+        let (mut position_count, mut live_count) = (0, 0);
+        for position in challenge.list_positions() {
+            if live_count == usize::from(challenge.request.sample_count) {
+                break;
+            }
+            let sample = self.samples.get(position_count);
+            let sample = sample.ok_or_else(|| to_malformed(format!("no sample for position {position}")))?;
+            sample.verify(position, &checkpoint)?;
+            position_count += 1;
+            live_count += usize::from(sample.is_live());
+        }
+        check_field("sample count", position_count, self.samples.len()).map(|()| live_count)
+    }
+}
+
+impl Sample {
+    pub fn is_live(&self) -> bool {
+        matches!(self.content, SampleContent::Chunk(_))
+    }
+
+    fn verify(&self, position: u64, checkpoint: &VerifiedCheckpoint) -> Result<(), VerifyError> {
+        let Self { header, proof, content } = self;
+        proof.verify(header, checkpoint)?;
+        let sequence = proof.sequence;
+        let offset = position.checked_sub(proof.byte_offset).filter(|offset| *offset < header.blob_length.into());
+        let offset = offset.ok_or_else(|| to_malformed(format!("entry {sequence} lacks position {position}")))?;
+        match content {
+            SampleContent::Chunk(encoded) => verify_chunk(header, offset, encoded),
+            SampleContent::Deleted(deletion) if deletion.verify(checkpoint)?.releases(sequence, header) => Ok(()),
+            SampleContent::Deleted(_) => Err(to_malformed(format!("the delete entry does not cover entry {sequence}"))),
+        }
+    }
+}
+
+impl SampleContent {
+    /// Proves the chunk of `blob` that contains `offset`.
+    pub fn from_blob(blob: &[u8], offset: u64) -> Self {
+        let (outboard, mut encoded) = (PreOrderMemOutboard::create(blob, BlockSize::ZERO), Vec::new());
+        encode_ranges(blob, outboard, &select_chunk(offset), &mut encoded).expect("the outboard describes the blob");
+        Self::Chunk(encoded)
+    }
+}
+
+fn verify_chunk(header: &EntryHeader, offset: u64, mut encoded: &[u8]) -> Result<(), VerifyError> {
+    check_limit("blob length", header.blob_length as usize, MAX_BLOB_BYTES)?;
+    let (tree, chunks) = (BaoTree::new(header.blob_length.into(), BlockSize::ZERO), select_chunk(offset));
+    DecodeResponseIter::new(header.blob_hash.0.into(), tree, &mut encoded, &chunks)
+        .try_for_each(|item| item.map(drop))
+        .map_err(|error| to_malformed(format!("range proof of offset {offset}: {error}")))?;
+    check_field("bytes after the range proof", 0, encoded.len())
+}
+
+fn select_chunk(offset: u64) -> ChunkRanges {
+    let chunk = ChunkNum::full_chunks(offset);
+    ChunkRanges::from(chunk..chunk + 1)
+}
+
+fn to_malformed(reason: String) -> VerifyError {
+    VerifyError::Malformed { format: "challenge answer", reason }
+}

@@ -1,0 +1,180 @@
+//! Audits the other primaries at a constant rate, with every live byte of this provider equally likely.
+//!
+//! Each tick reads one page of the store's bucket list, and places samples on its bytes at exponentially distributed
+//! distances. The cost of a tick and the memory are therefore independent of the number of buckets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::audit::{ByteRange, MAX_SAMPLE_COUNT};
+use bucketlog_proof::{BucketId, Digest, ProviderId};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::storage::{BucketState, Role};
+use foldhash::HashMap;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::answer::read_entry;
+use super::escalation::{Escalations, investigate_failure};
+use super::{PeerAudit, create_ticker};
+use crate::error::SessionError;
+use crate::node::run_blocking;
+use crate::peer;
+use crate::reader::ReadError;
+use crate::session::Session;
+
+const PAGE_BUCKET_COUNT: usize = 512;
+/// The most positions that are drawn to find one in a live blob.
+const MAX_DRAW_COUNT: usize = 32;
+/// Allows the peer to catch up, or to declare a loss and repair it.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further audits are skipped. A silent peer holds a slot for [`AUDIT_TIMEOUT`].
+const MAX_AUDITS_IN_PROGRESS: usize = 256;
+
+/// An audit of some entries, with their expected hashes from each of the other primaries.
+pub(super) struct PreparedAudit {
+    audit: PeerAudit,
+    entry_bytes: Vec<ByteRange>,
+    expected_hashes: HashMap<ProviderId, Vec<Digest>>,
+}
+
+/// The entries for which a peer did not return the expected hash.
+pub(super) struct AuditFailure {
+    pub peer: ProviderId,
+    pub bucket: BucketId,
+    /// Each entry's sequence number and bytes. A peer that answers nothing fails all of them.
+    pub entries: Vec<(u64, ByteRange)>,
+}
+
+pub(super) async fn audit_peers(session: Arc<Session>) -> Result<(), SessionError> {
+    let samples_per_tick = f64::from(session.node.config.audit_samples_per_second);
+    if samples_per_tick == 0.0 {
+        return Ok(());
+    }
+    let (slots, escalations) = (Arc::new(Semaphore::new(MAX_AUDITS_IN_PROGRESS)), Arc::new(Escalations::default()));
+    // A provider that restarts often would otherwise audit only the start of its list.
+    let (mut ticker, mut cursor) = (create_ticker(), Some(BucketId(rand::random())));
+    loop {
+        ticker.tick().await;
+        let store = session.store.clone();
+        let page = run_blocking(move || store.list_live_bytes(cursor.as_ref(), PAGE_BUCKET_COUNT)).await?;
+        cursor = page.get(PAGE_BUCKET_COUNT - 1).map(|(bucket, _)| *bucket);
+        let statistics = session.store.get_statistics();
+        let tick_count = statistics.bucket_count as usize / PAGE_BUCKET_COUNT + 1;
+        let samples_per_byte = samples_per_tick * tick_count as f64 / statistics.live_blob_bytes.max(1) as f64;
+        for (bucket, sample_count) in distribute_samples(&page, samples_per_byte) {
+            let Ok(slot) = slots.clone().try_acquire_owned() else { break };
+            let (task_session, escalations) = (session.clone(), escalations.clone());
+            session.spawn_task("audit", async move {
+                let failures = audit_bucket(&task_session, bucket, sample_count).await;
+                drop(slot);
+                let investigate = |failure| investigate_failure(&task_session, &escalations, failure);
+                futures::future::join_all(failures.into_iter().map(investigate)).await;
+                Ok(())
+            });
+        }
+    }
+}
+
+/// Returns a Poisson-distributed number of samples for each bucket, in audits of at most [`MAX_SAMPLE_COUNT`].
+fn distribute_samples(page: &[(BucketId, u64)], samples_per_byte: f64) -> Vec<(BucketId, usize)> {
+    let draw_distance = || -(1.0 - rand::random::<f64>()).ln();
+    let (mut audits, mut distance) = (Vec::new(), draw_distance());
+    for &(bucket, live_bytes) in page {
+        distance -= live_bytes as f64 * samples_per_byte;
+        while distance < 0.0 && audits.len() < MAX_AUDITS_IN_PROGRESS {
+            match audits.last_mut() {
+                Some((last, count)) if *last == bucket && *count < MAX_SAMPLE_COUNT.into() => *count += 1,
+                _ => audits.push((bucket, 1)),
+            }
+            distance += draw_distance();
+        }
+    }
+    audits
+}
+
+async fn audit_bucket(session: &Arc<Session>, bucket: BucketId, sample_count: usize) -> Vec<AuditFailure> {
+    let prepare = move |session: &Session, state: BucketState| {
+        let mut sequences = Vec::new();
+        for _ in 0..sample_count {
+            sequences.extend(draw_live_entry(session, &state)?);
+        }
+        sequences.sort_unstable();
+        sequences.dedup();
+        PreparedAudit::new(session, &state, sequences)
+    };
+    let Ok(prepared) = session.reader.background_threads.read_with_repair(session, bucket, prepare).await else {
+        return Vec::new();
+    };
+    let audits = prepared.expected_hashes.keys().map(|peer| prepared.audit_peer(session, *peer));
+    futures::future::join_all(audits).await.into_iter().flatten().collect()
+}
+
+fn draw_live_entry(session: &Session, BucketState { checkpoint, .. }: &BucketState) -> Result<Option<u64>, ReadError> {
+    for _ in 0..if checkpoint.byte_count > 0 { MAX_DRAW_COUNT } else { 0 } {
+        let sequence = session.store.find_entry_at_offset(checkpoint, rand::random_range(0..checkpoint.byte_count))?;
+        if !session.store.is_entry_deleted(&checkpoint.bucket, sequence)? {
+            return Ok(Some(sequence));
+        }
+    }
+    Ok(None)
+}
+
+impl PreparedAudit {
+    /// Leaves out deleted entries. Requires that `sequences` lie below the stored checkpoint. Blocks.
+    pub fn new(session: &Session, state: &BucketState, sequences: Vec<u64>) -> Result<Self, ReadError> {
+        let (checkpoint, record) = (&state.checkpoint, &state.info.record);
+        if !matches!(state.info.role, Role::Active { .. }) || checkpoint.epoch != record.epoch || checkpoint.is_sealed {
+            return Err(Refusal::CatchingUp.into());
+        }
+        let nonce = Digest(rand::random());
+        let mut audit = PeerAudit { bucket: record.bucket, min_round: checkpoint.round, nonce, sequences: Vec::new() };
+        let (mut entry_bytes, mut expected_hashes) = (Vec::new(), HashMap::<_, Vec<_>>::default());
+        for sequence in sequences {
+            let stored = read_entry(session, checkpoint, sequence)?;
+            if stored.deleted_by.is_some() {
+                continue;
+            }
+            audit.sequences.push(sequence);
+            let end = stored.byte_offset + u64::from(stored.entry.header.blob_length);
+            entry_bytes.push(ByteRange { start: stored.byte_offset, end });
+            for peer in record.primaries.0.into_iter().filter(|primary| *primary != session.id()) {
+                expected_hashes.entry(peer).or_default().push(audit.hash_blob(&peer, &stored.entry.blob));
+            }
+        }
+        Ok(Self { audit, entry_bytes, expected_hashes })
+    }
+
+    /// Returns `None` if `peer` passes.
+    pub async fn audit_peer(&self, session: &Session, peer: ProviderId) -> Option<AuditFailure> {
+        let (expected_hashes, PeerAudit { bucket, sequences, .. }) = (self.expected_hashes.get(&peer)?, &self.audit);
+        let counters = &session.audits.counters;
+        let hashes = timeout(AUDIT_TIMEOUT, peer::call_audit(session, &peer, &self.audit)).await.ok().flatten();
+        let hashes = hashes.unwrap_or_default();
+        let failed_indexes = (0..sequences.len()).filter(|index| hashes.get(*index) != Some(&expected_hashes[*index]));
+        let entries: Vec<_> = failed_indexes.map(|index| (sequences[index], self.entry_bytes[index])).collect();
+        counters.passed_samples.add(sequences.len() - entries.len());
+        counters.failed_audits.add(usize::from(!entries.is_empty()));
+        (!entries.is_empty()).then_some(AuditFailure { peer, bucket: *bucket, entries })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_are_proportional_to_live_bytes() {
+        let page = [(BucketId([0; 32]), 0), (BucketId([1; 32]), 100), (BucketId([2; 32]), 900)];
+        let mut counts = [0; 3];
+        for (bucket, count) in (0..1000).flat_map(|_| distribute_samples(&page, 0.1)) {
+            assert!(count <= MAX_SAMPLE_COUNT.into());
+            counts[usize::from(bucket.0[0])] += count;
+        }
+        // Each bound is more than 6 standard deviations from the mean.
+        assert!(
+            counts[0] == 0 && (9_300..10_700).contains(&counts[1]) && (88_000..92_000).contains(&counts[2]),
+            "{counts:?}"
+        );
+    }
+}

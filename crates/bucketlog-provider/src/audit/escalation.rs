@@ -1,0 +1,113 @@
+//! Repeats a failed audit, and challenges the peer on the ledger if nothing explains the failure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, RecoveryKind};
+use bucketlog_proof::{ProviderId, ProviderStatus, Record};
+use bucketlog_protocol::LogReader;
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_rpc::ledger::Outcome;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::auditor::{AuditFailure, PreparedAudit};
+use super::submit_audit;
+use crate::session::Session;
+
+const RETRY_COUNT: usize = 2;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A peer whose last heartbeat is older than this is down, which the ledger handles by itself.
+const MAX_SILENCE_MS: u64 = 2_500;
+/// The samples in each entry that failed, and in its whole bucket.
+const ENTRY_SAMPLE_COUNT: u8 = 4;
+const BUCKET_SAMPLE_COUNT: u8 = 28;
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_POLL_COUNT: usize = 60;
+/// The pause after a challenge that the peer passed. It doubles, because each one costs this provider its deposit.
+const MIN_BACKOFF: Duration = Duration::from_secs(5);
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
+
+/// Each peer's next backoff. Its lock is held during an investigation, so a peer has one at a time.
+#[derive(Default)]
+pub(super) struct Escalations(Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Duration>>>>);
+
+pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Escalations, failure: AuditFailure) {
+    let state = escalations.0.lock().entry(failure.peer).or_default().clone();
+    let Ok(mut backoff) = state.try_lock() else { return };
+    let Some(failure) = confirm_failure(session, failure).await else { return };
+    if challenge_peer(session, failure).await == Some(false) {
+        *backoff = Duration::ZERO;
+    } else {
+        *backoff = (2 * *backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        sleep(*backoff).await;
+    }
+}
+
+/// Returns `None` if the peer passes a retry, or the ledger is down or knows a reason for the failure.
+async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> Option<AuditFailure> {
+    let AuditFailure { peer, bucket, .. } = failure;
+    for _ in 0..RETRY_COUNT {
+        sleep(RETRY_DELAY).await;
+        let status = session.node.ledger.with_timeout(RETRY_DELAY).get_audit_status(peer, Some(bucket)).await.ok()?;
+        let has_lost_disk = status.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
+        if status.silence_ms > MAX_SILENCE_MS || status.is_joining || has_lost_disk {
+            return None;
+        }
+        failure.entries.retain(|(_, bytes)| !status.losses.iter().any(|loss| loss.contains(bytes.start)));
+        let prepare = move |session: &Session, state: BucketState| {
+            let sequences = failure.entries.into_iter().map(|(sequence, _)| sequence);
+            PreparedAudit::new(
+                session,
+                &state,
+                sequences.filter(|sequence| *sequence < state.checkpoint.size).collect(),
+            )
+        };
+        let prepared = session.reader.background_threads.read_with_repair(session, bucket, prepare).await.ok()?;
+        failure = prepared.audit_peer(session, peer).await?;
+    }
+    let entry = session.node.ledger.get_provider(peer).await.ok()??;
+    (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted)).then_some(failure)
+}
+
+/// Challenges each failed entry, and then the whole bucket, so that a peer gains nothing by ignoring all audits.
+/// Returns whether the peer passed every challenge, or `None` if that is not known.
+async fn challenge_peer(session: &Arc<Session>, failure: AuditFailure) -> Option<bool> {
+    let AuditFailure { peer, bucket, entries } = failure;
+    let read = move |session: &Session, _| Ok(session.store.get_checkpoint(&bucket)?);
+    let checkpoint = session.reader.background_threads.read_bucket(session, bucket, read).await.ok()??;
+    let all_bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
+    let ranges =
+        entries.iter().map(|(_, bytes)| (*bytes, ENTRY_SAMPLE_COUNT)).chain([(all_bytes, BUCKET_SAMPLE_COUNT)]);
+    let requests = ranges.map(|(bytes, sample_count)| ChallengeRequest {
+        provider: peer,
+        checkpoint: checkpoint.clone(),
+        bytes,
+        sample_count,
+        nonce: rand::random(),
+    });
+    tracing::warn!(%peer, %bucket, ?entries, "a peer fails its audits; challenging it on the ledger");
+    let requests: Vec<_> = requests.collect();
+    let mut cases: Vec<_> = requests.iter().map(|request| request.get_case(&session.id())).collect();
+    let result = submit_audit(session, AuditOperation::OpenChallenges(requests)).await;
+    if !matches!(&result, Ok(Outcome::Items(results)) if results.iter().all(Result::is_ok)) {
+        tracing::warn!(%peer, ?result, "cannot open the challenges");
+        return None;
+    }
+    session.audits.counters.escalations.add(1);
+    for _ in 0..MAX_POLL_COUNT {
+        sleep(POLL_INTERVAL).await;
+        while let Some(case) = cases.last() {
+            match session.node.ledger.prove_case(*case).await.ok().flatten().map(|proof| proof.record) {
+                None | Some(Record::Audit(AuditRecord::ChallengeStarted { .. })) => break,
+                Some(Record::Verdict(_)) => return Some(false),
+                Some(_) => cases.pop(),
+            };
+        }
+        if cases.is_empty() {
+            return Some(true);
+        }
+    }
+    None
+}

@@ -1,0 +1,147 @@
+//! Decides which entries another primary may copy, so that it cannot pass audits by fetching on demand.
+//!
+//! An entry's age follows from the journal position of its first checkpoint, so nothing is kept per bucket.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::audit::RecoveryKind;
+use bucketlog_proof::{BucketId, ProviderId};
+use bucketlog_protocol::Storage;
+use bucketlog_protocol::api::FetchRequest;
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_rpc::ledger::AuditStatus;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::error::SessionError;
+use crate::reader::ReadError;
+use crate::session::Session;
+
+/// Any primary may copy an entry that this provider stored more recently than this.
+const RECENT_AGE: Duration = Duration::from_secs(10);
+const MARK_INTERVAL: Duration = Duration::from_secs(2);
+/// About two hours, which exceeds the longest lag period. Older entries count as that old.
+const MAX_MARK_COUNT: usize = 4096;
+/// How long an answer of the ledger, or its silence, permits further fetches.
+const STATUS_LIFETIME: Duration = Duration::from_secs(1);
+/// Exceeds an election, so only an outage opens the gate.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct Gate {
+    /// The durable journal position at past times, oldest first.
+    marks: Mutex<VecDeque<(Instant, u64)>>,
+    /// Each peer's lock is held during its query, so a peer has one at a time.
+    statuses: Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<CachedStatus>>>>>,
+}
+
+struct CachedStatus {
+    expiry_time: Instant,
+    bucket: BucketId,
+    /// `None` if the ledger did not answer.
+    status: Option<AuditStatus>,
+}
+
+/// The first entry of a fetch that is not recent.
+#[derive(Clone, Copy)]
+struct OldEntry {
+    bucket: BucketId,
+    age: Duration,
+    byte_offset: u64,
+}
+
+pub(super) async fn record_positions(session: Arc<Session>) -> Result<(), SessionError> {
+    loop {
+        {
+            let mut marks = session.audits.gate.marks.lock();
+            if marks.len() == MAX_MARK_COUNT {
+                marks.pop_front();
+            }
+            marks.push_back((Instant::now(), session.store.get_durable_sequence()));
+        }
+        sleep(MARK_INTERVAL).await;
+    }
+}
+
+/// Returns how many entries of `request` the member `caller` may copy, up to `max_count`.
+pub(crate) async fn limit_fetch(
+    session: &Arc<Session>,
+    caller: ProviderId,
+    request: FetchRequest,
+    max_count: u64,
+) -> Result<u64, ReadError> {
+    let (threads, FetchRequest { bucket, first_sequence }) = (&session.reader.peer_threads, request);
+    let find_old_entry = move |session: &Session, state: BucketState| {
+        // Any other member is joining the bucket.
+        if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {
+            return Ok(None);
+        }
+        let Some(stored) = session.store.find_earliest_checkpoint(&bucket, first_sequence)? else { return Ok(None) };
+        let age = session.audits.gate.get_min_age(stored.journal_position());
+        if age <= RECENT_AGE {
+            return Ok(None);
+        }
+        let byte_offset = session.store.get_entry_bytes(&bucket, first_sequence)?.start;
+        Ok(Some(OldEntry { bucket, age, byte_offset }))
+    };
+    let Some(entry) = threads.read_bucket(session, bucket, find_old_entry).await? else { return Ok(max_count) };
+    let Some(end_offset) = session.audits.gate.get_end_offset(session, caller, entry).await else {
+        return Ok(max_count);
+    };
+    let find_end = move |session: &Session, BucketState { checkpoint, .. }| match end_offset < checkpoint.byte_count {
+        true => Ok(session.store.find_entry_at_offset(&checkpoint, end_offset)?),
+        false => Ok(checkpoint.size),
+    };
+    let count = threads.read_bucket(session, bucket, find_end).await?.saturating_sub(first_sequence);
+    if count == 0 {
+        tracing::warn!(peer = %caller, %bucket, first_sequence, "refused a fetch of old entries with no declared loss");
+        session.audits.counters.refused_fetches.add(1);
+    }
+    Ok(count.min(max_count))
+}
+
+impl Gate {
+    /// Returns a lower bound of the time since the record at `journal_position` was written.
+    fn get_min_age(&self, journal_position: u64) -> Duration {
+        let marks = self.marks.lock();
+        let index = marks.partition_point(|(_, position)| *position <= journal_position);
+        marks.get(index).map_or(Duration::ZERO, |(time, _)| time.elapsed())
+    }
+
+    /// Returns the byte offset at which `peer` must stop copying from `entry` on, or `None` if there is no limit.
+    async fn get_end_offset(&self, session: &Session, peer: ProviderId, entry: OldEntry) -> Option<u64> {
+        let cached = self.statuses.lock().entry(peer).or_default().clone();
+        let mut cached = cached.lock().await;
+        let unexpired = cached.as_ref().filter(|cached| cached.expiry_time > Instant::now());
+        // A refusal is never taken from the cache, because the peer retries as soon as it has declared the loss.
+        if unexpired.is_some_and(|cached| cached.get_end_offset(entry).is_none()) {
+            return None;
+        }
+        let query = session.node.ledger.with_timeout(QUERY_TIMEOUT);
+        let status = query.get_audit_status(peer, Some(entry.bucket)).await.ok();
+        // During an outage, a query's timeout must not dominate the time of the fetches that it permits.
+        let lifetime = if status.is_some() { STATUS_LIFETIME } else { 4 * QUERY_TIMEOUT };
+        cached
+            .insert(CachedStatus { expiry_time: Instant::now() + lifetime, bucket: entry.bucket, status })
+            .get_end_offset(entry)
+    }
+}
+
+impl CachedStatus {
+    fn get_end_offset(&self, entry: OldEntry) -> Option<u64> {
+        // Without the ledger a peer cannot declare a loss, and its recovery matters more than the restriction.
+        let status = self.status.as_ref()?;
+        let is_recovering = status.recovery.is_some_and(|recovery| {
+            recovery.kind == RecoveryKind::DiskLoss || entry.age <= RECENT_AGE + Duration::from_millis(recovery.age_ms)
+        });
+        let is_same_bucket = self.bucket == entry.bucket;
+        if is_recovering || (is_same_bucket && status.is_joining) {
+            return None;
+        }
+        let losses = status.losses.iter().filter(|loss| is_same_bucket && loss.contains(entry.byte_offset));
+        Some(losses.map(|loss| loss.end).max().unwrap_or(entry.byte_offset))
+    }
+}

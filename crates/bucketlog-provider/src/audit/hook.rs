@@ -1,0 +1,46 @@
+//! The seam through which tests make a provider behave as if it had discarded blobs.
+
+use std::fmt::Debug;
+
+use bucketlog_proof::BucketId;
+use bucketlog_proof::Checkpoint;
+use bucketlog_protocol::StorageError;
+use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
+
+use crate::session::Session;
+
+/// Applies to every read of a blob for a client, a peer, an audit or a challenge.
+pub trait BlobHook: Debug + Send + Sync {
+    /// Returns false to make entry `sequence` of the log that ends at `checkpoint` read as damaged.
+    fn is_blob_available(&self, checkpoint: &Checkpoint, sequence: u64) -> bool;
+
+    fn get_repair_mode(&self) -> RepairMode;
+
+    /// Called after a peer has supplied the entry.
+    fn handle_repair(&self, bucket: &BucketId, sequence: u64);
+}
+
+/// What a provider does about an entry that it cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairMode {
+    None,
+    FetchOnly,
+    /// Fetches the entry, and declares its loss if no peer supplies it. A provider without a hook does this.
+    DeclareAndFetch,
+}
+
+/// Returns how many of `max_count` entries from `first_sequence` on the hook allows to be read.
+pub(crate) fn limit_read(
+    session: &Session,
+    checkpoint: &Checkpoint,
+    first_sequence: u64,
+    max_count: u64,
+) -> Result<u64, StorageError> {
+    let Some(hook) = &session.node.config.blob_hook else { return Ok(max_count) };
+    let mut sequences = (first_sequence..checkpoint.size).take(max_count.min(MAX_RANGE_ENTRIES) as usize);
+    match sequences.position(|sequence| !hook.is_blob_available(checkpoint, sequence)) {
+        None => Ok(max_count),
+        Some(0) => Err(StorageError::DamagedEntry { bucket: checkpoint.bucket, sequence: first_sequence }),
+        Some(count) => Ok(count as u64),
+    }
+}

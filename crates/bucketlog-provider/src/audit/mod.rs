@@ -1,0 +1,96 @@
+//! Proves that this provider holds its blobs, and checks that its peers hold theirs. See `docs/audits.md`.
+
+mod answer;
+mod auditor;
+mod escalation;
+mod gate;
+mod hook;
+mod recovery;
+mod responder;
+mod scrub;
+mod status;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::audit::AuditOperation;
+use bucketlog_proof::{BucketId, Operation};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_rpc::LedgerError;
+use bucketlog_rpc::ledger::Outcome;
+use tokio::sync::Notify;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+
+pub(crate) use self::answer::build_answer;
+pub(crate) use self::gate::limit_fetch;
+pub(crate) use self::hook::limit_read;
+pub use self::hook::{BlobHook, RepairMode};
+pub(crate) use self::recovery::{declare_entry_loss, report_refused_fetch};
+pub(crate) use self::responder::{PeerAudit, answer_peer_audit};
+use crate::metrics::Counter;
+use crate::reader::{ReadError, ReadThreads};
+use crate::session::Session;
+use crate::{ledger, service};
+
+/// The period of the auditor, the scrubber and the recovery checks.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Audits {
+    pub counters: AuditCounters,
+    /// Notified when the feed has an audit record for this provider.
+    pub status_change: Notify,
+    gate: gate::Gate,
+    recovery: recovery::RecoveryState,
+}
+
+#[derive(Default)]
+pub(crate) struct AuditCounters {
+    pub passed_samples: Counter,
+    pub failed_audits: Counter,
+    pub escalations: Counter,
+    pub answered_challenges: Counter,
+    pub declared_losses: Counter,
+    pub refused_fetches: Counter,
+    pub scrubbed_bytes: Counter,
+}
+
+pub(crate) fn spawn_tasks(session: &Arc<Session>) {
+    session.spawn_task("audit status", status::follow_status(session.clone()));
+    session.spawn_task("recovery period", recovery::maintain_recovery(session.clone()));
+    session.spawn_task("fetch gate", gate::record_positions(session.clone()));
+    session.spawn_task("auditor", auditor::audit_peers(session.clone()));
+    session.spawn_task("scrubber", scrub::scrub_store(session.clone()));
+}
+
+/// Starts at a random phase, so that providers that start together do not tick together.
+fn create_ticker() -> Interval {
+    let mut ticker = interval_at(Instant::now() + TICK_INTERVAL.mul_f64(rand::random()), TICK_INTERVAL);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticker
+}
+
+async fn submit_audit(session: &Session, operation: AuditOperation) -> Result<Outcome, LedgerError> {
+    ledger::submit_operation(&session.node, Operation::Audit(operation)).await
+}
+
+/// Runs `read`, with repairs, once the bucket's stored checkpoint has reached `min_round`.
+async fn read_at_round<T: Send + 'static>(
+    session: &Arc<Session>,
+    threads: &ReadThreads,
+    (bucket, min_round): (BucketId, u64),
+    read: impl FnOnce(&Session, BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
+) -> Result<T, ReadError> {
+    let read = move |session: &Session, state: BucketState| match state.checkpoint.round < min_round {
+        true => Err(Refusal::CatchingUp.into()),
+        false => read(session, state),
+    };
+    match threads.read_with_repair(session, bucket, read.clone()).await {
+        Err(ReadError::Refused(Refusal::CatchingUp)) => {
+            service::settle_bucket(session, bucket, min_round, false).await?;
+            threads.read_with_repair(session, bucket, read).await
+        }
+        result => result,
+    }
+}

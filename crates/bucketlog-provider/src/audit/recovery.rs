@@ -1,0 +1,143 @@
+//! Tells the ledger what this provider lacks, so that its peers supply it and no challenge blames it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, RecoveryKind};
+use bucketlog_proof::{BucketId, DirectVerifier, SignedCheckpoint};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal};
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_rpc::ledger::Recovery;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{create_ticker, submit_audit};
+use crate::error::SessionError;
+use crate::node::run_blocking;
+use crate::session::Session;
+
+/// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.
+const LAGGING_TICK_COUNT: u32 = 4;
+const CURRENT_TICK_COUNT: u32 = 3;
+/// The ticks after which a continuing lag is declared again.
+const LAG_RENEWAL_TICK_COUNT: u32 = 10;
+/// How long a catch-up may be refused at one position before its range is declared lost.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(3);
+/// A refused catch-up that is not repeated within this time has made progress.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_REFUSAL_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct RecoveryState {
+    period: Mutex<Option<Recovery>>,
+    refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
+}
+
+struct RefusedFetch {
+    first_time: Instant,
+    /// The unverified checkpoint of a refusal that came [`MAX_REFUSAL_DURATION`] or more after the first.
+    checkpoint: Option<SignedCheckpoint>,
+}
+
+impl RecoveryState {
+    pub fn set_period(&self, period: Option<Recovery>) {
+        *self.period.lock() = period;
+    }
+
+    /// Removes and returns the fetches that are still refused.
+    fn take_refusals(&self) -> Vec<(FetchRequest, SignedCheckpoint)> {
+        let mut refusals = self.refusals.lock();
+        let ended = refusals
+            .extract_if(|_, refused| refused.checkpoint.is_some() || refused.first_time.elapsed() > REFUSAL_LIFETIME);
+        ended.filter_map(|(request, refused)| Some((request, refused.checkpoint?))).collect()
+    }
+}
+
+/// Notes `response` if it withholds entries that its checkpoint contains.
+pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, response: &FetchResponse) {
+    let Some(signed) = response.checkpoint.as_ref().filter(|_| response.range.is_none()) else { return };
+    let mut refusals = session.audits.recovery.refusals.lock();
+    if request.first_sequence >= signed.checkpoint.size {
+        return;
+    }
+    if let Some(refused) = refusals.get_mut(&request) {
+        refused.checkpoint = (refused.first_time.elapsed() >= MAX_REFUSAL_DURATION).then(|| signed.clone());
+    } else if refusals.len() < MAX_REFUSAL_COUNT {
+        refusals.insert(request, RefusedFetch { first_time: Instant::now(), checkpoint: None });
+    }
+}
+
+/// Declares a lag while buckets lag, and ends any recovery period once none does.
+pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), SessionError> {
+    let (mut ticker, mut lagging_ticks, mut current_ticks) = (create_ticker(), 0, 0);
+    let (state, mut previous_index) = (&session.audits.recovery, None);
+    loop {
+        ticker.tick().await;
+        let period = *state.period.lock();
+        let is_lagging = session.shards.list_statistics().iter().any(|shard| shard.lagging_bucket_count > 0);
+        let is_same_period = previous_index == period.map(|period| period.record_index);
+        previous_index = period.map(|period| period.record_index);
+        let is_current = !is_lagging && is_same_period && session.is_ready() && session.feed.is_current();
+        lagging_ticks = if is_lagging { lagging_ticks + 1 } else { 0 };
+        current_ticks = if is_current { current_ticks + 1 } else { 0 };
+        let operation = match period {
+            // The ledger ignores this during a period, and a period may have expired since the last query.
+            _ if lagging_ticks % LAG_RENEWAL_TICK_COUNT == LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),
+            None if lagging_ticks > LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),
+            Some(Recovery { kind, record_index, .. })
+                if current_ticks >= CURRENT_TICK_COUNT
+                    && (kind == RecoveryKind::Lag || has_recovered(&session).await?) =>
+            {
+                Some(AuditOperation::FinishRecovery { record_index })
+            }
+            _ => None,
+        };
+        if let Some(operation) = operation
+            && submit_audit(&session, operation).await.is_ok()
+        {
+            session.audits.status_change.notify_one();
+        }
+        for (request, checkpoint) in state.take_refusals() {
+            declare_refused_range(&session, request, checkpoint).await;
+        }
+    }
+}
+
+async fn has_recovered(session: &Session) -> Result<bool, SessionError> {
+    let (store, incarnation) = (session.store.clone(), session.identity.incarnation);
+    Ok(run_blocking(move || store.list_buckets_below_incarnation(incarnation)).await?.is_empty())
+}
+
+/// The last resort of a catch-up, for entries that are older than any recovery period allows.
+async fn declare_refused_range(session: &Arc<Session>, request: FetchRequest, signed: SignedCheckpoint) {
+    let bucket = request.bucket;
+    let find_range = move |session: &Session, state: BucketState| {
+        let (network, primaries) = (&session.identity.network, &state.info.record.primaries);
+        let verified = signed.verify(network, &bucket, primaries, &DirectVerifier);
+        let end = verified.map_err(|error| Refusal::Invalid(error.to_string()))?.checkpoint().byte_count;
+        let is_stalled = state.end.frontier.size() == request.first_sequence;
+        Ok(is_stalled.then_some(ByteRange { start: state.end.byte_count, end }))
+    };
+    if let Ok(Some(bytes)) = session.reader.background_threads.read_bucket(session, bucket, find_range).await {
+        declare_loss(session, Loss { bucket, bytes }).await;
+    }
+}
+
+/// Declares that entry `sequence` is lost.
+pub(crate) async fn declare_entry_loss(session: &Arc<Session>, bucket: BucketId, sequence: u64) {
+    let find_range = move |session: &Session, _| Ok(session.store.get_entry_bytes(&bucket, sequence)?);
+    if let Ok(bytes) = session.reader.background_threads.read_bucket(session, bucket, find_range).await {
+        declare_loss(session, Loss { bucket, bytes }).await;
+    }
+}
+
+async fn declare_loss(session: &Session, loss: Loss) {
+    // Peers supply empty blobs freely.
+    if loss.bytes.get_length() == 0 {
+        return;
+    }
+    let result = submit_audit(session, AuditOperation::DeclareLoss(loss)).await;
+    tracing::warn!(bucket = %loss.bucket, bytes = ?loss.bytes, ?result, "declared a loss on the ledger");
+    session.audits.counters.declared_losses.add(result.is_ok().into());
+}

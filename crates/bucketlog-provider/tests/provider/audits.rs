@@ -1,0 +1,223 @@
+//! Challenges, audits between primaries, the restriction of fetches, and scrubbing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::audit::*;
+use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
+use bucketlog_proof::*;
+use bucketlog_protocol::api::Refusal;
+use bucketlog_provider::{BlobHook, RepairMode};
+use bucketlog_rpc::ledger::Outcome;
+use bucketlog_rpc::provider::{ReadRequest, SampleRequest};
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+use crate::faults::damage_blob;
+
+/// Longer than the age up to which a peer serves any entry, with the interval at which it measures ages.
+const OLD_ENTRY_AGE: Duration = Duration::from_secs(13);
+
+/// Once armed, lacks entry 0 of every bucket until a peer supplies it.
+#[derive(Debug)]
+struct Cheat {
+    repair_mode: RepairMode,
+    is_armed: AtomicBool,
+    repair_count: AtomicU64,
+}
+
+impl BlobHook for Cheat {
+    fn is_blob_available(&self, _: &Checkpoint, sequence: u64) -> bool {
+        sequence > 0 || !self.is_armed.load(Ordering::Relaxed) || self.repair_count.load(Ordering::Relaxed) > 0
+    }
+
+    fn get_repair_mode(&self) -> RepairMode {
+        self.repair_mode
+    }
+
+    fn handle_repair(&self, _: &BucketId, _: u64) {
+        self.repair_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Starts a cluster whose providers do not audit each other or scrub.
+async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::new();
+    for config in &mut cluster.configs {
+        (config.audit_samples_per_second, config.scrub_interval) = (0, Duration::ZERO);
+    }
+    configure(&mut cluster);
+    cluster.start_all().await;
+    cluster
+}
+
+/// Returns a cluster in which provider 0 lacks an entry that is too old to be fetched freely.
+async fn start_with_cheat(repair_mode: RepairMode, audit_rate: u32) -> (Cluster, Bucket, Arc<Cheat>) {
+    let cheat = Arc::new(Cheat { repair_mode, is_armed: false.into(), repair_count: 0.into() });
+    let cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(cheat.clone());
+        cluster.configs[1].audit_samples_per_second = audit_rate;
+    });
+    let cluster = cluster.await;
+    let bucket = Bucket::create(&cluster).await;
+    for byte in 0..4 {
+        bucket.append_blob(&cluster.connect_provider(1), vec![byte; 3000]).await;
+    }
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    let get_status = async || cluster.ledger.get_audit_status(cluster.keys[0].public_key(), None).await.ok();
+    wait_until("no recovery period is open", async || get_status().await.filter(|status| status.recovery.is_none()))
+        .await;
+    cheat.is_armed.store(true, Ordering::Relaxed);
+    (cluster, bucket, cheat)
+}
+
+async fn build_request(cluster: &Cluster, bucket: &Bucket, index: usize) -> ChallengeRequest {
+    let read = ReadRequest { max_count: 0, is_fresh: true, ..bucket.build_read(0) };
+    let checkpoint = cluster.connect_provider(1).read(read).await.unwrap().checkpoint.unwrap();
+    let (provider, bytes) = (cluster.keys[index].public_key(), ByteRange::from_checkpoint(&checkpoint.checkpoint));
+    ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: rand::random() }
+}
+
+async fn open_challenges(cluster: &Cluster, requests: Vec<ChallengeRequest>) -> Vec<Digest> {
+    let challenger = SigningKey::generate();
+    let cases: Vec<_> = requests.iter().map(|request| request.get_case(&challenger.public_key())).collect();
+    let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
+    let transaction = Transaction::sign(operation, &challenger, &cluster.identity.network());
+    assert_eq!(cluster.ledger.submit(&transaction).await, Ok(Outcome::Items(vec![Ok(()); cases.len()])));
+    cases
+}
+
+async fn wait_until_passed(cluster: &Cluster, case: Digest) {
+    let is_passed = async || match cluster.ledger.prove_case(case).await.unwrap()?.record {
+        Record::Audit(AuditRecord::ChallengeStarted { .. }) => None,
+        Record::Audit(AuditRecord::ChallengePassed { .. }) => Some(()),
+        record => panic!("unexpected record {record:?}"),
+    };
+    wait_until("the challenge has passed", is_passed).await;
+}
+
+/// Returns how provider 0 failed its first challenge, after checking that it was slashed and evicted.
+async fn wait_for_eviction(cluster: &Cluster) -> ChallengeFailure {
+    let get_verdict = async || cluster.ledger.list_verdicts(0).await.unwrap().into_iter().next();
+    let Record::Verdict(verdict) = wait_until("there is a verdict", get_verdict).await.record else { unreachable!() };
+    let Verdict { provider, fault: Fault::FailedChallenge(failed), amount, sanction, .. } = *verdict else {
+        panic!("{verdict:?}")
+    };
+    assert_eq!((provider, sanction), (cluster.keys[0].public_key(), Sanction::Eviction));
+    assert!(amount > Credits::ZERO);
+    failed.failure
+}
+
+#[tokio::test]
+async fn primaries_answer_challenges_on_live_empty_and_deleted_entries() {
+    let cluster = start_without_audits(|_| ()).await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    for length in [0, 1, 1024, 0, 0, 70_000, 1025, 30_000, 0] {
+        bucket.append_blob(&client, (0..length).map(|_| rand::random()).collect::<Vec<u8>>()).await;
+    }
+    let mut requests = Vec::new();
+    for index in 0..3 {
+        requests.push(build_request(&cluster, &bucket, index).await);
+    }
+    let deletion = Deletion::split_ranges(std::iter::once(5..6)).remove(0);
+    bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Delete, deletion.to_blob())).await;
+    for start in [0, 1, 1024, 1025, 71_025, 102_049] {
+        requests.push(ChallengeRequest { bytes: ByteRange { start, end: start + 1 }, ..requests[0].clone() });
+    }
+    for case in open_challenges(&cluster, requests.clone()).await {
+        wait_until_passed(&cluster, case).await;
+    }
+
+    let challenge =
+        Challenge { request: requests.remove(0), primaries: cluster.get_primaries(), seed: Digest([1; 32]) };
+    let request = SampleRequest { grant: bucket.sign_grant(&bucket.owner), challenge: challenge.clone() };
+    let answer = client.sample(request.clone()).await.unwrap();
+    let live_count = answer.verify(&challenge, &cluster.identity.network(), &DirectVerifier).unwrap();
+    assert!(live_count > 0 && answer.samples.len() > live_count);
+    let other_grant = bucket.sign_grant(&cluster.keys[1]);
+    assert_eq!(client.sample(SampleRequest { grant: other_grant, ..request }).await, Err(Refusal::Unauthorized.into()));
+}
+
+#[tokio::test]
+async fn restarted_primary_catches_up_on_old_entries_and_answers_without_a_declaration() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(0);
+    bucket.append_blob(&cluster.connect_provider(1), "missed").await;
+    let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    cluster.start_provider(0).await;
+    wait_until_passed(&cluster, case).await;
+    let get_status = async || cluster.ledger.get_audit_status(cluster.keys[0].public_key(), None).await.ok();
+    wait_until("the lag period has ended", async || get_status().await.filter(|status| status.recovery.is_none()))
+        .await;
+    assert_eq!(cluster.get_metric(0, "declared_losses_total").await, Some(0));
+    assert_eq!(cluster.ledger.list_verdicts(0).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn empty_disk_recovers_old_entries_without_a_declaration_or_a_verdict() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(1), "old").await;
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    cluster.stop_provider(0);
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.start_provider(0).await;
+    let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
+    wait_until_passed(&cluster, case).await;
+    assert_eq!(cluster.get_metric(0, "declared_losses_total").await, Some(0));
+    assert_eq!(cluster.ledger.list_verdicts(0).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn scrub_declares_and_repairs_old_damage_before_a_challenge() {
+    let cluster = start_without_audits(|cluster| cluster.configs[0].scrub_interval = Duration::from_secs(2)).await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), vec![7; 1000]).await;
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    damage_blob(&cluster, 0, &[7; 1000]).await;
+    cluster.wait_for_metric(0, "repaired_entries_total", 1).await;
+    assert_eq!(cluster.get_metric(0, "declared_losses_total").await, Some(1));
+    wait_until_passed(&cluster, open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0])
+        .await;
+}
+
+#[tokio::test]
+async fn damage_is_repaired_while_the_ledger_is_down() {
+    let (mut cluster, bucket, cheat) = start_with_cheat(RepairMode::DeclareAndFetch, 0).await;
+    cluster.stop_ledger();
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 4).await[0], vec![0; 3000]);
+    assert_eq!(cheat.repair_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn peer_audit_makes_an_honest_primary_repair_and_is_not_escalated() {
+    let (cluster, _, cheat) = start_with_cheat(RepairMode::DeclareAndFetch, 20).await;
+    wait_until("the entry is repaired", async || (cheat.repair_count.load(Ordering::Relaxed) > 0).then_some(())).await;
+    let count_samples = async || cluster.get_metric(1, "audit_passed_samples_total").await;
+    let previous_count = count_samples().await.unwrap();
+    wait_until("later audits pass", async || count_samples().await.filter(|count| *count > previous_count + 50)).await;
+    assert_eq!(cluster.get_metric(0, "declared_losses_total").await, Some(1));
+    assert_eq!(cluster.ledger.list_verdicts(0).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn schedule_14_cheat_that_fetches_on_demand_is_refused_and_evicted_by_its_peers() {
+    let (cluster, _, cheat) = start_with_cheat(RepairMode::FetchOnly, 4).await;
+    assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);
+    assert_eq!(cheat.repair_count.load(Ordering::Relaxed), 0);
+    for index in [1, 2] {
+        assert!(cluster.get_metric(index, "refused_fetches_total").await > Some(0));
+    }
+}
+
+#[tokio::test]
+async fn schedule_14_cheat_that_declares_a_challenged_loss_is_evicted() {
+    let (cluster, bucket, _) = start_with_cheat(RepairMode::DeclareAndFetch, 0).await;
+    let request =
+        ChallengeRequest { bytes: ByteRange { start: 0, end: 3000 }, ..build_request(&cluster, &bucket, 0).await };
+    open_challenges(&cluster, vec![request]).await;
+    assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::DeclaredLoss);
+}

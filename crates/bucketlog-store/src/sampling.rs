@@ -1,0 +1,71 @@
+//! Index lookups with which audits choose bytes. They read nothing from the journal, and all of them block.
+
+use bucketlog_proof::audit::ByteRange;
+use bucketlog_proof::{BucketId, Checkpoint};
+use bucketlog_protocol::StorageError;
+
+use crate::index::{EntryRow, Key};
+use crate::{Store, StoredCheckpoint};
+
+impl Store {
+    /// Like [`Self::list_buckets`], with the `live_byte_count` of a recent checkpoint of each bucket.
+    ///
+    /// It scans the index instead of looking each bucket up, which would evict the active buckets from the cache.
+    pub fn list_live_bytes(
+        &self,
+        after: Option<&BucketId>,
+        max_count: usize,
+    ) -> Result<Vec<(BucketId, u64)>, StorageError> {
+        let (shared, buckets) = (&*self.shared, self.list_buckets(after, max_count)?);
+        let Some((first, last)) = buckets.first().zip(buckets.last()) else { return Ok(Vec::new()) };
+        let keys = Key::for_head(shared.hasher.hash_bucket(first))..=Key::for_head(shared.hasher.hash_bucket(last));
+        let flushed_rows: Vec<_> =
+            shared.tree.list_rows(&keys).collect::<Result<_, _>>().map_err(|error| shared.handle_index_error(error))?;
+        let get_live_bytes = |bucket: BucketId| {
+            let bucket_key = shared.hasher.hash_bucket(&bucket);
+            let (key, stripe) = (Key::for_head(bucket_key), shared.state.get_stripe(bucket_key).read());
+            let flushed_index = flushed_rows.binary_search_by(|(flushed_key, _)| (**flushed_key).cmp(key.as_slice()));
+            let row = stripe.memtables.get_value(&key).or(flushed_index.ok().map(|index| &*flushed_rows[index].1));
+            let head = row.map(|row| stripe.summary.providers.decode_head(bucket, row)).transpose()?;
+            Ok((bucket, head.map_or(0, |head| head.checkpoint.live_byte_count)))
+        };
+        buckets.into_iter().map(get_live_bytes).collect()
+    }
+
+    /// Returns the sequence number of the entry whose blob contains `byte_offset`, in the stored log of `checkpoint`.
+    /// Requires `byte_offset < checkpoint.byte_count`.
+    pub fn find_entry_at_offset(&self, checkpoint: &Checkpoint, byte_offset: u64) -> Result<u64, StorageError> {
+        let (bucket, log_key) = (&checkpoint.bucket, self.shared.get_log_key(&checkpoint.bucket)?);
+        // Of the entries that start at the same offset, all but the last are empty.
+        let (mut low, mut high) = (0, checkpoint.size);
+        while high - low > 1 {
+            let middle = low + (high - low) / 2;
+            match self.shared.get_entry_row(bucket, log_key, middle)?.byte_offset <= byte_offset {
+                true => low = middle,
+                false => high = middle,
+            }
+        }
+        Ok(low)
+    }
+
+    /// Returns the offsets of the entry's blob, even if it is damaged or deleted.
+    pub fn get_entry_bytes(&self, bucket: &BucketId, sequence: u64) -> Result<ByteRange, StorageError> {
+        let row = self.load_entry_row(bucket, sequence)?;
+        Ok(ByteRange { start: row.byte_offset, end: row.byte_offset + u64::from(row.blob.length) })
+    }
+
+    pub fn is_entry_deleted(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {
+        Ok(self.load_entry_row(bucket, sequence)?.blob.deleted_by.is_some())
+    }
+
+    fn load_entry_row(&self, bucket: &BucketId, sequence: u64) -> Result<EntryRow, StorageError> {
+        self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)
+    }
+}
+
+impl StoredCheckpoint {
+    /// Returns where the checkpoint was first written. Later checkpoints of any bucket have higher positions.
+    pub fn journal_position(&self) -> u64 {
+        self.position
+    }
+}

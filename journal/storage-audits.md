@@ -1,0 +1,41 @@
+# Finding a provider that has dropped blobs
+
+## Problem
+
+Most owners are offline, so providers must audit each other. A provider has 150,000 buckets of very different sizes, may
+keep nothing per idle bucket, and healthy ledger traffic must stay under 100 KB/s. A sample with its proofs is about
+2 KB, so 8 samples/s for each of 60 providers would put 1 MB/s on the ledger. Routine audits have to stay off it.
+
+## Choosing the bytes
+
+| Option | Result |
+|---|---|
+| A random bucket, then a random byte | Rejected on paper. One 300 GB bucket is 0.7% of 45 TB, and would get 0.0007% of the samples. |
+| A random journal position | Rejected on paper. Constant cost and uniform over bytes, but it needs a backward search for the record's header, and most of a journal of small blobs is update records. |
+| A weighted reservoir from a periodic scan of all buckets | Rejected on paper. Its cost grows with the number of idle buckets. |
+| One page of the bucket list per second, with samples at exponential distances | Chosen. Uniform over a pass, constant cost, no memory. |
+
+The page comes from a range scan of the index. Looking up 512 buckets would cost about 20 ms per second at the store's
+measured 14,000 to 28,000 point reads/s, which is 1.2 cores for 60 providers, and would evict active buckets from the cache.
+
+## From a failed audit to a verdict
+
+The first design challenged the whole bucket with fresh positions. That discards what the audit found: 64 samples hit
+a 0.1% loss with probability 6%. A challenge therefore names a byte range, and an auditor names the entry that failed.
+
+A second draft escalated only the first failed entry of an audit. A cheat can refuse the whole audit, so that an entry
+which it does hold is blamed, and pass. Every failed entry is now challenged. The SDK does the same with the positions of
+a failed request.
+
+Targeted challenges would let a cheat read any byte from an honest peer if answers were published. The ledger is
+trusted, and its leader already strips signatures before Raft, so it verifies an answer there and replicates only the
+challenge's digest. A public chain could not do this; it would need a proof of retrievability that hides the bytes.
+
+## Deadlines
+
+Counting plain ledger uptime slashes a provider that was killed. Closing the challenge without penalty when the provider is
+offline lets a cheat switch off for 30 s at each challenge. So the clock counts only online time, and the challenger gets a
+verdict without penalty after 30 s, while the challenge stays open for the provider's return.
+
+A new incarnation cannot be told from an evasion: an honest provider may be killed and wiped within a second of a
+challenge, and a cheat can imitate any pattern of heartbeats. It is excused, but from an allowance.
