@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketlog_proof::{BucketId, Checkpoint, ProviderId, SignedCheckpoint, SignedEntry};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, ProviderId, SignedCheckpoint, SignedEntry, VerifiedCheckpoint,
+};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::leader::rank_primaries;
 
@@ -19,6 +21,8 @@ pub struct Request {
     pub operation: Operation,
     pub outcome: Option<Outcome>,
     attempt: u64,
+    /// The epoch whose primaries get the current attempt.
+    record: BucketRecord,
 }
 
 pub enum Operation {
@@ -69,6 +73,8 @@ pub struct Read {
 #[derive(Default)]
 pub struct Clients {
     pub requests: Vec<Request>,
+    /// The epoch in which each client last finished a request of each bucket. Its next request starts there.
+    known_epochs: BTreeMap<(usize, BucketId), u32>,
 }
 
 impl Clients {
@@ -94,6 +100,7 @@ impl Clients {
         let request = &mut self.requests[request_index];
         if request.outcome.is_none() && request.attempt == attempt {
             request.attempt += 1;
+            request.record = *env.checker.get_history(&request.bucket).get_active();
             if let Operation::Read(read) = &mut request.operation {
                 read.is_ledger_allowed = true;
             }
@@ -119,14 +126,21 @@ impl Clients {
                 let is_valid = request.handle_read_reply(sender, signed, env).is_some();
                 assert!(is_valid || !is_sender_honest, "invalid reply: provider {sender} sent an invalid checkpoint");
             }
-            (_, Packet::GetRoundReply { round, .. }) if is_current => request.send_reads(request_id, round, env),
+            (_, Packet::GetRoundReply { round, record, .. }) if is_current => {
+                request.record = record;
+                request.send_reads(request_id, round, env);
+            }
             _ => {}
+        }
+        if request.outcome.is_some() {
+            self.known_epochs.insert((request.client, request.bucket), request.record.epoch);
         }
     }
 
     fn start_request(&mut self, client: usize, bucket: BucketId, operation: Operation, env: &mut Environment) -> usize {
         let request_index = self.requests.len();
-        let mut request = Request { client, bucket, operation, outcome: None, attempt: 0 };
+        let record = env.checker.get_history(&bucket).epochs[self.known_epochs.get(&(client, bucket)).unwrap_or(&0)];
+        let mut request = Request { client, bucket, operation, outcome: None, attempt: 0, record };
         request.send_attempt(request_index, env);
         self.requests.push(request);
         request_index
@@ -150,7 +164,7 @@ impl Request {
             Operation::Write(write) => {
                 let topology = &env.topology;
                 let unix_ms = env.get_unix_ms(write.options.clock_offset_ms);
-                let primaries = &topology.get_bucket(&bucket).primaries;
+                let primaries = &self.record.primaries;
                 let ranking = rank_primaries(&topology.genesis.window, &bucket, primaries, unix_ms);
                 let first_provider = write.options.first_provider.filter(|_| attempt == 0);
                 let provider = first_provider.unwrap_or(topology.get_provider_index(&ranking[attempt as usize % 3]));
@@ -169,7 +183,7 @@ impl Request {
     }
 
     fn send_reads(&self, request_id: u64, min_round: u64, env: &mut Environment) {
-        for provider in env.topology.get_bucket(&self.bucket).members {
+        for provider in self.record.primaries.0.map(|provider| env.topology.get_provider_index(&provider)) {
             let packet = Packet::Read { request_id, bucket: self.bucket, min_round };
             self.send_packet(Node::Provider(provider), packet, env);
         }
@@ -183,9 +197,9 @@ impl Request {
     fn handle_append_reply(&mut self, sender: usize, reply: &AppendReply, env: &mut Environment) -> Option<()> {
         let Operation::Write(write) = &mut self.operation else { return None };
         let (topology, entry) = (&env.topology, &write.entry.entry);
-        let primaries = &topology.get_bucket(&self.bucket).primaries;
         match reply {
             AppendReply::Acknowledged(receipt) => {
+                let primaries = &env.checker.get_history(&self.bucket).epochs.get(&receipt.proposal.epoch)?.primaries;
                 receipt.verify(&entry.header, &topology.network, primaries, &*env.verifier).ok()?;
                 let position = receipt.signature.position;
                 write.receipts.insert((receipt.signature.signer, position.incarnation, position.boot_id));
@@ -194,8 +208,7 @@ impl Request {
                 }
             }
             AppendReply::Saved { checkpoint, proof } => {
-                let verified = checkpoint.clone().verify(&topology.network, &self.bucket, primaries, &*env.verifier);
-                proof.verify(&entry.header, &verified.ok()?).ok()?;
+                proof.verify(&entry.header, &verify_checkpoint(checkpoint.clone(), &self.bucket, env)?).ok()?;
                 env.checker.check_saved_write(entry, proof.sequence, &checkpoint.checkpoint);
                 self.outcome = Some(Outcome::Saved { sequence: proof.sequence });
             }
@@ -214,11 +227,14 @@ impl Request {
     /// Returns `None` if `signed` is invalid.
     fn handle_read_reply(&mut self, sender: usize, signed: Option<SignedCheckpoint>, env: &Environment) -> Option<()> {
         let Operation::Read(read) = &mut self.operation else { return None };
-        let (network, primaries) = (&env.topology.network, &env.topology.get_bucket(&self.bucket).primaries);
         let checkpoint = match signed {
-            Some(signed) => *signed.verify(network, &self.bucket, primaries, &*env.verifier).ok()?.checkpoint(),
+            Some(signed) => *verify_checkpoint(signed, &self.bucket, env)?.checkpoint(),
             None => Checkpoint::initial(self.bucket),
         };
+        if !read.is_ledger_allowed && (checkpoint.is_sealed || checkpoint.epoch != self.record.epoch) {
+            // Only the ledger knows which primaries are active now, and the next attempt asks it.
+            return Some(());
+        }
         read.answers.insert(sender, checkpoint);
         if read.answers.len() == if read.is_ledger_allowed { 2 } else { 3 } {
             let highest = read.answers.values().max_by_key(|checkpoint| checkpoint.round)?;
@@ -227,4 +243,10 @@ impl Request {
         }
         Some(())
     }
+}
+
+/// Returns `None` unless two primaries of an activated epoch have signed.
+fn verify_checkpoint(signed: SignedCheckpoint, bucket: &BucketId, env: &Environment) -> Option<VerifiedCheckpoint> {
+    let primaries = &env.checker.get_history(bucket).epochs.get(&signed.checkpoint.epoch)?.primaries;
+    signed.verify(&env.topology.network, bucket, primaries, &*env.verifier).ok()
 }

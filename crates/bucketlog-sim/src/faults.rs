@@ -172,8 +172,8 @@ impl FaultInjector {
             let image = &cluster.providers[*index].disk.0.borrow().durable;
             let state = image.buckets.get(bucket).map(|stored| &stored.state);
             let is_behind = |loss: &DiskLoss| {
-                let decided_round = match &loss.decided_rounds {
-                    Some(rounds) => rounds[bucket],
+                let decided_round = match loss.decided_rounds.as_ref().and_then(|rounds| rounds.get(bucket)) {
+                    Some(round) => *round,
                     None => cluster.env.checker.get_history(bucket).get_decided_round(),
                 };
                 image.incarnation <= loss.incarnation
@@ -183,15 +183,16 @@ impl FaultInjector {
             recovering_provider == Some(*index) && self.disk_loss.as_ref().is_some_and(is_behind)
                 || state.and_then(|state| state.pending.as_ref()).is_some_and(Pending::is_vote_uncertain)
         };
-        cluster.env.topology.get_bucket(bucket).members.into_iter().filter(is_faulty).collect()
+        cluster.env.checker.list_members(bucket).into_iter().filter(is_faulty).collect()
     }
 
     /// Returns the provider that lost disk state, until it durably holds all that was decided before it recovered.
     fn find_recovering_provider(&mut self, cluster: &Cluster) -> Option<usize> {
         let loss = self.disk_loss.as_mut()?;
-        let (topology, disk) = (&cluster.env.topology, cluster.providers[loss.provider].disk.0.borrow());
+        let disk = cluster.providers[loss.provider].disk.0.borrow();
         let image = &disk.durable;
-        let get_buckets = || topology.list_buckets(loss.provider).map(|layout| layout.id);
+        let buckets = cluster.env.checker.list_buckets(loss.provider);
+        let get_buckets = || buckets.iter().copied();
         let is_voting = |bucket| {
             image.buckets.get(&bucket).is_some_and(|stored| stored.state.info.incarnation == image.incarnation)
         };
@@ -200,7 +201,9 @@ impl FaultInjector {
         }
         let get_round = |bucket| (bucket, cluster.env.checker.get_history(&bucket).get_decided_round());
         let decided_rounds = loss.decided_rounds.get_or_insert_with(|| get_buckets().map(get_round).collect());
-        decided_rounds.iter().any(|(bucket, round)| image.get_round(bucket) < *round).then_some(loss.provider)
+        let is_lagging =
+            |(bucket, round): (&BucketId, &u64)| buckets.contains(bucket) && image.get_round(bucket) < *round;
+        decided_rounds.iter().any(is_lagging).then_some(loss.provider)
     }
 
     /// Replaces the disk of provider `index`, or of the one that is still recovering. Returns that provider.

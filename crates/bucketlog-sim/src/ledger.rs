@@ -1,10 +1,12 @@
 //! The real ledger state machine as one node that is either available or not. Raft is not simulated.
 
 use bucketlog_ledger::state::{
-    Command, FeedBatch, Ledger, MemoryStore, TICK_INTERVAL_MS, VerifiedBucketRequest, VerifiedRegistration,
+    BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS, VerifiedBucketRequest,
+    VerifiedRegistration,
 };
 use bucketlog_proof::{
-    AnchorRecord, BatchPosition, BucketId, Digest, Operation, ProviderId, Record, RoundValue, Submission, Transaction,
+    AnchorRecord, BatchPosition, BucketId, Digest, MigrationOperation, Operation, ProviderId, Record, RoundValue,
+    SigningKey, Transaction,
 };
 
 use crate::environment::{Environment, Event, ProviderEvent};
@@ -21,6 +23,10 @@ impl LedgerNode {
     pub(crate) fn new(env: &mut Environment) -> Self {
         env.schedule_event(0, Event::LedgerTick);
         Self { is_available: true, state: Ledger::open(MemoryStore::default()).expect(STORE_ERROR) }
+    }
+
+    pub fn get_bucket(&self, bucket: &BucketId) -> BucketEntry {
+        self.state.view().get_bucket(bucket).expect(STORE_ERROR).expect("the bucket exists")
     }
 
     pub fn get_decision(&self, bucket: &BucketId) -> Option<RoundValue> {
@@ -82,12 +88,19 @@ impl LedgerNode {
         let reply = match (envelope.sender, envelope.packet) {
             (Node::Provider(sender), Packet::Submit(submission)) => {
                 let bucket = submission.value.bucket;
-                self.submit_round(sender, *submission, env);
+                let key = env.topology.provider_keys[sender].clone();
+                self.submit_operation(&key, Operation::SubmitRounds(vec![*submission]), env);
                 self.get_decision(&bucket).map(Packet::SubmitReply)
             }
             (_, Packet::GetRound { request_id, bucket }) => {
-                let round = self.get_decision(&bucket).map_or(0, |value| value.round);
-                Some(Packet::GetRoundReply { request_id, round })
+                let entry = self.get_bucket(&bucket);
+                let round = entry.decision.map_or(0, |value| value.round);
+                Some(Packet::GetRoundReply { request_id, round, record: entry.record })
+            }
+            (Node::Provider(sender), Packet::Migrate(step)) => {
+                let key = env.topology.provider_keys[sender].clone();
+                self.submit_operation(&key, Operation::Migration(MigrationOperation::Report(vec![step])), env);
+                None
             }
             (_, packet) => unreachable!("the ledger does not serve {packet:?}"),
         };
@@ -96,16 +109,21 @@ impl LedgerNode {
         }
     }
 
-    fn submit_round(&mut self, sender: usize, submission: Submission, env: &mut Environment) {
-        let (key, network) = (&env.topology.provider_keys[sender], &env.topology.network);
-        let transaction = Transaction::sign(Operation::SubmitRounds(vec![submission]), key, network);
+    pub fn submit_operation(&mut self, sender: &SigningKey, operation: Operation, env: &mut Environment) -> Outcome {
+        let network = &env.topology.network;
+        let transaction = Transaction::sign(operation, sender, network);
         env.verifier.insert_valid(transaction.to_signed_digest(network));
         let command = Command::verify(&transaction, network, &env.verifier).expect("the transaction is well formed");
-        self.apply_command(&command, env);
+        self.apply_command(&command, env).expect("the ledger accepts the transaction")
     }
 
-    fn apply_command(&mut self, command: &Command, env: &mut Environment) {
-        for appended in self.state.apply(command, env.get_unix_ms(0)).expect(STORE_ERROR).records {
+    /// Returns `None` if the ledger rejects `command`.
+    pub(crate) fn apply_command(&mut self, command: &Command, env: &mut Environment) -> Option<Outcome> {
+        let applied = self.state.apply(command, env.get_unix_ms(0)).expect(STORE_ERROR);
+        for appended in applied.records {
+            if let Record::Migration(record) = &appended.record.record {
+                env.checker.record_migration(record);
+            }
             env.trace_event(|| format!("ledger appends {:?}", appended.record.record));
             if let Record::Decision(value) = &appended.record.record {
                 let proposal = env.transcript.get_proposal(value);
@@ -118,5 +136,6 @@ impl LedgerNode {
                 }
             }
         }
+        applied.result.ok()
     }
 }

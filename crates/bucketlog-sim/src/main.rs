@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
-use bucketlog_sim::{Summary, run_seed};
+use bucketlog_sim::{Summary, run_migration_seed, run_seed};
 use clap::Parser;
 
 #[global_allocator]
@@ -29,9 +29,17 @@ enum Command {
         /// Stops after this many failures.
         #[arg(long, default_value_t = 10)]
         max_failures: u64,
+        /// Adds migrations and repairs.
+        #[arg(long)]
+        migrations: bool,
     },
     /// Runs one seed, and prints every packet, fault and ledger record.
-    Trace { seed: u64 },
+    Trace {
+        seed: u64,
+        /// Adds migrations and repairs.
+        #[arg(long)]
+        migrations: bool,
+    },
     /// Explores every state of the model of the voting rules.
     Model {
         #[command(flatten)]
@@ -52,17 +60,24 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_passed = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads, max_failures } => {
-            run_seeds(first_seed..first_seed.saturating_add(seed_count), get_thread_count(threads), max_failures)
+        Command::Run { first_seed, seed_count, threads, max_failures, migrations } => {
+            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            run_seeds(select_scenario(migrations), seeds, get_thread_count(threads), max_failures)
         }
-        Command::Trace { seed } => {
-            println!("{:?}", run_seed(seed, true));
+        Command::Trace { seed, migrations } => {
+            println!("{:?}", select_scenario(migrations)(seed, true));
             true
         }
         Command::Model { model, threads } => check_model(model, || model.check_states(get_thread_count(threads))),
         Command::EpochModel { model, threads } => check_model(model, || model.check_states(get_thread_count(threads))),
     };
     if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+type Scenario = fn(u64, bool) -> Summary;
+
+fn select_scenario(has_migrations: bool) -> Scenario {
+    if has_migrations { run_migration_seed } else { run_seed }
 }
 
 fn get_thread_count(threads: Option<NonZeroUsize>) -> usize {
@@ -81,7 +96,7 @@ fn check_model(model: impl std::fmt::Debug, check_states: impl FnOnce() -> Resul
 }
 
 /// Returns true if all seeds pass.
-fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64) -> bool {
+fn run_seeds(run_scenario: Scenario, seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64) -> bool {
     // Each failure is printed with its seed instead.
     panic::set_hook(Box::new(|_| ()));
     let start = Instant::now();
@@ -90,7 +105,7 @@ fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64
     let take_seed = || seeds.lock().ok()?.next().filter(|_| failure_count.load(Ordering::Relaxed) < max_failures);
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            match panic::catch_unwind(|| run_seed(seed, false)) {
+            match panic::catch_unwind(|| run_scenario(seed, false)) {
                 Ok(summary) => {
                     *total.lock().expect("no holder of the lock panics") += summary;
                     pass_count.fetch_add(1, Ordering::Relaxed);

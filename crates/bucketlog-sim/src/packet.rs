@@ -3,7 +3,8 @@
 use std::fmt;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, RoundValue, SignedCheckpoint, SignedEntry, Statement, StatementSignature, Submission, Support,
+    BucketId, BucketRecord, Checkpoint, MigrationStep, RoundValue, SignedCheckpoint, SignedEntry, Statement,
+    StatementSignature, Submission, Support,
 };
 use bucketlog_protocol::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
 use bucketlog_protocol::message::{Commit, Message, Report};
@@ -47,7 +48,8 @@ pub enum Packet {
     },
     Submit(Box<Submission>),
     SubmitReply(RoundValue),
-    /// Asks the ledger for a bucket's latest decided round.
+    Migrate(MigrationStep),
+    /// Asks the ledger for a bucket's latest decided round and its active epoch.
     GetRound {
         request_id: u64,
         bucket: BucketId,
@@ -55,6 +57,7 @@ pub enum Packet {
     GetRoundReply {
         request_id: u64,
         round: u64,
+        record: BucketRecord,
     },
 }
 
@@ -70,6 +73,7 @@ impl Packet {
         match self {
             Self::Peer(Message::Checkpoint(signed)) => Some(signed),
             Self::Peer(Message::Report(report)) => report.checkpoint.as_ref(),
+            Self::Migrate(MigrationStep::PostSeal(seal)) => Some(seal),
             Self::FetchReply { response, .. } => response.checkpoint.as_ref(),
             Self::AppendReply { reply: AppendReply::Saved { checkpoint, .. }, .. } => Some(checkpoint),
             Self::ReadReply { result: Ok(checkpoint), .. } => checkpoint.as_ref(),
@@ -79,8 +83,11 @@ impl Packet {
 
     /// Lists every provider signature in the packet, with the statement that it claims to cover.
     pub fn list_signatures<'a>(&'a self) -> Vec<(Statement, &'a StatementSignature)> {
+        let expand_checkpoint = |signed: &'a SignedCheckpoint| {
+            signed.signatures.iter().map(|each| (Statement::Checkpoint(signed.checkpoint), each))
+        };
         if let Some(signed) = self.get_checkpoint() {
-            return signed.signatures.iter().map(|each| (Statement::Checkpoint(signed.checkpoint), each)).collect();
+            return expand_checkpoint(signed).collect();
         }
         let expand = |value, support: &'a Support| (support.kind.to_statement(value), &support.signature);
         match self {
@@ -95,6 +102,9 @@ impl Packet {
             }
             Self::Peer(Message::Cosign { checkpoint, cosignature, .. }) => {
                 vec![(Statement::Checkpoint(*checkpoint), cosignature)]
+            }
+            Self::Migrate(MigrationStep::Activate { seal, first_checkpoint }) => {
+                expand_checkpoint(seal).chain(expand_checkpoint(first_checkpoint)).collect()
             }
             Self::Submit(submission) => submission.supports.iter().map(|each| expand(submission.value, each)).collect(),
             Self::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } => {
@@ -140,6 +150,10 @@ impl fmt::Display for Envelope {
             }
             Packet::ReadReply { request_id, result: Ok(_) } => write!(formatter, "ReadReply {request_id}"),
             Packet::Submit(_) => write!(formatter, "Submit"),
+            Packet::Migrate(MigrationStep::PostSeal(_)) => write!(formatter, "PostSeal"),
+            Packet::Migrate(MigrationStep::Activate { first_checkpoint, .. }) => {
+                write!(formatter, "Activate {}", first_checkpoint.checkpoint.epoch)
+            }
             packet => write!(formatter, "{packet:?}"),
         }?;
         for (statement, signature) in self.packet.list_signatures() {

@@ -127,6 +127,7 @@ impl Process {
             match item.record {
                 Record::Bucket(record) => self.inputs.push(Input::Bucket(record)),
                 Record::Agreement(record) => self.inputs.push(Input::Agreement(record)),
+                Record::Migration(record) => self.inputs.push(Input::Migration(record)),
                 Record::Decision(value) => self.inputs.push(Input::Decision(value)),
                 // What the earlier records write precedes a provider record in the journal.
                 Record::Provider(_) if !self.inputs.is_empty() => {
@@ -251,7 +252,8 @@ impl Process {
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0))
             }
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
-            Output::Migrate(_) | Output::Committed { .. } => None,
+            Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
+            Output::Committed { .. } => None,
         }
     }
 }

@@ -44,7 +44,7 @@ impl Cluster {
     }
 
     /// Runs until `find_problem` returns `None`. Panics if it still returns one after the timeout.
-    fn require(&mut self, description: &str, find_problem: impl Fn(&Self) -> Option<String>) {
+    pub(crate) fn require(&mut self, description: &str, find_problem: impl Fn(&Self) -> Option<String>) {
         if !self.run_until(PROGRESS_TIMEOUT_US, |cluster| find_problem(cluster).is_none()) {
             self.env.trace_event(|| self.describe_disks());
             panic!("no progress: {description}: {}", find_problem(self).unwrap_or_default());
@@ -59,7 +59,7 @@ impl Cluster {
         Some(format!("{kind} {index} of bucket {:.4}", request.bucket))
     }
 
-    /// A receipt may lapse if its signer has lost disk state since, or if the policy no longer allows its writer.
+    /// A receipt may lapse if its signer has lost disk state or left the bucket since, or if the policy no longer allows its writer.
     fn find_unbacked_receipt(&self, buckets: &[BucketId]) -> Option<String> {
         let topology = &self.env.topology;
         self.clients.requests.iter().filter(|request| buckets.contains(&request.bucket)).find_map(|request| {
@@ -70,7 +70,9 @@ impl Cluster {
                 let has_kept_disk = self.ledger.get_incarnation(signer) == *incarnation
                     && !self.env.checker.has_rolled_back(&(*signer, *incarnation));
                 let process = self.providers[index].process.as_ref();
-                self.is_honest(index) && process.is_some_and(|process| has_kept_disk || process.boot_id == *boot_id)
+                self.is_honest(index)
+                    && !self.env.checker.get_history(&request.bucket).has_left(signer)
+                    && process.is_some_and(|process| has_kept_disk || process.boot_id == *boot_id)
             })?;
             let is_saved = self.env.checker.get_history(&request.bucket).find_entry(entry).is_some();
             (!is_saved && entry.header.writer == topology.owner_key.public_key())
@@ -80,7 +82,7 @@ impl Cluster {
 
     fn find_lagging_primary(&self, decided_rounds: &[(BucketId, u64)]) -> Option<String> {
         decided_rounds.iter().find_map(|(bucket, expected)| {
-            self.env.topology.get_bucket(bucket).members.into_iter().find_map(|index| {
+            self.env.checker.list_members(bucket).into_iter().find_map(|index| {
                 let provider = &self.providers[index];
                 let actual = provider.disk.0.borrow().durable.get_round(bucket);
                 (self.is_honest(index) && provider.process.is_some() && actual < *expected)
@@ -98,7 +100,9 @@ impl Cluster {
             for (bucket, stored) in &image.buckets {
                 let state = &stored.state;
                 let (incarnation, round, pending) = (state.info.incarnation, state.checkpoint.round, &state.pending);
-                description += &format!("\n  {bucket:.4}#{incarnation} round {round}: {pending:?}");
+                let (epoch, role) = (state.info.record.epoch, &state.info.role);
+                description +=
+                    &format!("\n  {bucket:.4}#{incarnation} epoch {epoch} round {round}: {role:?} {pending:?}");
             }
         }
         description

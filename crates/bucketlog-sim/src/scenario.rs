@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use bucketlog_proof::{BucketId, WindowConfig};
 use bucketlog_protocol::ShardConfig;
 
-use crate::adversary::Adversary;
+use crate::adversary::{Adversary, Attack};
 use crate::client::{Outcome, WriteOptions};
 use crate::cluster::Cluster;
 use crate::deletion::FIRST_DELETION_SEED;
@@ -18,6 +18,7 @@ use crate::topology::{BucketLayout, Topology};
 pub(crate) const CLIENT_COUNT: usize = 3;
 /// The time that a provider gets to recover its disk while its bucket has other faults.
 const RECOVERY_US: u64 = 5_000_000;
+const REPAIR_DELAY_MS: u64 = 6_000;
 
 /// What happened in a run that passed. Equal seeds give equal summaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub struct Summary {
     pub ledger_round_count: u64,
     pub byzantine_run_count: u64,
     pub disk_loss_run_count: u64,
+    pub activated_epoch_count: u64,
+    pub aborted_epoch_count: u64,
 }
 
 impl std::ops::AddAssign for Summary {
@@ -44,14 +47,32 @@ impl std::ops::AddAssign for Summary {
         self.ledger_round_count += other.ledger_round_count;
         self.byzantine_run_count += other.byzantine_run_count;
         self.disk_loss_run_count += other.disk_loss_run_count;
+        self.activated_epoch_count += other.activated_epoch_count;
+        self.aborted_epoch_count += other.aborted_epoch_count;
     }
 }
 
 /// Runs the scenario of `seed`. Panics if a check fails.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Summary {
-    let mut cluster = start_cluster(Random::from_seed(seed), is_tracing);
+    run_scenario(start_cluster(Random::from_seed(seed), &[3, 3, 4, 5], is_tracing), seed >= FIRST_DELETION_SEED, false)
+}
+
+/// Like `run_seed`, but owners also move their buckets, and in some runs the ledger replaces offline providers.
+pub fn run_migration_seed(seed: u64, is_tracing: bool) -> Summary {
+    let mut cluster = start_cluster(Random::from_seed(seed), &[4, 5, 6], is_tracing);
+    if let Some(adversary) = &mut cluster.adversary {
+        adversary.attacks.extend(vec![Attack::Handover; cluster.env.random.draw_value(&[0, 1, 6])]);
+    }
+    if cluster.env.random.draw_bool(0.3) {
+        cluster.set_repair_delay(REPAIR_DELAY_MS);
+    }
+    let has_deletions = cluster.env.random.draw_bool(0.3);
+    run_scenario(cluster, has_deletions, true)
+}
+
+fn run_scenario(mut cluster: Cluster, has_deletions: bool, has_migrations: bool) -> Summary {
     let mut injector = FaultInjector::default();
-    let fault_count = run_faults(&mut cluster, &mut injector, seed >= FIRST_DELETION_SEED);
+    let fault_count = run_faults(&mut cluster, &mut injector, has_deletions, has_migrations);
     check_recovery(&mut cluster, &mut injector);
 
     let count_outcomes = |is_counted: fn(Outcome) -> bool| {
@@ -64,6 +85,13 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Summary {
         fault_count,
         saved_write_count: count_outcomes(|outcome| matches!(outcome, Outcome::Saved { .. })),
         fresh_read_count: count_outcomes(|outcome| matches!(outcome, Outcome::Read { .. })),
+        activated_epoch_count: histories.clone().map(|history| history.epochs.len() as u64 - 1).sum(),
+        aborted_epoch_count: histories
+            .clone()
+            .map(|history| {
+                u64::from(history.latest_epoch) + 1 - (history.epochs.len() + history.target.iter().count()) as u64
+            })
+            .sum(),
         round_count: histories.clone().map(|history| history.checkpoints.len() as u64).sum(),
         ledger_round_count: histories.map(|history| history.decisions.len() as u64).sum(),
         byzantine_run_count: cluster.adversary.is_some().into(),
@@ -71,8 +99,8 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Summary {
     }
 }
 
-fn start_cluster(mut random: Random, is_tracing: bool) -> Cluster {
-    let provider_count = random.draw_value(&[3, 3, 4, 5]);
+fn start_cluster(mut random: Random, provider_counts: &[usize], is_tracing: bool) -> Cluster {
+    let provider_count = random.draw_value(provider_counts);
     let bucket_count = random.draw_value(&[1, 1, 2, 4]);
     let draw_members = |_| {
         let mut indexes: Vec<usize> = (0..provider_count).collect();
@@ -99,7 +127,7 @@ fn start_cluster(mut random: Random, is_tracing: bool) -> Cluster {
 }
 
 /// Interleaves requests with a random subset of the faults. Returns the number of faults.
-fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector, has_deletions: bool) -> u64 {
+fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector, has_deletions: bool, has_migrations: bool) -> u64 {
     let random = &mut cluster.env.random;
     let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| random.draw_bool(0.4)).collect();
     if faults.contains(&Fault::LoseDisk) {
@@ -112,7 +140,9 @@ fn run_faults(cluster: &mut Cluster, injector: &mut FaultInjector, has_deletions
         if has_deletions && cluster.env.random.draw_bool(0.25) {
             cluster.start_random_deletion();
         }
-        if !cluster.env.random.draw_bool(fault_probability) {
+        if has_migrations && cluster.env.random.draw_bool(0.15) {
+            cluster.start_random_migration();
+        } else if !cluster.env.random.draw_bool(fault_probability) {
             start_request(cluster);
         } else if cluster.env.random.draw_bool(0.5) {
             injector.repair_fault(cluster);
@@ -177,7 +207,8 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
         |members: &[usize; 3]| if members.iter().any(|index| Some(*index) == adversary_index) { 0 } else { 2 };
     let mut list_live_buckets = |cluster: &Cluster| -> Vec<BucketId> {
         let is_live = |layout: &&BucketLayout| {
-            injector.list_faulty_primaries(cluster, &layout.id).len() <= get_max_faulty_count(&layout.members)
+            injector.list_faulty_primaries(cluster, &layout.id).len()
+                <= get_max_faulty_count(&cluster.env.checker.list_members(&layout.id))
         };
         topology.buckets.iter().filter(is_live).map(|layout| layout.id).collect()
     };
@@ -188,6 +219,7 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
     }
     cluster.check_progress(&buckets);
     if adversary_index.is_none() && !is_provider_lost && buckets.len() == topology.buckets.len() {
+        cluster.check_migrations(&buckets);
         cluster.check_quiescence();
     }
 }

@@ -50,11 +50,6 @@ impl Topology {
     pub fn get_bucket(&self, bucket: &BucketId) -> &BucketLayout {
         self.buckets.iter().find(|layout| layout.id == *bucket).expect("the bucket exists")
     }
-
-    /// Lists the buckets of which provider `index` is a primary.
-    pub fn list_buckets(&self, index: usize) -> impl Iterator<Item = &BucketLayout> {
-        self.buckets.iter().filter(move |layout| layout.members.contains(&index))
-    }
 }
 
 pub fn derive_key(role: &str, index: usize) -> SigningKey {

@@ -117,6 +117,8 @@ impl Bucket {
             false
         });
         self.early_offers.clear();
+        // A confirmation that still waits for its sync must not outlive the copy.
+        context.unsent_steps.retain(|(_, step)| step.bucket() != self.id());
         // Subscribers then read again, and learn that the bucket has moved.
         context.outputs.push(Output::Committed { bucket: self.id() });
         self.enter_epoch(context, self.info.record, Role::Retired);
@@ -126,6 +128,10 @@ impl Bucket {
     fn enter_epoch(&mut self, context: &Context<impl Storage>, record: BucketRecord, role: Role) {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
         (self.info.record, self.info.role) = (record, role);
+        if let Some(proposal) = self.round.as_ref().and_then(|round| round.get_own_proposal()) {
+            self.lost_proposal = Some(proposal.staged);
+        }
+        self.reservation = None;
         (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);

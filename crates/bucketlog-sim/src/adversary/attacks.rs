@@ -31,6 +31,8 @@ pub enum Attack {
     /// Asks for a report, or sends a false one.
     FakeRecovery,
     Reincarnate,
+    /// Proposes a seal, or sends any message or ledger step of a migration. Only runs with migrations draw it.
+    Handover,
 }
 
 impl Attack {
@@ -51,7 +53,7 @@ impl Attack {
     ];
 
     pub(super) fn can_start_round(self) -> bool {
-        matches!(self, Self::Propose | Self::Equivocate | Self::ProposeInvalid | Self::Forward)
+        matches!(self, Self::Propose | Self::Equivocate | Self::ProposeInvalid | Self::Forward | Self::Handover)
     }
 }
 
@@ -115,6 +117,7 @@ impl Forger<'_> {
                 self.send_message(peers[0], Message::Recover { bucket: self.bucket, incarnation: self.incarnation });
                 self.send_false_report(peers[1]);
             }
+            Attack::Handover => self.attack_handover(recipients)?,
             Attack::Reincarnate => {
                 if self.ledger.is_available && self.env.random.draw_bool(0.2) {
                     self.ledger.register_incarnation(self.get_own_id(), self.env);
@@ -131,7 +134,7 @@ impl Forger<'_> {
             _ => None,
         };
         let report = Report {
-            epoch: 0,
+            epoch: self.env.checker.get_history(&self.bucket).get_active().epoch,
             bucket: self.bucket,
             incarnation: self.ledger.get_incarnation(&self.env.topology.get_provider_id(recipient)),
             checkpoint: self.choose_checkpoint(),

@@ -69,7 +69,7 @@ impl<'a> Forger<'a> {
             byte_count,
             live_byte_count: count_live_bytes(&log),
             root,
-            is_sealed: false,
+            is_sealed: candidate.proposal.is_seal(),
         }
     }
 
@@ -145,10 +145,10 @@ impl<'a> Forger<'a> {
         self.env.topology.get_provider_id(self.index)
     }
 
-    /// Returns the indexes of the bucket's two honest primaries.
+    /// Returns the indexes of two honest primaries of the active epoch.
     pub(super) fn list_peers(&self) -> [usize; 2] {
-        let members = self.env.topology.get_bucket(&self.bucket).members;
-        let position = members.iter().position(|member| *member == self.index).expect("the adversary is a primary");
+        let members = self.env.checker.list_members(&self.bucket);
+        let position = members.iter().position(|member| *member == self.index).unwrap_or(0);
         [members[(position + 1) % 3], members[(position + 2) % 3]]
     }
 

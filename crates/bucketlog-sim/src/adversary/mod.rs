@@ -5,8 +5,9 @@
 
 mod attacks;
 mod forger;
+mod handover;
 
-use bucketlog_proof::SupportKind;
+use bucketlog_proof::{BucketId, SupportKind};
 use bucketlog_protocol::Message;
 
 pub use self::attacks::Attack;
@@ -58,7 +59,10 @@ impl Adversary {
             let delay_us = 1 + env.random.draw_below(self.max_attack_interval_us);
             env.schedule_event(delay_us, Event::Attack { is_periodic });
         }
-        let buckets: Vec<_> = env.topology.list_buckets(self.index).map(|layout| layout.id).collect();
+        let is_involved = |bucket: &BucketId| {
+            env.checker.list_members(bucket).contains(&self.index) || env.checker.get_history(bucket).latest_epoch > 0
+        };
+        let buckets: Vec<_> = env.topology.buckets.iter().map(|layout| layout.id).filter(is_involved).collect();
         let Some(bucket) = env.random.choose_item(&buckets) else { return };
         // An attack that starts a round causes messages, so as a reaction it would never end.
         let is_allowed = |attack: &Attack| is_periodic || !attack.can_start_round() || env.random.draw_bool(0.2);

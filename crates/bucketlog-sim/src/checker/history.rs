@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_proof::{Checkpoint, Digest, Entry, EntryKind, Leaf, Policy, Proposal, PublicKey};
+use bucketlog_proof::{BucketRecord, Checkpoint, Digest, Entry, EntryKind, Leaf, Policy, Proposal, PublicKey};
 use sha2::{Digest as _, Sha256};
 
 #[derive(Debug, Default)]
@@ -16,10 +16,28 @@ pub struct History {
     pub decisions: BTreeMap<u64, Proposal>,
     /// The size of the largest checkpoint in which a client has seen its write saved.
     pub saved_size: u64,
+    /// Each epoch that the ledger has activated.
+    pub epochs: BTreeMap<u32, BucketRecord>,
+    /// The target of the open migration.
+    pub target: Option<BucketRecord>,
+    pub latest_epoch: u32,
     writers: Vec<PublicKey>,
 }
 
 impl History {
+    pub(super) fn new(record: BucketRecord) -> Self {
+        Self { epochs: [(record.epoch, record)].into(), ..Self::default() }
+    }
+
+    pub fn get_active(&self) -> &BucketRecord {
+        self.epochs.values().last().expect("a bucket starts with an epoch")
+    }
+
+    /// Lists the active epoch and the open migration's target.
+    pub fn list_current_records(&self) -> impl Iterator<Item = &BucketRecord> {
+        [self.get_active()].into_iter().chain(&self.target)
+    }
+
     /// Returns the highest round that is co-signed or that the ledger has decided.
     pub fn get_decided_round(&self) -> u64 {
         self.checkpoints.keys().last().max(self.decisions.keys().last()).copied().unwrap_or(0)
@@ -43,6 +61,12 @@ impl History {
 
     /// Records that an honest primary co-signed `checkpoint` over `log`.
     pub(super) fn record_checkpoint(&mut self, checkpoint: Checkpoint, log: &[&Entry], owner: &PublicKey) {
+        let parent = self.checkpoints.get(&(checkpoint.round - 1));
+        if checkpoint.epoch != parent.map_or(0, |parent| parent.epoch) {
+            // It enters the history only if the ledger activates its epoch.
+            return self.check_first_checkpoint(&checkpoint);
+        }
+        assert!(parent.is_none_or(|parent| !parent.is_sealed), "fork: {checkpoint:?} extends a sealed epoch");
         let known = *self.checkpoints.entry(checkpoint.round).or_insert(checkpoint);
         assert!(known == checkpoint, "fork: honest primaries co-signed {known:?} and {checkpoint:?}");
         self.check_prefix(log.iter().copied());
@@ -55,7 +79,12 @@ impl History {
         }
         let previous_size = self.get_size(checkpoint.round - 1);
         assert!(previous_size.is_some(), "gap: no honest primary co-signed the round before {checkpoint:?}");
-        assert!(previous_size < Some(log.len()), "invalid checkpoint: {checkpoint:?} adds no entry");
+        let is_valid = if checkpoint.is_sealed {
+            previous_size == Some(log.len()) && self.latest_epoch > checkpoint.epoch
+        } else {
+            previous_size < Some(log.len())
+        };
+        assert!(is_valid, "invalid checkpoint: {checkpoint:?} neither adds an entry nor seals for a migration");
         self.check_decision(checkpoint.round);
     }
 

@@ -2,14 +2,15 @@
 //!
 //! A violation panics with a message whose first words, up to the colon, name the property.
 
+mod epochs;
 mod history;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, SignedCheckpoint, Statement,
-    StatementSignature,
+    BucketId, BucketRecord, Checkpoint, Entry, EntryHeader, Proposal, ProviderId, RoundValue, SignedCheckpoint,
+    Statement, StatementSignature,
 };
 use bucketlog_protocol::Message;
 use bucketlog_protocol::storage::StoredEntry;
@@ -42,8 +43,14 @@ pub struct Checker {
 
 impl Checker {
     pub(crate) fn new(topology: Rc<Topology>) -> Self {
+        let owner = topology.owner_key.public_key();
+        let create_history = |bucket, primaries| History::new(BucketRecord { bucket, owner, epoch: 0, primaries });
         Self {
-            histories: topology.buckets.iter().map(|layout| (layout.id, History::default())).collect(),
+            histories: topology
+                .buckets
+                .iter()
+                .map(|layout| (layout.id, create_history(layout.id, layout.primaries)))
+                .collect(),
             topology,
             issued_entries: HashMap::default(),
             checked_statements: HashSet::default(),
@@ -56,7 +63,7 @@ impl Checker {
         &self.histories[bucket]
     }
 
-    pub(crate) fn record_issued_entry(&mut self, entry: &Entry) {
+    pub fn record_issued_entry(&mut self, entry: &Entry) {
         self.issued_entries.insert(entry.header.clone(), entry.clone());
     }
 
@@ -74,6 +81,9 @@ impl Checker {
 
     /// Checks each signature of the honest provider `sender` that leaves it for the first time in `packet`.
     pub(crate) fn check_packet(&mut self, sender: ProviderId, packet: &Packet, disk: &Disk, transcript: &Transcript) {
+        if let Packet::Migrate(step) = packet {
+            self.check_migration_step(step, &disk.durable);
+        }
         for (statement, signature) in packet.list_signatures() {
             let signer = (signature.signer, signature.position.incarnation);
             if signature.signer == sender && self.checked_statements.insert((signer, statement)) {
@@ -147,6 +157,9 @@ impl Checker {
         let position = signature.position;
         assert!(position.journal_sequence <= durable.sequence, "not durable: {position:?} of {statement:?}");
         let signer = (signature.signer, position.incarnation);
+        if let Statement::Vote(value) | Statement::Yield(value) = &statement {
+            self.check_voter(&signature.signer, value);
+        }
         match statement {
             Statement::Checkpoint(checkpoint) => self.check_cosignature(checkpoint, durable),
             Statement::Yield(value) => check_support(value, durable, transcript),

@@ -3,6 +3,7 @@
 mod accountability;
 mod incidents;
 mod ledger_outage;
+mod migration;
 mod model;
 mod recovery;
 mod schedules;

@@ -50,7 +50,12 @@ impl Script {
     }
 
     pub fn start_with_config(config: ShardConfig) -> Self {
-        let topology = Topology::new(3, &[[X, A, B]], WindowConfig::default());
+        Self::start_with_providers(3, config)
+    }
+
+    /// The bucket starts on the first three of `provider_count` providers.
+    pub fn start_with_providers(provider_count: usize, config: ShardConfig) -> Self {
+        let topology = Topology::new(provider_count, &[[X, A, B]], WindowConfig::default());
         let mut cluster = Cluster::start(topology, config, Random::from_seed(0));
         // The test harness shows the trace if the test fails.
         cluster.env.is_tracing = true;

@@ -1,6 +1,6 @@
 //! The fixed subset of seeds that runs with the other tests.
 
-use bucketlog_sim::{Summary, run_seed};
+use bucketlog_sim::{Summary, run_migration_seed, run_seed};
 
 #[test]
 fn first_seeds_pass_and_cover_each_fault_class() {
@@ -19,4 +19,15 @@ fn a_seed_replays_exactly() {
     for seed in 1000..1040 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
     }
+}
+
+#[test]
+fn first_migration_seeds_pass_and_both_activate_and_abort() {
+    let mut total = Summary::default();
+    for seed in 0..200 {
+        println!("seed {seed}");
+        total += run_migration_seed(seed, false);
+    }
+    assert!(total.activated_epoch_count > 300 && total.aborted_epoch_count > 50, "{total:?}");
+    assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }

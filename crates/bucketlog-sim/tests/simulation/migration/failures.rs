@@ -1,0 +1,211 @@
+//! Migrations in which a party fails, and repairs.
+
+use bucketlog_protocol::Message;
+use bucketlog_sim::disk::Image;
+use bucketlog_sim::packet::Node;
+
+use super::*;
+
+/// Longer than the ledger's seal timeout, and than the time after which it lists a provider as offline.
+const OUTAGE_US: u64 = 7 * SECOND_US;
+
+/// Each step of a migration, with the packet that marks it.
+const STEPS: [(&str, PacketFilter); 8] = [
+    ("fetch", |envelope| matches!(envelope.packet, Packet::Fetch { .. })),
+    ("ready", |envelope| matches!(envelope.packet, Packet::Peer(Message::Ready { .. }))),
+    (
+        "seal proposal",
+        |envelope| matches!(&envelope.packet, Packet::Peer(Message::Propose(offer)) if offer.proposal.is_seal()),
+    ),
+    (
+        "seal decision",
+        |envelope| matches!(&envelope.packet, Packet::Peer(Message::Commit(commit)) if commit.checkpoint.is_sealed),
+    ),
+    ("seal checkpoint", |envelope| envelope.packet.get_checkpoint().is_some_and(|signed| signed.checkpoint.is_sealed)),
+    (
+        "first co-signature",
+        |envelope| matches!(&envelope.packet, Packet::Peer(Message::Cosign { checkpoint, .. }) if checkpoint.epoch == 1),
+    ),
+    ("activation", is_activation),
+    ("confirmation", |envelope| matches!(envelope.packet, Packet::Migrate(MigrationStep::Confirm { .. }))),
+];
+
+/// Runs `inject_fault` for each provider, at each step of a migration to a disjoint set and to an overlapping one.
+fn run_at_each_step(inject_fault: impl Fn(&mut Script, usize)) {
+    for members in [[C, D, E], [A, B, C]] {
+        for (step, is_step) in STEPS {
+            for provider in 0..=members[2] {
+                println!("provider {provider} at step {step} of a migration to {members:?}");
+                let mut script = Script::start_with_providers(6, ShardConfig::default());
+                script.env.is_tracing = false;
+                script.run_with_writes(SECOND_US / 2);
+                script.start_migration(members);
+                script.start_write_at(A, false);
+                script.run_until_sent(is_step);
+                inject_fault(&mut script, provider);
+                assert!([members, [X, A, B]].contains(&script.list_members()));
+            }
+        }
+    }
+}
+
+#[test]
+fn restart_of_each_provider_at_each_step_only_delays_the_migration() {
+    run_at_each_step(|script, provider| {
+        script.restart_provider(provider);
+        script.run_with_writes(SECOND_US);
+        script.check_final_state();
+        assert_ne!(script.list_members(), [X, A, B]);
+    });
+}
+
+#[test]
+fn power_loss_on_all_providers_at_each_step_only_delays_the_migration() {
+    run_at_each_step(|script, first_provider| {
+        (0..6).for_each(|provider| script.cut_power(provider));
+        for offset in 0..6 {
+            script.power_on((first_provider + offset) % 6);
+            script.run_with_writes(WRITE_INTERVAL_US);
+        }
+        script.check_final_state();
+        assert_ne!(script.list_members(), [X, A, B]);
+    });
+}
+
+#[test]
+fn killing_each_provider_at_each_step_leaves_one_active_set() {
+    run_at_each_step(|script, provider| {
+        script.cut_power(provider);
+        script.run_with_writes(OUTAGE_US);
+        script.check_writes();
+        script.power_on(provider);
+        script.check_final_state();
+    });
+}
+
+#[test]
+fn pausing_each_provider_at_each_step_leaves_one_active_set() {
+    run_at_each_step(|script, provider| {
+        script.providers[provider].is_paused = true;
+        script.run_with_writes(OUTAGE_US);
+        script.providers[provider].is_paused = false;
+        script.check_final_state();
+    });
+}
+
+#[test]
+fn partitioning_each_provider_at_each_step_leaves_one_active_set() {
+    run_at_each_step(|script, provider| {
+        for node in (0..6).map(Node::Provider).chain([Node::Ledger]) {
+            script.cut_link(Node::Provider(provider), node);
+        }
+        script.run_with_writes(OUTAGE_US);
+        script.check_final_state();
+    });
+}
+
+#[test]
+fn disk_loss_of_each_provider_at_each_step_leaves_one_active_set() {
+    run_at_each_step(|script, provider| {
+        script.lose_disk(provider, Image::default());
+        script.run_with_writes(SECOND_US);
+        script.check_final_state();
+    });
+}
+
+#[test]
+fn ledger_outage_at_each_step_only_delays_the_migration() {
+    run_at_each_step(|script, outage_factor| {
+        script.ledger.is_available = false;
+        script.run_with_writes((2 + outage_factor as u64) * SECOND_US);
+        script.ledger.is_available = true;
+        script.check_final_state();
+        assert_ne!(script.list_members(), [X, A, B]);
+    });
+}
+
+/// Requires that the migration is aborted for `reason`, and that no write waits for that.
+fn check_abort(mut script: Script, reason: AbortReason) {
+    for _ in 0..15 {
+        script.run_with_writes(SECOND_US);
+        assert!(script.clients.requests.iter().all(|request| request.outcome.is_some()));
+    }
+    assert_eq!(script.get_abort_reason(), Some(reason));
+    script.providers[D].disk.0.borrow_mut().is_full = false;
+    script.power_on(D);
+    script.check_final_state();
+    assert_eq!(script.get_history().get_active().epoch, 0);
+}
+
+#[test]
+fn destination_that_fills_up_aborts_the_migration_while_writes_go_on() {
+    let mut script = Script::start_for_migration();
+    script.start_migration([C, D, E]);
+    script.providers[D].disk.0.borrow_mut().is_full = true;
+    let reason = AbortReason::DestinationFull(script.env.topology.get_provider_id(D));
+    check_abort(script, reason);
+}
+
+#[test]
+fn dead_destination_aborts_the_migration_while_writes_go_on() {
+    let mut script = Script::start_for_migration();
+    script.cut_power(D);
+    script.start_migration([C, D, E]);
+    let reason = AbortReason::DestinationUnavailable(script.env.topology.get_provider_id(D));
+    check_abort(script, reason);
+}
+
+#[test]
+fn destinations_that_die_after_the_seal_return_the_bucket_to_the_old_set() {
+    let mut script = Script::start_for_migration();
+    script.start_migration([C, D, E]);
+    script.run_until_sent(STEPS[3].1);
+    [C, D].into_iter().for_each(|provider| script.cut_power(provider));
+    script.run_with_writes(SECOND_US);
+    script.check_writes();
+    assert_eq!((script.list_members(), script.get_abort_reason()), ([X, A, B], Some(AbortReason::SealTimeout)));
+    [C, D].into_iter().for_each(|provider| script.power_on(provider));
+    script.check_final_state();
+}
+
+#[test]
+fn source_that_stops_answering_does_not_stall_a_long_copy() {
+    let mut script = Script::start_for_migration();
+    script.fill_with_large_blobs();
+    script.drop_packets(|envelope| {
+        envelope.sender == Node::Provider(X) && matches!(envelope.packet, Packet::FetchReply { .. })
+    });
+    script.start_migration([A, C, D]);
+    script.wait_for_members([A, C, D]);
+    script.check_final_state();
+}
+
+#[test]
+fn provider_that_stays_offline_is_replaced_without_the_owner() {
+    let mut script = Script::start_for_migration();
+    script.set_repair_delay(20_000);
+    script.cut_power(X);
+    script.run_with_writes(18 * SECOND_US);
+    assert_eq!(script.get_history().latest_epoch, 0);
+    script.run_with_writes(5 * SECOND_US);
+    let members = script.list_members();
+    assert!(members[0] >= C && members[1..] == [A, B], "{members:?}");
+    script.power_on(X);
+    script.check_final_state();
+}
+
+#[test]
+fn repair_chooses_another_destination_after_a_full_one() {
+    let mut script = Script::start_for_migration();
+    script.set_repair_delay(6_000);
+    script.cut_power(X);
+    let bucket = script.bucket;
+    while script.get_history().target.is_none() {
+        script.run_for(100);
+    }
+    let full_provider = script.env.topology.get_provider_index(&script.get_history().target.unwrap().primaries.0[0]);
+    script.providers[full_provider].disk.0.borrow_mut().is_full = true;
+    assert!(script.run_until(PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != X));
+    assert_ne!(script.list_members()[0], full_provider);
+    script.check_writes();
+}

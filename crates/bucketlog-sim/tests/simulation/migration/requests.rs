@@ -1,0 +1,172 @@
+//! Migrations between honest, working providers.
+
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{Entry, EntryKind, SignedEntry, WriteId};
+use bucketlog_protocol::Message;
+use bucketlog_protocol::api::{AppendReply, MAX_RANGE_BYTES, Refusal};
+use bucketlog_sim::packet::Node;
+
+use super::*;
+
+#[test]
+fn bucket_moves_to_a_disjoint_set_and_the_old_one_deletes_it() {
+    let mut script = Script::start_for_migration();
+    script.migrate_to([C, D, E]);
+    script.check_final_state();
+    assert_eq!(script.get_history().epochs.keys().collect::<Vec<_>>(), [&0, &1]);
+}
+
+#[test]
+fn bucket_moves_to_overlapping_sets() {
+    let mut script = Script::start_for_migration();
+    for members in [[B, A, C], [D, E, B], [X, D, E]] {
+        script.migrate_to(members);
+        script.check_final_state();
+    }
+}
+
+#[test]
+fn bucket_without_a_round_moves() {
+    let mut script = Script::start_with_providers(6, ShardConfig::default());
+    script.start_migration([C, D, E]);
+    script.wait_for_members([C, D, E]);
+    script.check_final_state();
+}
+
+#[test]
+fn bucket_moves_back_to_a_set_that_has_deleted_it() {
+    let mut script = Script::start_for_migration();
+    script.migrate_to([C, D, E]);
+    script.check_final_state();
+    script.migrate_to([X, A, B]);
+    script.check_final_state();
+}
+
+#[test]
+fn bucket_moves_back_to_a_set_that_is_not_released_yet() {
+    let mut script = Script::start_for_migration();
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Migrate(MigrationStep::Confirm { .. })));
+    script.migrate_to([C, D, E]);
+    script.run_with_writes(10 * SECOND_US);
+    let bucket = script.bucket;
+    assert!([X, A, B].iter().all(|provider| script.count_stored_entries(*provider, &bucket) >= 20));
+    script.migrate_to([X, A, B]);
+    script.check_final_state();
+}
+
+#[test]
+fn one_of_two_concurrent_requests_wins_and_a_replay_has_no_effect() {
+    let mut script = Script::start_for_migration();
+    let bucket = script.bucket;
+    assert_eq!(script.submit_migration_request(bucket, 1, Some([C, D, E])), Ok(1));
+    let reason = script.submit_migration_request(bucket, 1, Some([A, B, C])).unwrap_err();
+    assert!(reason.contains("another migration came first"), "{reason}");
+    let reason = script.submit_migration_request(bucket, 2, Some([A, B, C])).unwrap_err();
+    assert!(reason.contains("still open"), "{reason}");
+    assert_eq!(script.submit_migration_request(bucket, 1, Some([C, D, E])), Ok(1));
+    script.wait_for_members([C, D, E]);
+    script.migrate_to([X, A, B]);
+    assert!(script.submit_migration_request(bucket, 1, Some([C, D, E])).is_err());
+    script.check_final_state();
+    assert_eq!(script.list_members(), [X, A, B]);
+}
+
+#[test]
+fn cancellation_during_the_seal_round_resumes_the_old_set() {
+    let mut script = Script::start_for_migration();
+    let (bucket, epoch) = (script.bucket, script.start_migration([C, D, E]));
+    script.run_until_sent(
+        |envelope| matches!(&envelope.packet, Packet::Peer(Message::Commit(commit)) if commit.checkpoint.is_sealed),
+    );
+    script.submit_migration_request(bucket, epoch, None).unwrap();
+    script.run_with_writes(SECOND_US);
+    script.check_final_state();
+    assert_eq!((script.list_members(), script.get_history().get_active().epoch), ([X, A, B], 2));
+    assert_eq!(script.get_abort_reason(), Some(AbortReason::Cancelled));
+}
+
+#[test]
+fn client_that_still_uses_the_old_set_is_redirected_and_reads_nothing_stale() {
+    let mut script = Script::start_for_migration();
+    // `A` never learns that the epoch has ended.
+    script.start_migration([C, D, E]);
+    script.run_until_sent(is_activation);
+    script.providers[A].conditions.feed_lag_ms = 600_000;
+    script.run_with_writes(3 * SECOND_US);
+    script.check_writes();
+    let (bucket, size) = (script.bucket, script.get_history().entries.len() as u64);
+    let read_index = script.start_read(7, bucket, false);
+    assert_eq!(script.wait_for_outcome(read_index), Outcome::Read { size });
+
+    let held_index = script.start_write_at(A, false);
+    script.start_write_at(B, false);
+    script.run_until_sent(|envelope| {
+        matches!(envelope.packet, Packet::AppendReply { reply: AppendReply::Refused(Refusal::Moved), .. })
+    });
+    assert!(matches!(script.wait_for_outcome(held_index), Outcome::Saved { .. }));
+    script.providers[A].conditions.feed_lag_ms = 0;
+    script.check_final_state();
+}
+
+#[test]
+fn write_that_is_retried_in_the_next_epoch_keeps_its_position() {
+    let mut script = Script::start_for_migration();
+    let entry = script.clients.requests[5].get_entry().unwrap().clone();
+    let expected = script.wait_for_outcome(5);
+    script.migrate_to([C, D, E]);
+    let retry_index = script.start_write(entry, WriteOptions { first_provider: Some(D), ..WriteOptions::default() });
+    assert_eq!(script.wait_for_outcome(retry_index), expected);
+}
+
+#[test]
+fn receipt_that_loses_its_round_to_the_seal_is_honored_by_the_new_set() {
+    let mut script = Script::start_for_migration();
+    script.run_for(2 * SECOND_US);
+    let is_from_a = |envelope: &Envelope| envelope.sender == Node::Provider(A) && is_round_traffic(envelope);
+    script.drop_packets(is_from_a);
+    let candidate = script.propose_at(A);
+    script.start_migration([C, D, E]);
+    script.wait_for_members([C, D, E]);
+    script.check_final_state();
+    let seal = script.get_history().checkpoints.values().find(|checkpoint| checkpoint.is_sealed).unwrap();
+    assert_eq!(script.find_candidate(&candidate), Some(seal.size as usize));
+}
+
+#[test]
+fn long_log_is_copied_from_all_sources_at_once() {
+    let mut script = Script::start_for_migration();
+    script.fill_with_large_blobs();
+    let source_counts = Rc::new(Cell::new([0; 3]));
+    let filter_counts = source_counts.clone();
+    script.drop_packets(move |envelope| {
+        if let (Node::Provider(source), Node::Provider(C), Packet::FetchReply { response, .. }) =
+            (envelope.sender, envelope.recipient, &envelope.packet)
+            && response.range.is_some()
+        {
+            let mut counts = filter_counts.get();
+            counts[source] += 1;
+            filter_counts.set(counts);
+        }
+        false
+    });
+    script.start_migration([A, B, C]);
+    script.wait_for_members([A, B, C]);
+    assert!(source_counts.get().iter().all(|count| (2..12).contains(count)), "{source_counts:?}");
+    script.check_final_state();
+}
+
+impl Script {
+    /// Appends about 10 ranges of blobs whose sizes vary, so that some responses are shorter than requested.
+    pub(super) fn fill_with_large_blobs(&mut self) {
+        let topology = self.env.topology.clone();
+        for index in 0..60u8 {
+            let blob = vec![index; MAX_RANGE_BYTES / if index % 20 < 8 { 3 } else { 30 }];
+            let owner = topology.owner_key.public_key();
+            let entry = Entry::new(self.bucket, EntryKind::Blob, WriteId([index; 16]), owner, blob.into()).unwrap();
+            self.env.checker.record_issued_entry(&entry);
+            let signed = SignedEntry::sign_entries(vec![entry], &topology.owner_key, &topology.network).remove(0);
+            self.start_write(signed, WriteOptions::default());
+        }
+        self.check_writes();
+    }
+}
