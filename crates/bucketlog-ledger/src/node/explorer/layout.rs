@@ -30,7 +30,7 @@ const NAVIGATION: [(Section, &str, &str); 5] = [
     (Section::Providers, "/providers", "Providers"),
     (Section::Buckets, "/buckets", "Buckets"),
     (Section::Verdicts, "/verdicts", "Verdicts"),
-    (Section::Verify, "/verify", "Verify a file"),
+    (Section::Verify, "/verify", "Verify"),
 ];
 
 pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl IntoResponse + use<> {
@@ -57,7 +57,7 @@ pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl Into
                 }
                 main { h1 { (title) } (content) }
                 footer {
-                    "Network " (render_hash(node.network)) " · ledger node " (node.index) " of " (node.get_node_count())
+                    "Network " (render_hash(node.network)) " · ledger node " (node.index)
                     @if node.genesis.market.is_test_network() { " · test credits" }
                 }
             }
