@@ -45,6 +45,12 @@ struct Options {
     entries_per_write: usize,
     #[arg(long, default_value_t = 256)]
     blob_bytes: usize,
+    /// Empty entries that each bucket holds before the measurement.
+    #[arg(long, default_value_t = 0)]
+    history: usize,
+    /// Also time a rebuild of the index.
+    #[arg(long)]
+    rebuild: bool,
     /// Request each sync without waiting for it, until `has_capacity` is false.
     #[arg(long)]
     pipelined: bool,
@@ -81,13 +87,14 @@ fn main() {
     let stores: Vec<_> = (0..options.stores).map(|index| Store::open(build_config(index)).unwrap()).collect();
     let buckets: Vec<_> = (0..options.buckets as u32).map(|index| BucketId::derive(&OWNER, index)).collect();
     run_shards(&stores, &buckets, &options, create_buckets);
+    run_shards(&stores, &buckets, &options, |store, buckets| write_history(store, buckets, options.history));
 
     let sum_statistics = |get_value: fn(&StoreStatistics) -> u64| {
         stores.iter().map(|store| get_value(&store.get_statistics())).sum::<u64>() as f64
     };
     let first_byte_count = sum_statistics(|value| value.journal_bytes);
     let first_sync_count = sum_statistics(|value| value.sync_count);
-    let thread_names = ["store-sync", "store-flush", "store-compact"];
+    let thread_names = ["store-sync", "store-flush", "store-compact", "store-reclaim"];
     let first_thread_seconds = thread_names.map(get_thread_seconds);
     let (start, first_cpu_seconds) = (Instant::now(), get_cpu_seconds());
     let run_shard = |store: &mut Store, buckets: &[BucketId]| write_entries(store, buckets, &options);
@@ -121,6 +128,9 @@ fn main() {
     print!("reopening: {:.0?}; ", start.elapsed());
     measure_reads(&store, &buckets);
 
+    if !options.rebuild {
+        return;
+    }
     drop(store);
     fs::remove_dir_all(build_config(0).directory.join("index")).unwrap();
     let start = Instant::now();
@@ -160,16 +170,49 @@ fn create_buckets(store: &mut Store, buckets: &[BucketId]) {
     store.sync_journal().unwrap();
 }
 
+/// Appends `entry_count` entries to each bucket, in interleaved parts.
+fn write_history(store: &mut Store, buckets: &[BucketId], entry_count: usize) {
+    let part_length = entry_count.div_ceil(16).clamp(1, 4096);
+    for start in (0..entry_count).step_by(part_length) {
+        for &bucket in buckets {
+            let state = store.load_bucket(&bucket).unwrap().unwrap();
+            let build_entry = |_| Entry::new(bucket, EntryKind::Blob, WriteId(rand::random()), OWNER, Bytes::new());
+            let entries: Vec<_> = (start..entry_count).take(part_length).flat_map(build_entry).collect();
+            let signed = sign_checkpoint(&state.checkpoint, entries.len());
+            let update = BucketUpdate {
+                info: &state.info,
+                is_info_changed: false,
+                previous_end: &state.end,
+                previous_checkpoint: &state.checkpoint,
+                entries: NewEntries::Copied { entries: &entries, deleted_by: &vec![None; entries.len()] },
+                checkpoint: Some(&signed),
+                pending: None,
+            };
+            store.write_update(update).unwrap();
+            wait_for_capacity(store);
+        }
+    }
+}
+
+/// Returns a checkpoint `entry_count` entries after `parent`. Its signatures have the size of one from a batch of 16.
+fn sign_checkpoint(parent: &Checkpoint, entry_count: usize) -> SignedCheckpoint {
+    let inclusion = InclusionPath { index: 0, size: 16, path: vec![Digest([7; 32]); 4] };
+    let position = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
+    let signature = StatementSignature { signer: OWNER, position, inclusion, signature: Signature([5; 64]) };
+    let checkpoint = Checkpoint { round: parent.round + 1, size: parent.size + entry_count as u64, ..*parent };
+    SignedCheckpoint { checkpoint, signatures: [signature.clone(), signature] }
+}
+
+fn wait_for_capacity(store: &Store) {
+    while !store.has_capacity() {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
 /// Returns the duration of each batch.
 fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> Vec<Duration> {
     let mut random = rand::rng();
     let blob: Bytes = (0..options.blob_bytes).map(|_| random.random::<u8>()).collect();
-    // The signatures have the size of one from a batch of 16.
-    let inclusion = InclusionPath { index: 0, size: 16, path: vec![Digest([7; 32]); 4] };
-    let position = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
-    let signature = StatementSignature { signer: OWNER, position, inclusion, signature: Signature([5; 64]) };
-    let mut signed =
-        SignedCheckpoint { checkpoint: Checkpoint::initial(buckets[0]), signatures: [signature.clone(), signature] };
     let entry = Entry::new(buckets[0], EntryKind::Blob, WriteId([0; 16]), OWNER, blob).unwrap();
     let mut entries = SignedEntry::sign_entries(vec![entry], &SigningKey::from_seed(&[3; 32]), &NetworkId([1; 32]));
     entries.resize(options.entries_per_write, entries[0].clone());
@@ -196,8 +239,7 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
             };
             store.write_update(vote).unwrap();
             store.write_update(vote).unwrap();
-            let (round, size) = (state.checkpoint.round + 1, state.checkpoint.size + entries.len() as u64);
-            signed.checkpoint = Checkpoint { round, size, ..state.checkpoint };
+            let signed = sign_checkpoint(&state.checkpoint, entries.len());
             let entries = NewEntries::Staged(staged, &entries);
             store.write_update(BucketUpdate { entries, checkpoint: Some(&signed), pending: None, ..vote }).unwrap();
         }
@@ -206,9 +248,7 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
         } else {
             store.sync_journal().unwrap();
         }
-        while !store.has_capacity() {
-            thread::sleep(Duration::from_millis(1));
-        }
+        wait_for_capacity(store);
         start.elapsed()
     };
     let latencies = (0..options.writes / options.shards / options.batch).map(|_| write_batch()).collect();

@@ -23,9 +23,9 @@ pub struct StoreConfig {
     pub max_unsynced_bytes: u64,
     /// The size at which the journal starts a new segment file at the latest. At most 2 GiB.
     pub segment_bytes: u64,
-    /// The journal is compacted once a third of it is garbage, if deleted blobs and logs take this many bytes...
+    /// The journal is compacted while deleted blobs and logs take a fifth of it, and at least this many bytes.
     pub min_deleted_bytes: u64,
-    /// ...or if all garbage, which includes superseded votes and padding, takes this many.
+    /// It is also compacted while all garbage, with superseded votes and padding, takes half and at least this much.
     pub min_garbage_bytes: u64,
     /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
     pub zero_fill_bytes: u64,

@@ -8,6 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::StoreConfig;
 use crate::journal::segments::Segments;
 
+/// A segment's positions, and the length of its file.
+type SegmentSize = (Range<u64>, u64);
+
 /// By the start of each segment. An error costs disk space or a needless compaction, but never a record.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct JournalUsage(BTreeMap<u64, SegmentUsage>);
@@ -42,29 +45,26 @@ impl JournalUsage {
         usage.needed_bytes = file_bytes.saturating_sub(usage.deleted_bytes);
     }
 
-    /// Returns the positions of the segment with the highest share of garbage, if compaction is due.
+    /// Returns the positions of the segment to compact, if compaction is due.
     ///
-    /// It is due while a third of the journal is garbage. The selected segment then has at least that share, so
-    /// compaction writes at most 2 bytes for each byte that it frees.
-    pub fn select_segment(&self, config: &StoreConfig, sizes: &[(Range<u64>, u64)]) -> Option<Range<u64>> {
-        let count_garbage = |(positions, file_bytes): &(Range<u64>, u64)| {
-            file_bytes.saturating_sub(self.get_usage(positions.start).needed_bytes)
+    /// It is due while a fifth of the journal is deleted data, or half of it is garbage of any kind. The selected
+    /// segment then has at least that share, so compaction writes at most 4 bytes for each byte that it frees.
+    pub fn select_segment(&self, config: &StoreConfig, sizes: &[SegmentSize]) -> Option<Range<u64>> {
+        let count_garbage = |size: &SegmentSize| size.1.saturating_sub(self.get_usage(size.0.start).needed_bytes);
+        let count_deleted = |size: &SegmentSize| self.get_usage(size.0.start).deleted_bytes.min(count_garbage(size));
+        let select_by = |count_bytes: &dyn Fn(&SegmentSize) -> u64, divisor: u64, min_bytes: u64| {
+            let byte_count: u64 = sizes.iter().map(count_bytes).sum();
+            if byte_count < min_bytes || divisor * byte_count < sizes.iter().map(|size| size.1).sum() {
+                return None;
+            }
+            let has_share = |size: &&SegmentSize| divisor * count_bytes(size) >= size.1.max(1);
+            let (current, ended) = sizes.split_last()?;
+            let best = ended.iter().filter(has_share).max_by_key(|size| 1024 * count_garbage(size) / size.1);
+            // Ending the current segment early makes a small file, so it is the last choice.
+            best.or(Some(current).filter(|size| has_share(size) && count_bytes(size) >= min_bytes))
         };
-        let count_deleted =
-            |size: &(Range<u64>, u64)| self.get_usage(size.0.start).deleted_bytes.min(count_garbage(size));
-        let garbage_bytes: u64 = sizes.iter().map(count_garbage).sum();
-        let is_due = 3 * garbage_bytes >= sizes.iter().map(|(_, file_bytes)| file_bytes).sum()
-            && (garbage_bytes >= config.min_garbage_bytes
-                || sizes.iter().map(count_deleted).sum::<u64>() >= config.min_deleted_bytes);
-        // Ending the current segment early makes a small file, so it is selected only for its deleted bytes.
-        let is_eligible = |&(index, size): &(usize, &(Range<u64>, u64))| {
-            is_due
-                && 3 * count_garbage(size) >= size.1.max(1)
-                && (index + 1 < sizes.len() || count_deleted(size) >= config.min_deleted_bytes)
-        };
-        let candidates = sizes.iter().enumerate().filter(is_eligible);
-        let (_, size) =
-            candidates.max_by_key(|&(index, size)| (index + 1 < sizes.len(), 1024 * count_garbage(size) / size.1))?;
+        let size = select_by(&count_deleted, 5, config.min_deleted_bytes)
+            .or_else(|| select_by(&count_garbage, 2, config.min_garbage_bytes))?;
         Some(size.0.clone())
     }
 
