@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
@@ -16,9 +17,10 @@ use crate::provider::Provider;
 use crate::state::BucketState;
 use crate::{AppendObserver, Client, Error, PendingAppend, Saved};
 
-/// Returns a random write ID.
+/// Returns a new write ID, which consists of the current time and 56 random bits.
 pub fn generate_write_id() -> WriteId {
-    WriteId(rand::random())
+    let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    WriteId::from_time(unix_time.as_micros() as u64, rand::random())
 }
 
 /// One key's access to one bucket. It has no task, timer or connection of its own, and its clones share its state.

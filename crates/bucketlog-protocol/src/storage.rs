@@ -9,8 +9,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, Entry, LogPosition, NodeId, Policy, ProviderId, SignedCheckpoint,
-    SignedEntry,
+    BucketId, BucketRecord, Checkpoint, Digest, Entry, EntryHeader, LogPosition, NodeId, Policy, ProviderId,
+    SignedCheckpoint, SignedEntry,
 };
 
 use crate::Pending;
@@ -180,6 +180,10 @@ pub trait LogReader {
 
     /// Returns the sequence number of the entry whose ID is `entry_id`, if the log contains it.
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError>;
+
+    /// Returns true only if the time in `header.write_id` is above that of every entry in the bucket's log, so that
+    /// `find_entry` would not find it. Its cost does not depend on the log's size.
+    fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError>;
 
     /// Returns an MMR node that lies within the log.
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError>;

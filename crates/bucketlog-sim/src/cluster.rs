@@ -213,7 +213,11 @@ pub(crate) fn issue_entry(
     writer: &SigningKey,
     env: &mut Environment,
 ) -> SignedEntry {
-    let write_id = WriteId(env.random.draw_bytes());
+    // Delete entries cover the duplicate check of IDs that have a time.
+    let write_id = match kind {
+        EntryKind::Delete => WriteId::from_time(env.now_us, env.random.draw_bytes()),
+        _ => WriteId(env.random.draw_bytes()),
+    };
     let entry = Entry::new(bucket, kind, write_id, writer.public_key(), blob.into()).expect("the blob is small");
     env.checker.record_issued_entry(&entry);
     let signed = SignedEntry::sign_entries(vec![entry], writer, &env.topology.network).remove(0);

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Deletion, Digest, Entry, EntryKind, LogPosition, NodeId, ProviderId, ProviderRecord,
-    SignedCheckpoint, SignedEntry,
+    BucketId, Checkpoint, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, NodeId, ProviderId,
+    ProviderRecord, SignedCheckpoint, SignedEntry,
 };
 use bucketlog_protocol::storage::{
     BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry,
@@ -199,6 +199,11 @@ impl LogReader for SharedDisk {
 
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
         Ok(self.read_bucket(bucket, |stored| stored.sequences.get(entry_id).copied()))
+    }
+
+    fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError> {
+        let is_older = |each: &StoredEntry| each.entry.header.write_id.get_time_us() < header.write_id.get_time_us();
+        Ok(self.read_bucket(&header.bucket, |stored| Some(stored.entries.iter().all(is_older))).unwrap_or(false))
     }
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {

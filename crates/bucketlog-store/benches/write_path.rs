@@ -48,6 +48,9 @@ struct Options {
     /// Empty entries that each bucket holds before the measurement.
     #[arg(long, default_value_t = 0)]
     history: usize,
+    /// Use write IDs without a time, so that each needs a lookup in the index.
+    #[arg(long)]
+    untimed: bool,
     /// Also time a rebuild of the index.
     #[arg(long)]
     rebuild: bool,
@@ -88,6 +91,12 @@ fn main() {
     let buckets: Vec<_> = (0..options.buckets as u32).map(|index| BucketId::derive(&OWNER, index)).collect();
     run_shards(&stores, &buckets, &options, create_buckets);
     run_shards(&stores, &buckets, &options, |store, buckets| write_history(store, buckets, options.history));
+    // The history's index compactions must not count as the cost of later writes.
+    let mut compaction_seconds = -1.0;
+    while compaction_seconds < get_thread_seconds("store-compact") {
+        compaction_seconds = get_thread_seconds("store-compact");
+        thread::sleep(Duration::from_millis(500));
+    }
 
     let sum_statistics = |get_value: fn(&StoreStatistics) -> u64| {
         stores.iter().map(|store| get_value(&store.get_statistics())).sum::<u64>() as f64
@@ -216,14 +225,19 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
     let entry = Entry::new(buckets[0], EntryKind::Blob, WriteId([0; 16]), OWNER, blob).unwrap();
     let mut entries = SignedEntry::sign_entries(vec![entry], &SigningKey::from_seed(&[3; 32]), &NetworkId([1; 32]));
     entries.resize(options.entries_per_write, entries[0].clone());
+    let mut time_us = 0;
     let mut write_batch = || {
         let start = Instant::now();
         for _ in 0..options.batch {
             let bucket = buckets[random.random_range(0..buckets.len())];
             let state = store.load_bucket(&bucket).unwrap().unwrap();
             for SignedEntry { entry, .. } in &mut entries {
-                (entry.header.bucket, entry.header.write_id) = (bucket, WriteId(random.random()));
-                assert_eq!(store.find_entry(&bucket, &entry.header.id()).unwrap(), None);
+                time_us += 1;
+                let write_id = WriteId::from_time(if options.untimed { 0 } else { time_us }, random.random());
+                (entry.header.bucket, entry.header.write_id) = (bucket, write_id);
+                if !store.is_newer_than_log(&entry.header).unwrap() {
+                    assert_eq!(store.find_entry(&bucket, &entry.header.id()).unwrap(), None);
+                }
             }
             let staged = store.stage_entries(&bucket, &entries).unwrap();
             // The repetition gives it the size of a real vote, about 300 bytes.

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{BucketId, Digest, Leaf, NodeId, SignedCheckpoint, SignedEntry};
+use bucketlog_proof::{BucketId, Digest, EntryHeader, Leaf, NodeId, SignedCheckpoint, SignedEntry};
 use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
 use bucketlog_protocol::{LogReader, StorageError};
 use bytes::Bytes;
@@ -47,6 +47,11 @@ impl LogReader for Store {
         let bucket_key = shared.hasher.hash_bucket(bucket);
         let Some(prefix) = shared.get_head_prefix(bucket_key)? else { return Ok(None) };
         Ok(shared.find_entry_row(bucket_key, &prefix, entry_id)?.map(|(sequence, _)| sequence))
+    }
+
+    fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError> {
+        let prefix = self.shared.get_head_prefix(self.shared.hasher.hash_bucket(&header.bucket))?;
+        Ok(prefix.is_some_and(|prefix| header.write_id.get_time_us() > prefix.max_write_time_us))
     }
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
@@ -179,9 +184,6 @@ impl Shared {
         entry_id: &Digest,
     ) -> Result<Option<(u64, EntryRow)>, StorageError> {
         let (log_key, id_key) = (prefix.get_log_key(bucket_key), self.hasher.hash_entry_id(entry_id));
-        if !prefix.may_contain_entry(id_key) {
-            return Ok(None);
-        }
         let Some(sequence) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else { return Ok(None) };
         let row = self.get_row::<EntryRow>(log_key, &Key::for_entry(log_key, sequence))?;
         Ok(row.filter(|row| row.id == *entry_id).map(|row| (sequence, row)))

@@ -29,6 +29,8 @@ pub(crate) struct UpdateRecord<'a> {
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
     pub entries: Vec<EntrySummary>,
+    /// The highest time in the write IDs of `entries`, or 0.
+    pub max_write_time_us: u64,
     /// The effect of the delete entries among `entries`, in their order.
     pub deletions: Vec<DeletedRange>,
     pub checkpoint: Option<Cow<'a, SignedCheckpoint>>,

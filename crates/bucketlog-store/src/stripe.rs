@@ -48,6 +48,7 @@ impl Stripe {
     /// Adds the rows of the entries of the update at `location`, and advances `head` past them.
     pub fn append_entries(&mut self, log_key: BucketKey, record: &UpdateRecord, location: Location, head: &mut Head) {
         let memtable = &mut self.memtables.active;
+        head.prefix.max_write_time_us = head.prefix.max_write_time_us.max(record.max_write_time_us);
         let checkpoint_location = record.checkpoint.is_some().then_some(location);
         for &EntrySummary { id, blob, location } in &record.entries {
             let (sequence, byte_offset) = (head.end.frontier.size(), head.end.byte_count);
@@ -59,7 +60,6 @@ impl Stripe {
             memtable.insert_row(Key::for_entry(log_key, sequence), &row);
             let entry_id = self.hasher.hash_entry_id(&id);
             memtable.insert_row(Key::for_entry_id(log_key, entry_id), &sequence);
-            head.prefix.add_entry(entry_id);
             self.summary.entry_count += 1;
             self.summary.blob_bytes += u64::from(blob.length);
         }

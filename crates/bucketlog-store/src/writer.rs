@@ -127,6 +127,12 @@ impl Store {
             is_log_deleted,
             info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
             entries: self.summarize_entries(update.entries)?,
+            max_write_time_us: update
+                .entries
+                .iter()
+                .map(|entry| entry.header.write_id.get_time_us())
+                .max()
+                .unwrap_or(0),
             deletions: list_deletions(update.entries, update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),

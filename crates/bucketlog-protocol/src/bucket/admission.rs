@@ -89,7 +89,7 @@ impl Bucket {
             return Ok(Admission::Refused(refusal));
         }
         if self.queue.get(&id).is_none() {
-            if let Some(sequence) = self.find_in_log(context, &id)? {
+            if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
                 return Ok(Admission::Duplicate { sequence });
             }
             if let Err(refusal) = self.check_admission(context, &entry) {

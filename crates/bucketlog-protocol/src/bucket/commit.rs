@@ -139,7 +139,7 @@ impl Bucket {
         }
         let mut saved_ids = foldhash::HashSet::default();
         for (id, queued) in self.queue.iter() {
-            if let Some(sequence) = self.find_in_log(context, id)? {
+            if let Some(sequence) = self.find_in_log(context, &queued.entry.entry.header, id)? {
                 saved_ids.insert(*id);
                 for token in &queued.tokens {
                     context.send_reply(*token, self.prove_saved(context, sequence)?);

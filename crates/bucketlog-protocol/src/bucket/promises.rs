@@ -17,7 +17,9 @@ impl Bucket {
         self.lost_proposal = Some(staged);
         let list = EntryList::new(context.storage.read_staged(staged)?.into());
         for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
-            if self.is_authorized(&signed.entry.header) && self.find_in_log(context, id)?.is_none() {
+            if self.is_authorized(&signed.entry.header)
+                && self.find_in_log(context, &signed.entry.header, id)?.is_none()
+            {
                 self.queue.insert(*id, signed.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
             }
         }

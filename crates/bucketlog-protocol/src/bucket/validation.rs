@@ -43,9 +43,14 @@ impl Bucket {
     pub(super) fn find_in_log(
         &self,
         context: &Context<impl Storage>,
+        header: &EntryHeader,
         id: &Digest,
     ) -> Result<Option<u64>, StorageError> {
-        if self.end.frontier.size() == 0 { Ok(None) } else { context.storage.find_entry(&self.id(), id) }
+        if self.end.frontier.size() == 0 || context.storage.is_newer_than_log(header)? {
+            Ok(None)
+        } else {
+            context.storage.find_entry(&self.id(), id)
+        }
     }
 
     /// Checks that primary `signer_index` signed `statement`, and reports it if that is an equivocation.
@@ -94,7 +99,7 @@ impl Bucket {
             }
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
             self.verify_entry(context, signed)?;
-            if self.find_in_log(context, id)?.is_some() {
+            if self.find_in_log(context, &signed.entry.header, id)?.is_some() {
                 return Err(reject_proposal("an entry is already in the log"));
             }
         }

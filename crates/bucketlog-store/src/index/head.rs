@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, LogPosition, Policy, Primaries, ProviderId, PublicKey,
+    BucketId, BucketRecord, Checkpoint, Digest, Frontier, LogPosition, Policy, Primaries, ProviderId, PublicKey,
 };
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::{BucketInfo, Role};
@@ -15,7 +15,8 @@ use foldhash::HashMap;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use super::{BucketKey, EntryIdKey, decode_row};
+use super::varint::Varint;
+use super::{BucketKey, decode_row};
 use crate::journal::frame::Location;
 
 /// The memory that the cache uses for a row in addition to its bytes.
@@ -32,9 +33,8 @@ pub(crate) struct Head<'a> {
 /// The part of a head that the protocol does not know. It starts the row, so it can be decoded alone.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadPrefix {
-    /// A Bloom filter of the bucket's entry IDs. It saves the index lookup for a new entry until it is saturated,
-    /// at a few hundred entries.
-    entry_filter: [u8; 32],
+    /// The highest time in the write IDs of the log's entries. An entry with a later one is not in the log.
+    pub max_write_time_us: u64,
     /// The update that holds the latest checkpoint's signatures.
     pub checkpoint_location: Option<Location>,
     /// The position of the update that deleted the bucket's previous log, if it had one.
@@ -58,41 +58,23 @@ impl HeadPrefix {
     pub fn from_row(mut row: &[u8]) -> Result<Self, StorageError> {
         Self::deserialize(&mut row).map_err(|error| StorageError::Damaged(format!("index: head row: {error}")))
     }
-
-    pub fn add_entry(&mut self, entry_id: EntryIdKey) {
-        for (index, mask) in list_filter_bits(entry_id) {
-            self.entry_filter[index] |= mask;
-        }
-    }
-
-    pub fn may_contain_entry(&self, entry_id: EntryIdKey) -> bool {
-        list_filter_bits(entry_id).iter().all(|&(index, mask)| self.entry_filter[index] & mask != 0)
-    }
 }
 
-/// Returns the byte index and the mask of each of the ID's bits.
-fn list_filter_bits(entry_id: EntryIdKey) -> [(usize, u8); 3] {
-    std::array::from_fn(|index| (usize::from(entry_id.0[index] / 8), 1 << (entry_id.0[index] % 8)))
-}
-
-/// Every write rewrites this row, so it omits the bucket's ID and refers to providers by number.
+/// Every write rewrites this row and the cache holds one for each bucket, so it omits the bucket's ID, refers to
+/// providers by number, and has variable-length integers.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadRow<'a> {
     prefix: HeadPrefix,
     owner: PublicKey,
-    epoch: u32,
-    primaries: [u32; 3],
+    primaries: [Varint; 3],
+    /// The record's epoch, the latest epoch, the incarnation and the checkpoint's epoch.
+    epochs: [Varint; 4],
     role: Cow<'a, Role>,
-    latest_epoch: u32,
     policy: Cow<'a, Policy>,
-    limits: Option<Limits>,
-    incarnation: u32,
-    end: LogPosition,
-    checkpoint_epoch: u32,
-    round: u64,
-    size: u64,
-    byte_count: u64,
-    live_byte_count: u64,
+    limits: Option<[Varint; 3]>,
+    frontier: Frontier,
+    /// The log's byte count, then the checkpoint's round, size, byte count and live byte count.
+    counts: [Varint; 5],
     root: Digest,
     is_sealed: bool,
 }
@@ -114,79 +96,45 @@ impl ProviderTable {
     ) -> HeadRow<'a> {
         let BucketInfo { record, ref role, latest_epoch, ref policy, limits, incarnation } = *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
-        let Checkpoint {
-            bucket: _,
-            epoch: checkpoint_epoch,
-            round,
-            size,
-            byte_count,
-            live_byte_count,
-            root,
-            is_sealed,
-        } = checkpoint;
-        let (primaries, policy) = (primaries.0.map(|provider| self.add_provider(provider)), Cow::Borrowed(policy));
+        let Checkpoint { round, size, byte_count, live_byte_count, root, is_sealed, .. } = checkpoint;
+        let list_limits = |Limits { quota_bytes, write_limit_bytes, paid_until_ms }| {
+            [quota_bytes, write_limit_bytes, paid_until_ms].map(Varint)
+        };
         HeadRow {
             prefix,
             owner,
-            epoch,
-            primaries,
+            primaries: primaries.0.map(|provider| Varint(self.add_provider(provider).into())),
+            epochs: [epoch, latest_epoch, incarnation, checkpoint.epoch].map(|number| Varint(number.into())),
             role: Cow::Borrowed(role),
-            latest_epoch,
-            policy,
-            limits,
-            incarnation,
-            end,
-            checkpoint_epoch,
-            round,
-            size,
-            byte_count,
-            live_byte_count,
+            policy: Cow::Borrowed(policy),
+            limits: limits.map(list_limits),
+            frontier: end.frontier,
+            counts: [end.byte_count, round, size, byte_count, live_byte_count].map(Varint),
             root,
             is_sealed,
         }
     }
 
     pub fn decode_head(&self, bucket: BucketId, row: &[u8]) -> Result<Head<'static>, StorageError> {
-        let row: HeadRow = decode_row(row)?;
-        let [Some(first), Some(second), Some(third)] = row.primaries.map(|number| self.providers.get(number as usize))
-        else {
-            return Err(StorageError::Damaged(format!("index: unknown provider numbers {:?}", row.primaries)));
+        let HeadRow { prefix, owner, primaries, epochs, role, policy, limits, frontier, counts, root, is_sealed } =
+            decode_row(row)?;
+        let numbers = primaries.map(|number| number.0 as usize);
+        let [Some(first), Some(second), Some(third)] = numbers.map(|number| self.providers.get(number)) else {
+            return Err(StorageError::Damaged(format!("index: unknown provider numbers {numbers:?}")));
         };
-        let HeadRow {
-            prefix,
-            owner,
-            epoch,
-            incarnation,
-            end,
-            round,
-            size,
-            byte_count,
-            live_byte_count,
-            root,
-            is_sealed,
-            ..
-        } = row;
+        let [epoch, latest_epoch, incarnation, checkpoint_epoch] = epochs.map(|number| number.0 as u32);
         let record = BucketRecord { bucket, owner, epoch, primaries: Primaries([*first, *second, *third]) };
-        let (role, policy) = (row.role.into_owned(), row.policy.into_owned());
-        let info = Cow::Owned(BucketInfo {
-            record,
-            role,
-            latest_epoch: row.latest_epoch,
-            policy,
-            limits: row.limits,
-            incarnation,
+        let limits = limits.map(|[Varint(quota_bytes), Varint(write_limit_bytes), Varint(paid_until_ms)]| Limits {
+            quota_bytes,
+            write_limit_bytes,
+            paid_until_ms,
         });
-        let checkpoint = Checkpoint {
-            bucket,
-            epoch: row.checkpoint_epoch,
-            round,
-            size,
-            byte_count,
-            live_byte_count,
-            root,
-            is_sealed,
-        };
-        Ok(Head { prefix, info, end, checkpoint })
+        let (role, policy) = (role.into_owned(), policy.into_owned());
+        let info = Cow::Owned(BucketInfo { record, role, latest_epoch, policy, limits, incarnation });
+        let [end_byte_count, round, size, byte_count, live_byte_count] = counts.map(|count| count.0);
+        let epoch = checkpoint_epoch;
+        let checkpoint = Checkpoint { bucket, epoch, round, size, byte_count, live_byte_count, root, is_sealed };
+        Ok(Head { prefix, info, end: LogPosition { frontier, byte_count: end_byte_count }, checkpoint })
     }
 
     fn add_provider(&mut self, provider: ProviderId) -> u32 {
@@ -225,7 +173,7 @@ impl Weighter<BucketKey, Arc<[u8]>> for RowWeighter {
 pub(crate) fn build_head_cache(capacity_bytes: u64) -> HeadCache {
     let options = OptionsBuilder::new()
         .shards(CACHE_SHARD_COUNT)
-        .estimated_items_capacity((capacity_bytes / 512) as usize)
+        .estimated_items_capacity((capacity_bytes / 320) as usize)
         .weight_capacity(capacity_bytes)
         .build()
         .expect("both capacities are set");

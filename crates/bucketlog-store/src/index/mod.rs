@@ -7,8 +7,9 @@ mod head;
 mod memtable;
 mod rows;
 mod tree;
+mod varint;
 
 pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
 pub(crate) use memtable::{Memtable, Memtables};
-pub(crate) use rows::{BlobState, BucketKey, EntryIdKey, EntryRow, Key, KeyHasher, Table, decode_row};
+pub(crate) use rows::{BlobState, BucketKey, EntryRow, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;

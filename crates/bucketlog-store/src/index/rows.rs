@@ -3,11 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest};
 use bucketlog_protocol::StorageError;
+use siphasher::sip128::SipHasher24;
 
 use crate::journal::frame::Location;
 use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
-/// 96 bits of a keyed hash. Without the key, nobody can search for a collision.
+/// 96 bits of a keyed SipHash. Without the key, nobody can search for a collision.
 const HASH_BYTES: usize = 12;
 
 /// The first byte of a key.
@@ -66,8 +67,9 @@ impl KeyHasher {
     }
 
     fn hash_bytes(&self, bytes: &[u8]) -> [u8; HASH_BYTES] {
-        let hash = blake3::keyed_hash(&self.0, bytes);
-        std::array::from_fn(|index| hash.as_bytes()[index])
+        let key = self.0.first_chunk().expect("the secret is longer than a SipHash key");
+        let hash = SipHasher24::new_with_key(key).hash(bytes).as_bytes();
+        std::array::from_fn(|index| hash[index])
     }
 }
 

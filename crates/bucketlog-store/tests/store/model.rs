@@ -41,6 +41,11 @@ impl ModelBucket {
             let (mut write_id, mut blob) = (WriteId([0; 16]), vec![0; length]);
             output.fill(&mut write_id.0);
             output.fill(&mut blob);
+            // Two of three IDs have a time, which rises with some exceptions.
+            if sequence % 3 > 0 {
+                let random_bytes = *write_id.0.first_chunk().unwrap();
+                write_id = WriteId::from_time(sequence as u64 + u64::from(write_id.0[0] % 8), random_bytes);
+            }
             Entry::new(self.id, EntryKind::Blob, write_id, self.state.info.record.owner, blob.into()).unwrap()
         };
         (self.entries.len()..).zip(blob_lengths).map(build_entry).collect()
@@ -125,6 +130,12 @@ impl ModelBucket {
         assert_eq!(store.load_bucket(&self.id)?, self.is_created.then(|| self.state.clone()));
         assert_eq!(store.get_checkpoint(&self.id)?.as_ref(), self.checkpoints.last());
         assert_eq!(store.find_entry(&self.id, &self.build_entries(&[1])[0].header.id())?, None);
+        let max_time_us = self.entries.iter().map(|entry| entry.header.write_id.get_time_us()).max().unwrap_or(0);
+        for (time_us, is_newer) in [(max_time_us, false), (max_time_us + 1, self.is_created)] {
+            let write_id = WriteId::from_time(time_us, [0xff; 7]);
+            let header = EntryHeader { write_id, ..self.build_entries(&[1]).remove(0).header };
+            assert_eq!(store.is_newer_than_log(&header)?, is_newer);
+        }
         if let Some((staged, entries)) = &self.staged {
             assert_eq!(&store.read_staged(*staged)?, entries);
         }
