@@ -18,6 +18,8 @@ pub enum OperationKind {
     ReadRandom,
     /// A read of the last entry, which reflects every write that any device has seen saved.
     ReadFresh,
+    /// A move to other primaries. Its checkpoint is the first of their epoch.
+    Migrate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -33,6 +35,8 @@ pub enum Outcome {
     Dropped,
     /// The client reported an error that no retry resolves, such as a failed verification.
     Failed,
+    /// The ledger rejected or aborted the migration.
+    Aborted,
 }
 
 /// One operation. Times are microseconds since the start of the load.
@@ -53,7 +57,7 @@ pub struct Operation {
     pub blob_hash: Hash,
     /// For the append of a delete entry, the one blob that it deletes. For a read, `sequence` if that is deleted.
     pub deleted_sequence: Option<u64>,
-    /// Valid if `outcome` is `Ok`.
+    /// Valid if `has_entry()`.
     pub sequence: u64,
     /// `epoch`, `size` and `root` are those of the verified checkpoint, and valid if `has_checkpoint()`.
     pub epoch: u32,
@@ -88,6 +92,11 @@ impl Operation {
 
     pub fn is_saved(&self) -> bool {
         self.is_append() && self.outcome == Outcome::Ok
+    }
+
+    /// Returns true if `sequence` and `blob_hash` are those of an entry in the log.
+    pub fn has_entry(&self) -> bool {
+        self.outcome == Outcome::Ok && self.kind != OperationKind::Migrate
     }
 
     pub fn has_checkpoint(&self) -> bool {
@@ -126,7 +135,7 @@ pub fn write_history(file: File, operations: &[Operation], bucket_numbers: &[u64
     ordered.sort_by_key(|operation| operation.start_us);
     let mut writer = BufWriter::new(file);
     for operation in ordered {
-        let is_ok = operation.outcome == Outcome::Ok;
+        let is_ok = operation.has_entry();
         let has_blob = is_ok || (operation.is_append() && operation.outcome != Outcome::Dropped);
         let line = HistoryLine {
             op: operation.kind,

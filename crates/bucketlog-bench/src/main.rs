@@ -5,6 +5,7 @@ mod cluster;
 mod faults;
 mod history;
 mod load;
+mod migration;
 mod monitor;
 mod node;
 mod options;

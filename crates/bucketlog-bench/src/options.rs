@@ -119,6 +119,9 @@ pub struct RunOptions {
     /// Devices per bucket, each with its own client state
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
     pub devices: u32,
+    /// Number of migrations to random providers, evenly spaced over --duration
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(0..=i64::from(MAX_BUCKET_COUNT)))]
+    pub migrations: u32,
     /// CSV bucket,providers. Other buckets are placed at random
     #[arg(long, value_name = "FILE")]
     pub placement: Option<PathBuf>,
@@ -184,7 +187,7 @@ pub fn parse_bounded(text: &str, max: f64) -> Result<f64> {
     Some(text.parse()?).filter(|value| (0.0..=max).contains(value)).with_context(|| format!("expected 0 to {max}"))
 }
 
-fn parse_size_range(text: &str) -> Result<RangeInclusive<u32>> {
+pub fn parse_size_range(text: &str) -> Result<RangeInclusive<u32>> {
     let (min, max) = text.split_once("..").unwrap_or((text, text));
     let (min, max): (u32, u32) = (min.trim().parse()?, max.trim().parse()?);
     ensure!(min <= max && max as usize <= MAX_BLOB_BYTES, "expected MIN <= MAX <= {MAX_BLOB_BYTES}");

@@ -13,6 +13,7 @@ use crate::faults::random::generate_schedule;
 use crate::faults::schedule::{Fault, read_schedule, sort_schedule};
 use crate::load::trace::{Placement, read_placement, read_trace};
 use crate::load::workload::{Arrival, OperationMix, Workload};
+use crate::migration::MigrationPlan;
 use crate::options::{CommonOptions, MAX_BUCKET_COUNT, RunOptions};
 
 const DEFAULT_BUCKET_COUNT: u32 = 1000;
@@ -30,6 +31,7 @@ pub struct Plan {
     pub bucket_numbers: Vec<u64>,
     pub placement: Placement,
     pub workload: Workload,
+    pub migrations: MigrationPlan,
     /// In order of time.
     pub faults: Vec<Fault>,
     pub warm_up_us: u64,
@@ -56,9 +58,13 @@ impl Plan {
             .map(|path| read_placement(path, provider_limit))
             .transpose()?
             .unwrap_or_default();
-        let (bucket_numbers, workload) = build_workload(&options, &placement)?;
+        let (bucket_numbers, workload) = build_workload(&options, &placement, provider_limit)?;
         let warm_up_us = options.warm_up.as_micros() as u64;
         ensure!(warm_up_us <= workload.get_duration_us(), "--warm-up is longer than the trace");
+
+        let period_us = warm_up_us..workload.get_duration_us();
+        let migrations =
+            MigrationPlan::generate(options.migrations, bucket_numbers.len() as u32, period_us, options.common.seed);
 
         let nodes = list_node_names(provider_count, &options.common);
         let mut faults = match &options.faults {
@@ -75,6 +81,7 @@ impl Plan {
             bucket_numbers,
             placement,
             workload,
+            migrations,
             faults,
             warm_up_us,
             start_unix_ms,
@@ -83,13 +90,14 @@ impl Plan {
     }
 }
 
-fn build_workload(options: &RunOptions, placement: &Placement) -> Result<(Vec<u64>, Workload)> {
+fn build_workload(options: &RunOptions, placement: &Placement, provider_limit: usize) -> Result<(Vec<u64>, Workload)> {
     let first_bucket = u64::from(options.first_bucket.unwrap_or(0));
     let default_count = if options.trace.is_some() || !placement.is_empty() { 0 } else { DEFAULT_BUCKET_COUNT };
     let own_range = first_bucket..first_bucket + u64::from(options.buckets.unwrap_or(default_count));
     let is_own = |number: &u64| options.first_bucket.is_none() || own_range.contains(number);
     let duration_us = options.duration.map(|duration| (options.warm_up + duration).as_micros() as u64);
-    let mut rows = options.trace.as_deref().map(read_trace).transpose()?.unwrap_or_default();
+    let mut rows =
+        options.trace.as_deref().map(|path| read_trace(path, provider_limit)).transpose()?.unwrap_or_default();
     rows.retain(|(number, arrival)| is_own(number) && duration_us.is_none_or(|end_us| arrival.time_us < end_us));
 
     let named_numbers = rows.iter().map(|(number, _)| number).chain(placement.keys()).copied().filter(is_own);

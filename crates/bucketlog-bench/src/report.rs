@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::Operation;
+use crate::history::{Operation, OperationKind};
 use crate::resources::Sample;
 use crate::verification::CheckSummary;
 
@@ -12,7 +12,7 @@ use crate::verification::CheckSummary;
 pub struct Report {
     #[serde(flatten)]
     pub latencies: Latencies,
-    /// The operations on buckets of which a primary had been the target of a fault.
+    /// The operations on buckets of which a primary had been the target of a fault, or that had a migration.
     pub affected: Latencies,
     #[serde(flatten)]
     pub rates: Rates,
@@ -26,6 +26,8 @@ pub struct Report {
     pub details: RunDetails,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub handoff: Option<crate::scenario::HandoffReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub migration: Option<crate::migration::MigrationReport>,
     pub timeline: Vec<TimelineEntry>,
 }
 
@@ -98,7 +100,7 @@ impl Latencies {
     pub fn from_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
         let [mut saved, mut submits, mut receipts, mut reads] = [const { Vec::new() }; 4];
         let (mut unsaved_count, mut failed_read_count) = (0, 0);
-        for operation in operations {
+        for operation in operations.filter(|operation| operation.kind != OperationKind::Migrate) {
             submits.extend(operation.is_append().then_some(u64::from(operation.submit_latency_us)));
             receipts.extend(operation.receipt_latency_us.map(u64::from));
             match (operation.is_append(), operation.has_checkpoint()) {
@@ -127,7 +129,7 @@ impl Latencies {
 }
 
 /// Returns the nearest-rank percentile `per_mille` / 10.
-fn get_percentile_ms(latencies_us: &mut [u64], per_mille: usize) -> f64 {
+pub fn get_percentile_ms(latencies_us: &mut [u64], per_mille: usize) -> f64 {
     let index = (latencies_us.len() * per_mille).div_ceil(1000).checked_sub(1);
     index.map_or(0.0, |index| *latencies_us.select_nth_unstable(index).1 as f64 / 1e3)
 }
@@ -174,7 +176,7 @@ impl Rates {
 
 pub fn build_timeline(operations: &[Operation], samples: &[Sample]) -> Vec<TimelineEntry> {
     let mut groups = vec![Vec::new(); samples.len()];
-    for operation in operations {
+    for operation in operations.iter().filter(|operation| operation.end_us > 0) {
         let index = samples.partition_point(|sample| sample.time_us < operation.end_us);
         groups[index.max(1).min(samples.len() - 1)].push(operation);
     }
@@ -228,7 +230,7 @@ fn write_value(formatter: &mut fmt::Formatter<'_>, key: &str, value: &serde_json
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{OperationKind, Outcome};
+    use crate::history::Outcome;
 
     #[test]
     fn figures_count_only_saved_writes_in_the_interval() {

@@ -18,6 +18,7 @@ use crate::history::{Operation, write_history};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
 use crate::load::workload::Workload;
+use crate::migration::{MigrationReport, MigrationTimes};
 use crate::monitor::{Measurement, Monitor};
 use crate::node::tap::read_statements;
 use crate::options::{CommonOptions, MAX_IN_FLIGHT_COUNT};
@@ -83,12 +84,17 @@ async fn run_phases(
     let buckets =
         BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
     let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
+    let mut operations = match &plan.migrations.preload {
+        Some(preload) => preload.fill_bucket(&buckets).await?,
+        None => Vec::new(),
+    };
 
     let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
-    let generator = Generator::new(buckets.clone(), plan.workload.clone(), start);
+    let generator = Generator::new(buckets.clone(), plan.workload.clone(), plan.migrations.clone(), start);
     let (measurement, injection) = run_load(&plan, cluster, &client, &generator).await?;
     let statistics = client.get_statistics();
-    let operations = Arc::new(generator.recorder.take_operations());
+    generator.recorder.take_operations(&mut operations);
+    let operations = Arc::new(operations);
     if let Some(file) = history_file {
         write_history(file, &operations, &plan.bucket_numbers).context("cannot write the history")?;
     }
@@ -109,8 +115,10 @@ async fn run_phases(
     checks.violations.merge(injection.violations, "");
 
     let measured = || operations.iter().filter(|operation| operation.start_us >= plan.warm_up_us);
+    let migration_times = MigrationTimes::from_operations(&operations);
     let is_affected = |operation: &&Operation| {
-        injection.outages.is_affected(buckets.get_provider_indexes(operation.bucket_index), operation.end_us)
+        migration_times.is_affected(operation)
+            || injection.outages.is_affected(buckets.get_provider_indexes(operation.bucket_index), operation.end_us)
     };
     // A trace may end with a burst, so its rates include the completion of its last operations.
     let end_us = match plan.workload {
@@ -136,6 +144,7 @@ async fn run_phases(
             is_disk_limit_reached: measurement.is_disk_limit_reached,
         },
         handoff: None,
+        migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })
@@ -179,6 +188,7 @@ fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
     let config = ClientConfig {
         append_timeout: options.timeout,
         read_timeout: options.timeout,
+        migration_timeout: options.timeout,
         max_pending_appends: MAX_IN_FLIGHT_COUNT as usize,
         max_pending_bytes: MAX_IN_FLIGHT_BYTES,
         uncached_verification_fraction: options.uncached_fraction,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -13,6 +13,7 @@ use crate::faults::schedule::{Action, Fault, Isolation, NodeName, sort_schedule}
 use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
 use crate::load::workload::{Arrival, Workload, sample_blob_length};
+use crate::migration::{MigrationPlan, MigrationScenario};
 use crate::options::{CommonOptions, parse_bounded};
 use crate::plan::{Network, Plan, create_window};
 use crate::report::Latencies;
@@ -48,6 +49,8 @@ pub struct ScenarioOptions {
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..=60))]
     providers: u16,
     #[command(flatten)]
+    migration: MigrationScenario,
+    #[command(flatten)]
     common: CommonOptions,
 }
 
@@ -55,7 +58,7 @@ pub struct ScenarioOptions {
 enum ScenarioName {
     /// 5,000 writes in flight at each of 20 aligned window boundaries, under faults
     Handoff,
-    /// Not available in this version
+    /// A bucket of 5 million entries moves while it takes 200 writes/s
     Migration,
     /// One misbehaving primary across 50,000 buckets
     FaultyPrimary,
@@ -88,9 +91,7 @@ impl ScenarioOptions {
         let mut plan = match self.name {
             ScenarioName::Handoff => self.build_handoff_plan(),
             ScenarioName::FaultyPrimary => self.build_faulty_primary_plan(),
-            ScenarioName::Migration => {
-                bail!("scenario migration needs bucket migration, which this version does not have")
-            }
+            ScenarioName::Migration => self.migration.build_plan(self.scale, self.providers.into(), &self.common)?,
         };
         sort_schedule(&mut plan.faults)?;
         Ok(plan)
@@ -237,6 +238,7 @@ impl ScenarioOptions {
             bucket_numbers: (0..bucket_count).collect(),
             placement: Placement::new(),
             workload: Workload::Trace(arrivals.into()),
+            migrations: MigrationPlan::default(),
             faults,
             warm_up_us: 0,
             start_unix_ms: None,
@@ -247,5 +249,12 @@ impl ScenarioOptions {
 
 fn build_append(random: &mut SmallRng, time_us: u64, bucket_index: u64) -> Arrival {
     let (device, blob_length) = (random.random_range(0..2), sample_blob_length(random, &BLOB_SIZE));
-    Arrival { time_us, kind: OperationKind::Append, bucket_index: bucket_index as u32, device, blob_length }
+    Arrival {
+        time_us,
+        kind: OperationKind::Append,
+        bucket_index: bucket_index as u32,
+        device,
+        blob_length,
+        destination: None,
+    }
 }

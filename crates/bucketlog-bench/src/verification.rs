@@ -6,21 +6,23 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bucketlog_client::{Bucket, Error};
-use bucketlog_proof::ProviderId;
+use bucketlog_proof::{BucketRecord, ProviderId};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
     LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
 };
 use crate::faults::outages::Outages;
-use crate::history::{Operation, Outcome};
+use crate::history::{Operation, OperationKind, Outcome};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::describe_blob;
+use crate::migration::{fetch_epochs, wait_until_settled};
 use crate::node::tap::truncate_hash;
 use crate::progress::create_progress_bar;
 use crate::retry::retry_for;
@@ -103,7 +105,14 @@ impl Verification {
     async fn check_bucket(&self, operations: &[Operation], is_read_back: bool, progress: &Mutex<Progress>) {
         let bucket_index = operations[0].bucket_index;
         let bucket = self.buckets.attach_bucket(bucket_index, None);
-        let provider_indexes = self.buckets.get_provider_indexes(bucket_index);
+        let mut violations = Violations::default();
+        let epochs = self.list_epochs(&bucket, operations, is_read_back).await.unwrap_or_else(|error| {
+            violations.add(ViolationKind::BrokenMigration, format!("{error:#}"));
+            Vec::new()
+        });
+        let first_indexes = self.buckets.get_provider_indexes(bucket_index);
+        let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
+        let is_read_back = !epochs.is_empty() && (is_read_back || epochs.len() > 1);
         let key = truncate_hash(&bucket.id().0);
         let statements = &self.statements[self.statements.partition_point(|statement| statement.bucket < key)..];
         let (cheating, honest): (Vec<SignedStatement>, Vec<SignedStatement>) = statements
@@ -111,24 +120,31 @@ impl Verification {
             .take_while(|statement| statement.bucket == key)
             .partition(|statement| self.equivocators.contains(&statement.provider_index.into()));
 
-        let mut violations = Violations::default();
         check_operations(operations, &mut violations);
         check_statements(&honest, &mut violations);
-        let has_quorum = |start_us, end_us| self.outages.has_quorum(provider_indexes, start_us..end_us);
+        if !epochs.is_empty() {
+            check_epochs(&epochs, operations, &honest, &mut violations);
+        }
+        let has_quorum = |start_us, end_us| {
+            epochs.iter().all(|epoch| self.outages.has_quorum(epoch.provider_indexes, start_us..end_us))
+        };
         let lapsed_count = check_receipts(operations, has_quorum, &mut violations);
         let mut equivocations = Violations::default();
         check_statements(&cheating, &mut equivocations);
 
         if is_read_back {
             let size = operations.iter().map(|operation| operation.size).max().unwrap_or(0);
+            let record = bucket.record();
             let read_replica = |(provider, provider_index)| async move {
-                let entries = retry_for(self.catch_up_timeout, || self.read_log(bucket_index, provider, size)).await;
+                let entries =
+                    retry_for(self.catch_up_timeout, || self.read_log((bucket_index, record), provider, size)).await;
                 ReplicaLog { provider_index, entries: entries.map_err(|error| error.to_string()) }
             };
             let replicas =
                 join_all(bucket.record().primaries.0.into_iter().zip(provider_indexes).map(read_replica)).await;
-            check_replicas(&bucket.id().0, &replicas, operations, &honest, &mut violations);
-            let is_suspect = self.outages.is_affected(provider_indexes, u64::MAX)
+            check_replicas(&bucket.id().0, &replicas, operations, &honest, &epochs, &mut violations);
+            let is_suspect = epochs.len() > 1
+                || self.outages.is_affected(provider_indexes, u64::MAX)
                 || operations.iter().any(|operation| operation.outcome == Outcome::Unavailable);
             if is_suspect && let Err(error) = bucket.append(Bytes::from_static(b"probe")).await {
                 violations.add(ViolationKind::StalledBucket, format!("a write after all faults ended failed: {error}"));
@@ -146,9 +162,26 @@ impl Verification {
             .merge(violations, format_args!("bucket {number} ({:?}) on {provider_indexes:?}: ", bucket.id()));
     }
 
+    /// Asks the ledger unless nothing suggests a migration and the bucket is not read back.
+    async fn list_epochs(&self, bucket: &Bucket, operations: &[Operation], is_read_back: bool) -> Result<Vec<Epoch>> {
+        if !is_read_back
+            && operations.iter().all(|operation| operation.epoch == 0 && operation.kind != OperationKind::Migrate)
+        {
+            let provider_indexes = self.buckets.get_provider_indexes(operations[0].bucket_index);
+            return Ok(vec![Epoch { number: 0, provider_indexes, first: None, seal: None }]);
+        }
+        wait_until_settled(self.buckets.client(), bucket.id(), self.catch_up_timeout).await?;
+        retry_for(self.catch_up_timeout, || fetch_epochs(&self.buckets, bucket)).await
+    }
+
     /// Reads all that `provider` holds, which must be at least `min_size` entries, through a handle with no state.
-    async fn read_log(&self, bucket_index: u32, provider: ProviderId, min_size: u64) -> Result<Vec<LogEntry>, Error> {
-        let bucket: Bucket = self.buckets.attach_bucket(bucket_index, None).pin_provider(provider)?;
+    async fn read_log(
+        &self,
+        (bucket_index, record): (u32, BucketRecord),
+        provider: ProviderId,
+        min_size: u64,
+    ) -> Result<Vec<LogEntry>, Error> {
+        let bucket: Bucket = self.buckets.attach_record(bucket_index, record, None).pin_provider(provider)?;
         let mut log = Vec::new();
         let mut size = match min_size {
             0 => bucket.read_latest().await?.map_or(0, |entry| entry.checkpoint.size),

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use sha2::{Digest, Sha256};
 
 use super::deletions::check_deleted_entries;
+use super::epochs::{Epoch, check_seals};
 use super::operations::get_observed_size;
 use super::statements::{SignedStatement, StatementKind};
 use super::{ViolationKind, Violations};
@@ -35,6 +36,7 @@ pub fn check_replicas(
     replicas: &[ReplicaLog],
     operations: &[Operation],
     statements: &[SignedStatement],
+    epochs: &[Epoch],
     violations: &mut Violations,
 ) {
     let logs = replicas.iter().filter_map(|replica| replica.entries.as_deref().ok());
@@ -63,6 +65,7 @@ pub fn check_replicas(
     check_entries(log, operations, violations);
 
     let roots = list_prefix_roots(bucket, log);
+    check_seals(epochs, &roots, violations);
     let is_conflicting = |size: u64, root: &[u8]| roots.get(size as usize).is_some_and(|own| !own.starts_with(root));
     for Operation { size, root, .. } in operations.iter().filter(|operation| operation.has_checkpoint()) {
         if is_conflicting(*size, root) {
@@ -85,8 +88,8 @@ fn check_entries(log: &[LogEntry], operations: &[Operation], violations: &mut Vi
         if operation.is_append() && operation.outcome != Outcome::Dropped {
             *remaining_counts.entry(&operation.blob_hash).or_default() += 1;
         }
-        let Operation { kind, sequence, blob_hash, outcome, .. } = operation;
-        if *outcome == Outcome::Ok && log.get(*sequence as usize).is_some_and(|entry| entry.blob_hash != *blob_hash) {
+        let Operation { kind, sequence, blob_hash, .. } = operation;
+        if operation.has_entry() && log.get(*sequence as usize).is_some_and(|entry| entry.blob_hash != *blob_hash) {
             let violation = if operation.is_append() { ViolationKind::LostWrite } else { ViolationKind::WrongAnswer };
             violations.add(violation, format!("the blob of {kind:?} at sequence {sequence} is not in the final log"));
         }

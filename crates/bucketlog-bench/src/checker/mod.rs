@@ -3,6 +3,7 @@
 //! This module uses no other Bucketlog crate: it derives leaves and roots from the documented byte formats.
 
 mod deletions;
+pub mod epochs;
 mod log;
 mod operations;
 pub mod statements;
@@ -40,6 +41,8 @@ pub enum ViolationKind {
     LapsedReceipt,
     /// Two first votes in one round and incarnation, or two conflicting co-signatures, by honest providers.
     Equivocation,
+    /// Epochs that do not form one chain, anything signed or saved outside it, or a migration that never ends.
+    BrokenMigration,
     /// A node that exited without a fault that explains it.
     UnexpectedExit,
 }

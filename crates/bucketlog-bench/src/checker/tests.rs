@@ -86,7 +86,7 @@ fn list_violations(corrupt: impl FnOnce(&mut History)) -> Vec<ViolationKind> {
     check_receipts(&history.operations, |_, _| history.has_quorum, &mut violations);
     check_statements(&history.statements, &mut violations);
     if !history.replicas.is_empty() {
-        check_replicas(&BUCKET, &history.replicas, &history.operations, &history.statements, &mut violations);
+        check_replicas(&BUCKET, &history.replicas, &history.operations, &history.statements, &[], &mut violations);
     }
     violations.counts.into_keys().collect()
 }

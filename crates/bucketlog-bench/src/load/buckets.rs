@@ -18,6 +18,7 @@ use crate::retry::retry_for;
 
 const CREATION_BATCH_SIZE: usize = 2048;
 const MAX_CONCURRENT_BATCHES: usize = 32;
+const MAX_DESTINATION_ATTEMPTS: usize = 8;
 const FEED_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct BucketTable {
@@ -67,6 +68,49 @@ impl BucketTable {
         self.client.attach_bucket(record, key, known)
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Like [`Self::attach_bucket`], for a client that has learned the later `record`.
+    pub fn attach_record(&self, index: u32, record: BucketRecord, known: Option<Checkpoint>) -> Bucket {
+        self.client.attach_bucket(record, self.keys[index as usize].clone(), known)
+    }
+
+    /// Returns the providers of `indexes`, or else random ones that are not exactly `current`.
+    pub fn select_destination(
+        &self,
+        indexes: Option<[u16; 3]>,
+        current: &Primaries,
+        random: &mut SmallRng,
+    ) -> Result<Primaries> {
+        let mut choose_random =
+            || choose_primaries(&self.providers, random.random_range(0..self.providers.len()), random);
+        let candidates =
+            indexes.map_or_else(|| [(); MAX_DESTINATION_ATTEMPTS].map(|()| choose_random()), |indexes| [indexes; _]);
+        let to_primaries = |indexes: [u16; 3]| -> Result<_> {
+            let records = indexes.map(|index| self.providers.get(usize::from(index)));
+            let [Some(first), Some(second), Some(third)] = records else {
+                anyhow::bail!(
+                    "a migration names providers {indexes:?}, but the network has {} active ones",
+                    self.providers.len()
+                );
+            };
+            Ok(Primaries([first.provider, second.provider, third.provider]))
+        };
+        let is_different = |primaries: &Primaries| primaries.0.iter().any(|provider| !current.0.contains(provider));
+        candidates.into_iter().flat_map(to_primaries).find(is_different).map_or_else(|| to_primaries(candidates[0]), Ok)
+    }
+
+    pub fn find_provider_indexes(&self, primaries: &Primaries) -> Result<[usize; 3]> {
+        let indexes = primaries.0.map(|provider| self.providers.iter().position(|record| record.provider == provider));
+        let [Some(first), Some(second), Some(third)] = indexes else {
+            anyhow::bail!("{primaries:?} includes a provider that registered after the run started");
+        };
+        Ok([first, second, third])
+    }
+
+    /// Returns the primaries of the bucket's first epoch.
     pub fn get_provider_indexes(&self, index: u32) -> [usize; 3] {
         self.placements[index as usize].map(usize::from)
     }

@@ -17,6 +17,7 @@ use super::buckets::BucketTable;
 use super::recorder::{PendingOperation, Recorder};
 use super::workload::{Arrival, OperationMix, Workload};
 use crate::history::{Hash, Operation, OperationKind, Outcome};
+use crate::migration::{MigrationPlan, run_migration};
 use crate::options::MAX_IN_FLIGHT_COUNT;
 
 /// An open loop wakes at multiples of this interval, which bounds its wake-ups. The wait counts as latency.
@@ -28,15 +29,16 @@ pub struct Generator {
     pub recorder: Arc<Recorder>,
     buckets: Arc<BucketTable>,
     workload: Workload,
+    migrations: MigrationPlan,
     /// No operation starts after this time.
     end_us: AtomicU64,
 }
 
 impl Generator {
     /// `start` is time 0 of the workload, and may be in the future.
-    pub fn new(buckets: Arc<BucketTable>, workload: Workload, start: Instant) -> Arc<Self> {
+    pub fn new(buckets: Arc<BucketTable>, workload: Workload, migrations: MigrationPlan, start: Instant) -> Arc<Self> {
         let recorder = Arc::new(Recorder::new(start, &workload));
-        Arc::new(Self { recorder, buckets, end_us: AtomicU64::new(workload.get_duration_us()), workload })
+        Arc::new(Self { recorder, buckets, end_us: AtomicU64::new(workload.get_duration_us()), workload, migrations })
     }
 
     pub fn get_end_us(&self) -> u64 {
@@ -71,7 +73,7 @@ impl Generator {
                 (0..thread_count).map(spawn_stream).collect()
             }
         };
-        try_join_all(tasks).await?;
+        tokio::try_join!(try_join_all(tasks), tokio::spawn(self.clone().run_migrations()))?;
         while self.recorder.counters.in_flight_count.load(Ordering::Acquire) > 0 {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         }
@@ -90,6 +92,21 @@ impl Generator {
                 std::thread::sleep(remaining.min(MAX_SLEEP));
             }
             self.start_operation(arrival, &mut random, None);
+        }
+    }
+
+    async fn run_migrations(self: Arc<Self>) {
+        let mut random = SmallRng::from_rng(&mut rand::rng());
+        let mut completions = Vec::new();
+        for arrival in self.migrations.arrivals.iter().take_while(|arrival| arrival.time_us <= self.get_end_us()) {
+            tokio::time::sleep_until((self.recorder.start + Duration::from_micros(arrival.time_us)).into()).await;
+            let (completion, completed) = oneshot::channel();
+            self.start_operation(*arrival, &mut random, Some(completion));
+            completions.extend(self.migrations.tail_us.map(|_| completed));
+        }
+        if let Some(tail_us) = self.migrations.tail_us {
+            futures::future::join_all(completions).await;
+            self.stop_arrivals(self.recorder.get_elapsed_us() + tail_us);
         }
     }
 
@@ -113,13 +130,27 @@ impl Generator {
         random: &mut SmallRng,
         completion: Option<oneshot::Sender<()>>,
     ) -> bool {
-        let Arrival { time_us, kind, bucket_index, device, blob_length } = arrival;
+        let Arrival { time_us, kind, bucket_index, device, blob_length, destination } = arrival;
         let mut pending =
             self.recorder.begin_operation(Operation::new(kind, bucket_index, device, time_us), completion);
         if self.recorder.counters.in_flight_count.load(Ordering::Relaxed) > MAX_IN_FLIGHT_COUNT.into() {
             return false;
         }
-        let bucket = self.buckets.attach_bucket(bucket_index, self.recorder.get_known_checkpoint(bucket_index, device));
+        if kind == OperationKind::Migrate {
+            self.recorder.moved_buckets.insert_bucket(bucket_index);
+        }
+        let known = self.recorder.get_known_checkpoint(bucket_index, device);
+        let bucket = self.recorder.moved_buckets.get_handle((bucket_index, device), known, |record| match record {
+            Some(record) => self.buckets.attach_record(bucket_index, record, known),
+            None => self.buckets.attach_bucket(bucket_index, known),
+        });
+        if kind == OperationKind::Migrate {
+            match self.buckets.select_destination(destination, &bucket.record().primaries, random) {
+                Ok(primaries) => drop(tokio::spawn(run_migration(bucket, primaries, pending))),
+                Err(error) => pending.set_error(&Error::InvalidInput(error.to_string())),
+            }
+            return true;
+        }
         if kind != OperationKind::Append {
             tokio::spawn(run_read(bucket, pending, random.random()));
             return true;

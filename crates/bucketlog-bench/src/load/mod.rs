@@ -2,6 +2,6 @@
 
 pub mod buckets;
 pub mod generator;
-mod recorder;
+pub mod recorder;
 pub mod trace;
 pub mod workload;

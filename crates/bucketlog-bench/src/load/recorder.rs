@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::workload::Workload;
 use crate::history::{Operation, Outcome};
+use crate::migration::MovedBuckets;
 use crate::progress::report_progress;
 
 const SHARD_COUNT: usize = 256;
@@ -23,6 +24,7 @@ const MAX_REPORTED_ERRORS: u64 = 10;
 pub struct Recorder {
     pub start: Instant,
     pub counters: Counters,
+    pub moved_buckets: MovedBuckets,
     /// Only reads depend on what a device has seen, so a load without them keeps no device state.
     has_reads: bool,
     max_live_blob_count: Option<u32>,
@@ -60,7 +62,14 @@ impl Recorder {
     pub fn new(start: Instant, workload: &Workload) -> Self {
         let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
         let (has_reads, max_live_blob_count) = (workload.has_reads(), workload.get_max_live_blob_count());
-        Self { start, counters: Counters::default(), has_reads, max_live_blob_count, shards }
+        Self {
+            start,
+            counters: Counters::default(),
+            moved_buckets: MovedBuckets::default(),
+            has_reads,
+            max_live_blob_count,
+            shards,
+        }
     }
 
     pub fn get_elapsed_us(&self) -> u64 {
@@ -89,16 +98,15 @@ impl Recorder {
         PendingOperation { operation, checkpoint: None, recorder: self.clone(), _completion: completion }
     }
 
-    /// Removes and returns the recorded operations. Those of one bucket are adjacent.
-    pub fn take_operations(&self) -> Vec<Operation> {
+    /// Moves the recorded operations to `operations`. Those of one bucket are adjacent, and bucket 0 comes first.
+    pub fn take_operations(&self, operations: &mut Vec<Operation>) {
         let count_operations = |shard: &Mutex<Shard>| shard.lock().chunks.iter().map(Vec::len).sum::<usize>();
-        let mut operations = Vec::with_capacity(self.shards.iter().map(count_operations).sum());
+        operations.reserve_exact(self.shards.iter().map(count_operations).sum());
         for shard in &self.shards {
             let start = operations.len();
             operations.extend(std::mem::take(&mut *shard.lock()).chunks.into_iter().flatten());
             operations[start..].sort_unstable_by_key(|operation| (operation.bucket_index, operation.start_us));
         }
-        operations
     }
 }
 
@@ -112,6 +120,9 @@ impl PendingOperation {
         let operation = &mut self.operation;
         (operation.outcome, operation.epoch) = (outcome, checkpoint.epoch);
         (operation.size, operation.root) = (checkpoint.size, checkpoint.root.0);
+        if checkpoint.epoch > 0 {
+            self.recorder.moved_buckets.insert_bucket(operation.bucket_index);
+        }
         self.checkpoint = Some(checkpoint);
     }
 

@@ -19,13 +19,13 @@ const PLACEMENT_COLUMNS: Columns = Columns { required: &["bucket", "providers"],
 pub type Placement = BTreeMap<u64, [u16; 3]>;
 
 /// Returns each row's bucket number and arrival, in order of time. The caller assigns `bucket_index`.
-pub fn read_trace(path: &Path) -> Result<Vec<(u64, Arrival)>> {
-    let mut rows = read_table(path, &TRACE_COLUMNS, parse_arrival)?;
+pub fn read_trace(path: &Path, provider_count: usize) -> Result<Vec<(u64, Arrival)>> {
+    let mut rows = read_table(path, &TRACE_COLUMNS, |row| parse_arrival(row, provider_count))?;
     rows.sort_by_key(|(_, arrival)| arrival.time_us);
     Ok(rows)
 }
 
-fn parse_arrival(row: &Row) -> Result<(u64, Arrival)> {
+fn parse_arrival(row: &Row, provider_count: usize) -> Result<(u64, Arrival)> {
     let time_us = row.parse_field("time_us")?;
     let max_time_us = MAX_DURATION.as_micros() as u64;
     ensure!(time_us <= max_time_us, "time_us {time_us} exceeds the limit of {max_time_us}; times count from the start");
@@ -34,13 +34,16 @@ fn parse_arrival(row: &Row) -> Result<(u64, Arrival)> {
         "read_latest" => OperationKind::ReadLatest,
         "read_random" => OperationKind::ReadRandom,
         "read_fresh" => OperationKind::ReadFresh,
-        name @ ("migrate" | "audit") => bail!("op {name} is not available in this version"),
-        name => bail!("unknown op {name:?}: expected append, read_latest, read_random or read_fresh"),
+        "migrate" => OperationKind::Migrate,
+        "audit" => bail!("op audit is not available in this version"),
+        name => bail!("unknown op {name:?}: expected append, read_latest, read_random, read_fresh or migrate"),
     };
     let blob_length: u32 = if kind == OperationKind::Append { row.parse_field("size")? } else { 0 };
     ensure!(blob_length as usize <= MAX_BLOB_BYTES, "size {blob_length} exceeds the limit of {MAX_BLOB_BYTES}");
     let device = row.parse_optional_field("device")?.unwrap_or(0);
-    Ok((row.parse_field("bucket")?, Arrival { time_us, kind, bucket_index: 0, device, blob_length }))
+    let providers = Some(row.get_text("providers")).filter(|text| kind == OperationKind::Migrate && !text.is_empty());
+    let destination = providers.map(|text| parse_providers(text, provider_count)).transpose()?;
+    Ok((row.parse_field("bucket")?, Arrival { time_us, kind, bucket_index: 0, device, blob_length, destination }))
 }
 
 /// Reads a placement whose provider indexes are below `provider_count`.
@@ -75,14 +78,24 @@ mod tests {
 
     #[test]
     fn trace_rows_are_validated() {
-        let parse = |row: &str| parse_table(row, &TRACE_COLUMNS, parse_arrival).map_err(|error| format!("{error:#}"));
-        let read = Arrival { time_us: 5, kind: OperationKind::ReadLatest, bucket_index: 0, device: 2, blob_length: 0 };
+        let parse = |row: &str| {
+            parse_table(row, &TRACE_COLUMNS, |row| parse_arrival(row, 6)).map_err(|error| format!("{error:#}"))
+        };
+        let read = Arrival {
+            time_us: 5,
+            kind: OperationKind::ReadLatest,
+            bucket_index: 0,
+            device: 2,
+            blob_length: 0,
+            destination: None,
+        };
         assert_eq!(parse("5,READ_LATEST,900,2,"), Ok(vec![(900, read)]));
+        assert_eq!(parse("5,migrate,1,0,0,1;2;3").unwrap()[0].1.destination, Some([1, 2, 3]));
         for (row, expected) in [
             ("5,append,1,0,", "line 1: size is empty"),
             ("5,append,1,0,9999999", "line 1: size 9999999 exceeds"),
             ("5,append,-1,0,9", "line 1: invalid bucket"),
-            ("5,migrate,1,0,0,1;2;3", "line 1: op migrate is not available"),
+            ("5,migrate,1,0,0,1;2;6", "line 1: provider 6 does not exist"),
             ("1700000000000000,append,1,0,9", "line 1: time_us 1700000000000000 exceeds"),
         ] {
             assert!(parse(row).unwrap_err().starts_with(expected), "{row}");

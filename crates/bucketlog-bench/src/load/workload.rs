@@ -16,6 +16,8 @@ pub struct Arrival {
     pub bucket_index: u32,
     pub device: u32,
     pub blob_length: u32,
+    /// A migration's provider indexes. Without them, it moves to random providers.
+    pub destination: Option<[u16; 3]>,
 }
 
 #[derive(Clone)]
@@ -67,7 +69,14 @@ impl OperationMix {
             Some(_) => OperationKind::ReadRandom,
         };
         let blob_length = sample_blob_length(random, &self.blob_size);
-        Arrival { time_us, kind, bucket_index, device: random.random_range(0..self.device_count), blob_length }
+        Arrival {
+            time_us,
+            kind,
+            bucket_index,
+            device: random.random_range(0..self.device_count),
+            blob_length,
+            destination: None,
+        }
     }
 
     /// Returns one of `stream_count` Poisson streams whose rates sum to `rate`.

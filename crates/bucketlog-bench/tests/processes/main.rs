@@ -3,4 +3,5 @@
 mod faults;
 mod incidents;
 mod interface;
+mod migration;
 mod support;

@@ -1,0 +1,93 @@
+//! Migrations under load and faults. They overlap in time, so that each fault finds one at every step.
+
+use serde_json::Value;
+
+use crate::support::{Fixture, get_count};
+
+const BUCKET_COUNT: u64 = 150;
+
+/// Moves each bucket from providers 0, 1 and 2 to `destination`, one every 20 ms from 500 ms on, under `schedule`.
+fn run_migrations(destination: &str, schedule: &str) -> Value {
+    let fixture = Fixture::new();
+    let mut trace = String::new();
+    for bucket in 0..BUCKET_COUNT {
+        let request_us = 500_000 + 20_000 * bucket;
+        trace += &format!("{request_us},migrate,{bucket},9,0,{destination}\n");
+        for (index, offset_ms) in [-400, 5, 15, 30, 60, 120, 1_000].into_iter().enumerate() {
+            let (time_us, device) = (request_us.saturating_add_signed(1000 * offset_ms), index % 3);
+            trace += &format!("{time_us},append,{bucket},{device},500,\n");
+            trace += &format!("{},{},{bucket},3,,\n", time_us + 4_000, ["read_fresh", "read_latest"][index % 2]);
+        }
+    }
+    fixture.write_file("trace.csv", &trace);
+    fixture
+        .write_file("placement.csv", &(0..BUCKET_COUNT).map(|bucket| format!("{bucket},0;1;2\n")).collect::<String>());
+    fixture.write_file("faults.csv", &schedule.split_whitespace().collect::<Vec<_>>().join("\n"));
+    let report =
+        fixture.run_bench("run --ledger-nodes 3 --trace trace.csv --placement placement.csv --faults faults.csv");
+    assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
+    assert_eq!(report["read_back_bucket_count"], BUCKET_COUNT);
+    report["migration"].clone()
+}
+
+#[track_caller]
+fn assert_all_complete(destination: &str, schedule: &str) {
+    let report = run_migrations(destination, schedule);
+    assert_eq!(report["completed_count"], BUCKET_COUNT, "{report}");
+}
+
+#[test]
+fn scenario_migration_passes() {
+    let report = Fixture::new().run_bench("scenario migration --scale 0.004");
+    assert_eq!([&report["migration"]["completed_count"], &report["unsaved_count"]], [1, 0]);
+    assert!(get_count(&report["migration"], "moved_entry_count") > 20_000, "{report}");
+}
+
+#[test]
+fn migrations_complete_when_a_source_a_destination_and_the_ledger_leader_are_killed() {
+    assert_all_complete(
+        "3;4;5",
+        "1000,kill,provider-0 1800,start,provider-0 1500,kill,provider-3 2500,start,provider-3 3000,kill,ledger-leader",
+    );
+}
+
+#[test]
+fn migrations_complete_when_each_party_is_paused() {
+    assert_all_complete(
+        "2;3;4",
+        "800,pause,provider-2 1500,resume,provider-2 1800,pause,provider-0 1800,pause,provider-3
+         2600,resume,provider-0 2600,resume,provider-3 3000,pause,ledger-leader 4000,resume,ledger-leader",
+    );
+}
+
+#[test]
+fn migrations_complete_when_each_party_is_partitioned() {
+    assert_all_complete(
+        "3;4;5",
+        "800,isolate,provider-1,outbound 1800,heal,provider-1 1400,isolate,provider-4,inbound 2400,heal,provider-4
+         2800,isolate,ledger-leader 3800,heal,ledger-leader",
+    );
+}
+
+#[test]
+fn old_primary_that_withholds_its_votes_cannot_hold_a_bucket() {
+    assert_all_complete("3;4;5", "0,withhold,provider-0");
+}
+
+#[test]
+fn destinations_that_vanish_at_the_cutover_leave_one_active_set() {
+    let report = run_migrations(
+        "3;4;5",
+        "1500,pause,provider-3 1500,pause,provider-4 7000,resume,provider-3 7000,resume,provider-4",
+    );
+    assert_eq!(report["unfinished_count"], 0, "{report}");
+}
+
+#[test]
+fn migrations_under_random_faults_cause_no_violation() {
+    let load = "--rate 200 --read-fraction 0.2 --buckets 50 --window 2s --duration 15s --migrations 150";
+    let report =
+        Fixture::new().run_bench(&format!("run --providers 5 --ledger-nodes 3 {load} --random-faults --seed 2"));
+    assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
+    assert!(get_count(&report["migration"], "completed_count") > 0, "{report}");
+}
