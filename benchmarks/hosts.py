@@ -35,7 +35,7 @@ class Node:
     port: int
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("action", choices=["start", "wait", "metrics", *SIGNALS], help="applies to this host's nodes")
     parser.add_argument("--host", required=True, help="this host, as the lists name it")
@@ -55,8 +55,8 @@ def parse_arguments():
     return arguments
 
 
-def list_nodes(arguments):
-    nodes = []
+def list_nodes(arguments: argparse.Namespace) -> list[Node]:
+    nodes: list[Node] = []
     for role, hosts in [("ledger", arguments.ledgers), ("provider", arguments.providers)]:
         for index, host in enumerate(host.strip() for host in hosts.split(",")):
             port = arguments.first_port + 2 * sum(node.host == host for node in nodes)
@@ -64,11 +64,11 @@ def list_nodes(arguments):
     return nodes
 
 
-def run_command(arguments, *words):
+def run_command(arguments: argparse.Namespace, *words: object) -> bytes:
     return subprocess.run([arguments.executable, *map(str, words)], check=True, stdout=subprocess.PIPE).stdout
 
 
-def write_file(path, contents):
+def write_file(path: Path, contents: bytes) -> None:
     """Writes durably, because tests cut the hosts' power."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(contents)
@@ -76,7 +76,7 @@ def write_file(path, contents):
         os.fsync(file.fileno())
 
 
-def init_node(arguments, node, directory):
+def init_node(arguments: argparse.Namespace, node: Node, directory: Path) -> dict[str, str]:
     """Creates the node's keys and configuration file, and returns the output of `init`."""
     directory.mkdir(parents=True, exist_ok=True)
     for name in ["node.key", "operator.key"]:
@@ -84,10 +84,11 @@ def init_node(arguments, node, directory):
         write_file(directory / name, seed.hexdigest().encode())
     network = ["--network", arguments.dir / "network.json"] if node.role == "provider" else []
     options = ["--json", "--dir", directory, "--advertise", f"{node.host}:{node.port}", *network]
-    return json.loads(run_command(arguments, node.role, "init", *options))
+    output: dict[str, str] = json.loads(run_command(arguments, node.role, "init", *options))
+    return output
 
 
-def create_genesis(arguments, nodes):
+def create_genesis(arguments: argparse.Namespace, nodes: list[Node]) -> None:
     with tempfile.TemporaryDirectory() as directory:
         ledger_nodes = [node for node in nodes if node.role == "ledger"]
         identities = [init_node(arguments, node, Path(directory, node.name))["identity"] for node in ledger_nodes]
@@ -95,7 +96,7 @@ def create_genesis(arguments, nodes):
     write_file(arguments.dir / "network.json", genesis)
 
 
-def find_process(arguments, node):
+def find_process(arguments: argparse.Namespace, node: Node) -> int | None:
     """Returns the ID of the node's process, or None. A process that has reused the ID has another command line."""
     try:
         process_id = int((arguments.log_dir / f"{node.name}.pid").read_text())
@@ -105,7 +106,7 @@ def find_process(arguments, node):
     return process_id if f"/{node.name}/{node.role}.toml" in command_line else None
 
 
-def start_node(arguments, node):
+def start_node(arguments: argparse.Namespace, node: Node) -> None:
     directory = arguments.dir.resolve() / node.name
     config_file = directory / f"{node.role}.toml"
     if not config_file.exists():
@@ -120,30 +121,31 @@ def start_node(arguments, node):
         (arguments.log_dir / f"{node.name}.pid").write_text(str(process.pid))
 
 
-def fetch_page(node, path):
+def fetch_page(node: Node, path: str) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://127.0.0.1:{node.port + 1}{path}", timeout=5) as response:
-        return response.read().decode()
+        return str(response.read(), "utf-8")
 
 
-def wait_for_node(node):
+def wait_for_node(node: Node) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while True:
         try:
-            return fetch_page(node, "/health")
+            fetch_page(node, "/health")
+            return
         except OSError as error:
             if time.monotonic() > deadline:
                 sys.exit(f"{node.name} is not ready after {START_TIMEOUT_SECONDS} s: {error}")
             time.sleep(0.1)
 
 
-def print_metrics(arguments, node):
+def print_metrics(arguments: argparse.Namespace, node: Node) -> None:
     """Prints one JSON line with the node's metrics, peak memory and CPU time."""
     process_id = find_process(arguments, node)
     if process_id is None:
         return
     samples = (line.split() for line in fetch_page(node, "/metrics").splitlines() if not line.startswith("#"))
-    values = {name.removeprefix("bucketlog_"): int(value) for name, value in samples}
+    values: dict[str, float] = {name.removeprefix("bucketlog_"): int(value) for name, value in samples}
     status = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
     ticks = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
     values["peak_rss_bytes"] = 1024 * int(status["VmHWM"].split()[0])
@@ -151,7 +153,7 @@ def print_metrics(arguments, node):
     print(json.dumps({"node": node.name, **values}))
 
 
-def main():
+def main() -> None:
     arguments = parse_arguments()
     nodes = list_nodes(arguments)
     if arguments.action == "start":
