@@ -23,6 +23,10 @@ The first guess was the window boundary. A 700 ms clock offset without a pause l
 A primary counts the ledger as silent after 450 ms without a feed message, and checks this at every step, so one that
 resumes from a pause knows at once. The link's own timeout of 3 s was too late for the schedule above.
 
+A review by a second model found no effect on safety, since a reservation only delays a proposal. It found one on latency: with
+one primary down, no reservation could succeed, so a feed that was silent for 1.5 s while it left a paused ledger node stopped
+those buckets although the ledger worked. A disconnected peer's grant is no longer required. A *paused* peer's still is.
+
 ## What remains
 
 A round that gets two proposals before either proposer has noticed the outage waits for the ledger. Nothing is lost, and

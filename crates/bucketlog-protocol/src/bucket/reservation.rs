@@ -22,11 +22,13 @@ pub(super) struct Reservation {
 
 impl Bucket {
     /// Returns true if this primary may propose in the next round without the risk of an undecidable contest.
+    ///
+    /// A disconnected peer cannot grant, and without it the round waits for the ledger in any case.
     pub(super) fn is_round_reserved(&self, context: &Context<impl Storage>) -> bool {
         context.is_ledger_live()
             || self.reservation.as_ref().is_some_and(|reservation| {
-                reservation.round == self.get_next_round()
-                    && self.list_peer_indexes().iter().all(|index| reservation.is_granted[*index])
+                let is_settled = |index: usize| reservation.is_granted[index] || !self.get_peer(context, index).is_connected;
+                reservation.round == self.get_next_round() && self.list_peer_indexes().into_iter().all(is_settled)
             })
     }
 

@@ -39,3 +39,15 @@ fn paused_primary_and_its_successor_both_save_their_writes() {
         assert_saved(&mut script, request_indexes);
     }
 }
+
+#[test]
+fn late_feed_does_not_stop_two_primaries_while_the_ledger_decides() {
+    let mut script = Script::start_honest();
+    script.cut_power(X);
+    script.run_for(SECOND_US);
+    for index in [A, B] {
+        script.providers[index].process.as_mut().unwrap().shard.set_ledger_late(true);
+    }
+    script.save_entry_at(A);
+    assert!(script.get_decision().is_some());
+}
