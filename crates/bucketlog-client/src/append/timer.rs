@@ -17,6 +17,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(15);
 const IDLE_RATIO: u32 = 10;
 /// Caps that pause, because no retry, failover or deadline fires during it.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A retry after a failure waits while its provider has this many unanswered appends. An overloaded provider then
+/// spends its time on writes and not on refusals, however many appends are pending here.
+const MAX_RETRY_WINDOW: usize = 1024;
 /// The upload rate that is assumed while nothing is known about the other primaries.
 const ASSUMED_UPLOAD_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -70,9 +73,11 @@ impl Snapshot {
 fn handle_tick(shared: &Arc<Shared>, now: Instant) {
     let table = &shared.appender.table;
     let mut oldest_sent_at = HashMap::<usize, Instant>::default();
+    let mut attempt_counts = HashMap::<usize, usize>::default();
     let due_ids = table.filter_appends(|pending| {
         for (provider, attempt) in pending.providers.iter().zip(&pending.attempts) {
             let Some(attempt) = attempt else { continue };
+            *attempt_counts.entry(provider.index).or_default() += 1;
             let oldest = oldest_sent_at.entry(provider.index).or_insert(attempt.sent_at);
             *oldest = attempt.sent_at.min(*oldest);
         }
@@ -88,7 +93,7 @@ fn handle_tick(shared: &Arc<Shared>, now: Instant) {
         let mut shard = table.lock_shard(append_id);
         let Some(pending) = shard.get_mut(&append_id) else { continue };
         if now < pending.deadline {
-            retry_append(shared, append_id, pending, &snapshot);
+            retry_append(shared, append_id, pending, &snapshot, &mut attempt_counts);
             continue;
         }
         drop(shard);
@@ -99,11 +104,23 @@ fn handle_tick(shared: &Arc<Shared>, now: Instant) {
     }
 }
 
-fn retry_append(shared: &Arc<Shared>, append_id: u64, pending: &mut PendingEntry, snapshot: &Snapshot) {
+fn retry_append(
+    shared: &Arc<Shared>,
+    append_id: u64,
+    pending: &mut PendingEntry,
+    snapshot: &Snapshot,
+    attempt_counts: &mut HashMap<usize, usize>,
+) {
     let Snapshot { now, timeouts, .. } = *snapshot;
     let Some(attempt) = pending.attempts[pending.current_rank] else {
-        if pending.retry_at.is_some_and(|retry_at| now >= retry_at) {
-            pending.send_attempt(shared, append_id, pending.select_retry_rank(), now);
+        let is_full = |rank: usize| attempt_counts.get(&pending.providers[rank].index) >= Some(&MAX_RETRY_WINDOW);
+        if pending.retry_at.is_none_or(|retry_at| now < retry_at) || (0..3).all(is_full) {
+            return;
+        }
+        let rank = pending.select_retry_rank();
+        if !is_full(rank) {
+            *attempt_counts.entry(pending.providers[rank].index).or_default() += 1;
+            pending.send_attempt(shared, append_id, rank, now);
         }
         return;
     };

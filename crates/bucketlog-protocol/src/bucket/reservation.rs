@@ -27,7 +27,8 @@ impl Bucket {
     pub(super) fn is_round_reserved(&self, context: &Context<impl Storage>) -> bool {
         context.is_ledger_live()
             || self.reservation.as_ref().is_some_and(|reservation| {
-                let is_settled = |index: usize| reservation.is_granted[index] || !self.get_peer(context, index).is_connected;
+                let is_settled =
+                    |index: usize| reservation.is_granted[index] || !self.get_peer(context, index).is_connected;
                 reservation.round == self.get_next_round() && self.list_peer_indexes().into_iter().all(is_settled)
             })
     }

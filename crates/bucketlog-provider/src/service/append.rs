@@ -14,9 +14,11 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tonic::{Status, Streaming};
 
 use super::clients::Registration;
+use super::overload::AppendSlot;
 use super::wait_for_bucket;
 use crate::session::Session;
 
@@ -29,6 +31,7 @@ struct PendingAppend {
     entry: SignedEntry,
     is_takeover: bool,
     is_waiting_for_bucket: bool,
+    slot: AppendSlot,
     _permit: Permit,
 }
 
@@ -93,7 +96,7 @@ impl AppendStream {
 
     async fn handle_batch(&mut self, batch: proto::AppendBatch) -> Result<(), Status> {
         let mut inputs = Vec::new();
-        let mut byte_count = 0;
+        let (mut byte_count, now) = (0, Instant::now());
         for message in batch.requests {
             let (request_id, blob_length) = (message.request_id, message.blob.len());
             let AppendRequest { entry, is_takeover, .. } = match decode_request(message) {
@@ -103,6 +106,7 @@ impl AppendStream {
                     continue;
                 }
             };
+            let pending_count = self.pending.len();
             match self.pending.entry(request_id) {
                 // A repeated request shares the replies of the first.
                 Entry::Occupied(pending) if pending.get().entry.entry.header == entry.entry.header => {}
@@ -110,15 +114,19 @@ impl AppendStream {
                     let reason = format!("request_id {request_id} is in use for another entry");
                     return Err(encode_refusal(Refusal::Invalid(reason)));
                 }
-                Entry::Vacant(slot) => {
-                    let Some(_permit) = self.budget.reserve_request(blob_length) else {
+                Entry::Vacant(vacant) => {
+                    let slot = self.session.clients.append_limiter.admit_append(pending_count, now);
+                    let Some((slot, _permit)) =
+                        slot.and_then(|slot| Some((slot, self.budget.reserve_request(blob_length)?)))
+                    else {
                         self.send_refusal(request_id, Refusal::Overloaded);
                         continue;
                     };
-                    slot.insert(PendingAppend {
+                    vacant.insert(PendingAppend {
                         entry: entry.clone(),
                         is_takeover,
                         is_waiting_for_bucket: false,
+                        slot,
                         _permit,
                     });
                 }
@@ -131,6 +139,7 @@ impl AppendStream {
     }
 
     fn handle_responses(&mut self, responses: Vec<AppendResponse>) {
+        let now = Instant::now();
         for response in responses {
             let request_id = response.request_id;
             let Entry::Occupied(mut pending) = self.pending.entry(request_id) else { continue };
@@ -144,7 +153,8 @@ impl AppendStream {
                     }
                     continue;
                 }
-                AppendReply::Saved { .. } | AppendReply::Refused(_) => drop(pending.remove()),
+                AppendReply::Saved { .. } => pending.remove().slot.record_saved(now),
+                AppendReply::Refused(_) => drop(pending.remove()),
             }
             self.outgoing.push(response.into_proto());
         }

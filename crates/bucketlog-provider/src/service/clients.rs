@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::overload::AppendLimiter;
 use super::subscribe::Subscriptions;
 use crate::session::Session;
 
@@ -24,6 +25,7 @@ type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
 pub(crate) struct Clients {
     pub subscriptions: Subscriptions,
     pub(super) grant_verifier: CachingVerifier,
+    pub(super) append_limiter: AppendLimiter,
     pub(super) bucket_lookups: Semaphore,
     pub(super) append_streams: Arc<Registry<ResponseSender>>,
     settles: Arc<Registry<oneshot::Sender<Result<(), Refusal>>>>,
@@ -34,6 +36,7 @@ impl Default for Clients {
         Self {
             subscriptions: Subscriptions::default(),
             grant_verifier: CachingVerifier::new(CACHED_GRANT_COUNT),
+            append_limiter: AppendLimiter::default(),
             bucket_lookups: Semaphore::new(MAX_BUCKET_LOOKUPS),
             append_streams: Registry::new(),
             settles: Registry::new(),

@@ -2,6 +2,7 @@
 
 mod append;
 mod clients;
+mod overload;
 mod read;
 mod subscribe;
 
