@@ -122,7 +122,7 @@ fn sign_message(message: &mut Message) {
                 build_entry_tree(offer.entries.iter().map(|signed| signed.entry.header.id())).root();
             sign(&mut offer.support.signature, offer.support.kind.to_statement(offer.proposal.to_value()));
         }
-        Message::Support { value, support } => sign(&mut support.signature, support.kind.to_statement(*value)),
+        Message::Support { value, support, .. } => sign(&mut support.signature, support.kind.to_statement(*value)),
         Message::Commit(commit) => sign(&mut commit.cosignature, Statement::Checkpoint(commit.checkpoint)),
         Message::Cosign { checkpoint, cosignature, .. } => sign(cosignature, Statement::Checkpoint(*checkpoint)),
         Message::Checkpoint(signed) => sign(&mut signed.signatures[0], Statement::Checkpoint(signed.checkpoint)),

@@ -40,6 +40,8 @@ pub enum Input {
     Fetched { peer: ProviderId, bucket: BucketId, response: Option<Box<FetchResponse>> },
     /// Whether the link to `peer` is up. Links are initially down.
     PeerLink { peer: ProviderId, is_connected: bool },
+    /// A secret that only this provider and `peer` know. It replaces the previous one.
+    LinkSecret { peer: ProviderId, secret: crate::LinkSecret },
     /// Whether the ledger has a leader that this provider can reach. It is initially unreachable.
     LedgerLink { is_connected: bool },
     /// A recent reading of the ledger's clock, by which proposals are dated. One in 10 s is enough.

@@ -20,6 +20,7 @@ mod round;
 mod shard;
 pub mod storage;
 mod table;
+mod vote_tag;
 
 pub use config::{Identity, ShardConfig};
 pub use io::{Input, Now, Output, RequestToken};
@@ -27,3 +28,4 @@ pub use message::Message;
 pub use pending::Pending;
 pub use shard::{Shard, ShardStatistics};
 pub use storage::{LogReader, Storage, StorageError};
+pub use vote_tag::{LinkSecret, VoteTag};

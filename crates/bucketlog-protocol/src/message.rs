@@ -8,12 +8,14 @@ use bucketlog_proof::{
     BucketId, Checkpoint, Proposal, RoundValue, SignedCheckpoint, SignedEntry, StatementSignature, Support,
 };
 
+use crate::VoteTag;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// A candidate, from its proposer or from a primary that completes the round.
     Propose(Offer),
-    /// The sender's vote or yield.
-    Support { value: RoundValue, support: Support },
+    /// The sender's vote or yield. A vote sent to the proposer has a `tag` for the other follower.
+    Support { value: RoundValue, support: Support, tag: Option<VoteTag> },
     /// The proposer's decision.
     Commit(Commit),
     /// The sender's co-signature of a decided round. `is_retry` asks for the checkpoint if the recipient has it.
@@ -44,9 +46,16 @@ pub struct Commit {
     /// The proposer's co-signature of `checkpoint`.
     pub cosignature: StatementSignature,
     /// The vote of the follower that is not the recipient.
-    pub vote: StatementSignature,
+    pub vote: RelayedVote,
     /// True for the one follower whose co-signature the proposer is waiting for.
     pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum RelayedVote {
+    Tagged(VoteTag),
+    /// Used if the voter sent no tag, and in retries, because a tag is void once its link has been replaced.
+    Signed(StatementSignature),
 }
 
 /// What a primary knows about a bucket, for a peer that lost disk state.

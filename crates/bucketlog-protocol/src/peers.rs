@@ -23,6 +23,7 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct PeerTable {
     peers: HashMap<ProviderId, Peer>,
+    pub link_secrets: HashMap<ProviderId, crate::LinkSecret>,
 }
 
 impl PeerTable {

@@ -3,6 +3,7 @@
 use bucketlog_proof::{NetworkId, SignedCheckpoint, SignedDigest, SignedEntry, Statement, StatementSignature};
 
 use crate::Message;
+use crate::message::RelayedVote;
 
 /// Collects signature checks. Malformed ones are left out, and fail when their handler verifies them.
 pub(crate) struct SignatureCollector<'a> {
@@ -20,12 +21,12 @@ impl SignatureCollector<'_> {
                 );
                 self.add_entries(&offer.entries);
             }
-            Message::Support { value, support } => {
-                self.add_statement(support.kind.to_statement(*value), &support.signature)
-            }
+
             Message::Commit(commit) => {
                 self.add_statement(Statement::Checkpoint(commit.checkpoint), &commit.cosignature);
-                self.add_statement(Statement::Vote(commit.value), &commit.vote);
+                if let RelayedVote::Signed(vote) = &commit.vote {
+                    self.add_statement(Statement::Vote(commit.value), vote);
+                }
             }
             Message::Cosign { checkpoint, cosignature, .. } => {
                 self.add_statement(Statement::Checkpoint(*checkpoint), cosignature);
@@ -33,6 +34,8 @@ impl SignatureCollector<'_> {
             Message::Checkpoint(signed) => self.add_checkpoint(signed),
             Message::Forward { entries, .. } => self.add_entries(entries),
             Message::Report(report) => report.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed)),
+            // A proposer does not verify its votes unless it passes them on.
+            Message::Support { .. } => {}
             Message::Recover { .. }
             | Message::Request(_)
             | Message::Ready { .. }

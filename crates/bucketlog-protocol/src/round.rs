@@ -17,6 +17,8 @@ pub(crate) struct Round {
     pub is_commit_urgent: Option<bool>,
     /// The follower whose vote reached this proposer first, and when.
     pub first_vote: Option<(usize, u64)>,
+    /// The tag that came with each follower's vote for this primary's proposal.
+    pub vote_tags: [Option<crate::VoteTag>; 3],
     /// True once a direct decision is impossible or late.
     pub needs_ledger: bool,
     /// True from a submission until the next retry.

@@ -173,6 +173,7 @@ impl<S: Storage> Shard<S> {
             }
             Input::PeerLink { peer, is_connected } => context.peers.get_mut(peer).is_connected = is_connected,
             Input::LedgerTime { time_ms } => context.receipt_clock.record_ledger_time(time_ms, context.now),
+            Input::LinkSecret { peer, secret } => _ = context.peers.link_secrets.insert(peer, secret),
             Input::LedgerLink { is_connected } => context.is_ledger_connected = is_connected,
             Input::Provider(record) => context.peers.apply_record(&record),
             Input::Bucket(record) if record.epoch == 0 => self.create_bucket(record, Role::FOUNDING)?,

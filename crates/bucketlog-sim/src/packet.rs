@@ -7,7 +7,7 @@ use bucketlog_proof::{
     StatementSignature, Submission, Support,
 };
 use bucketlog_protocol::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
-use bucketlog_protocol::message::{Commit, Message, Report};
+use bucketlog_protocol::message::{Commit, Message, RelayedVote, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Node {
@@ -96,9 +96,13 @@ impl Packet {
                 let third_vote = offer.third_vote.iter().map(|vote| (Statement::Vote(value), vote));
                 [expand(value, &offer.support)].into_iter().chain(third_vote).collect()
             }
-            Self::Peer(Message::Support { value, support }) => vec![expand(*value, support)],
+            Self::Peer(Message::Support { value, support, .. }) => vec![expand(*value, support)],
             Self::Peer(Message::Commit(Commit { value, checkpoint, cosignature, vote, .. })) => {
-                vec![(Statement::Checkpoint(*checkpoint), cosignature), (Statement::Vote(*value), vote)]
+                let mut signatures = vec![(Statement::Checkpoint(*checkpoint), cosignature)];
+                if let RelayedVote::Signed(vote) = vote {
+                    signatures.push((Statement::Vote(*value), vote));
+                }
+                signatures
             }
             Self::Peer(Message::Cosign { checkpoint, cosignature, .. }) => {
                 vec![(Statement::Checkpoint(*checkpoint), cosignature)]

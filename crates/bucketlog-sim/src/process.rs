@@ -93,7 +93,9 @@ impl Process {
             let own_node = Node::Provider(own_index);
             let is_connected = is_running[peer_index] && env.network.is_connected(own_node, peer_node);
             if self.update_link(peer_node, is_connected) {
-                self.inputs.push(Input::PeerLink { peer: env.topology.get_provider_id(peer_index), is_connected });
+                let peer = env.topology.get_provider_id(peer_index);
+                self.inputs.push(Input::PeerLink { peer, is_connected });
+                self.inputs.push(Input::LinkSecret { peer, secret: derive_link_secret(own_index, peer_index) });
             }
         }
         if self.update_link(Node::Ledger, can_reach_ledger) {
@@ -256,4 +258,10 @@ impl Process {
             Output::Committed { .. } => None,
         }
     }
+}
+
+/// Returns a secret that both providers derive, and that the adversary never uses.
+fn derive_link_secret(first_index: usize, second_index: usize) -> bucketlog_protocol::LinkSecret {
+    let pair = (first_index.min(second_index) as u64, first_index.max(second_index) as u64);
+    bucketlog_proof::encoding::hash_tagged("simulated link", &pair).0
 }

@@ -10,7 +10,7 @@ use bucketlog_proof::{
     BatchPosition, BucketId, Canonical, Checkpoint, Proposal, ProviderId, RoundValue, SignedEntry, Statement,
     StatementSignature, Submission, Support, SupportKind,
 };
-use bucketlog_protocol::message::{Commit, Offer};
+use bucketlog_protocol::message::{Commit, Offer, RelayedVote};
 use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
 use foldhash::HashMap;
 
@@ -45,10 +45,10 @@ impl Equivocator {
                 if let Some(position) = self.position {
                     let [signature] = self.sign_statements([Statement::Vote(value)], position);
                     let support = Support { kind: SupportKind::Vote, signature };
-                    self.send_message(*sender, Message::Support { value, support });
+                    self.send_message(*sender, Message::Support { value, support, tag: None });
                 }
             }
-            Input::Message { sender, message: Message::Support { value, support } } => {
+            Input::Message { sender, message: Message::Support { value, support, .. } } => {
                 if let Some(rival) = self.rivals.get(&value.bucket).filter(|rival| rival.value == *value) {
                     let submission = Submission { value: *value, supports: [rival.support.clone(), support.clone()] };
                     // The recipient's own vote stands in for that of the third primary, which voted otherwise.
@@ -56,7 +56,7 @@ impl Equivocator {
                         value: *value,
                         checkpoint: rival.checkpoint,
                         cosignature: rival.cosignature.clone(),
-                        vote: support.signature.clone(),
+                        vote: RelayedVote::Signed(support.signature.clone()),
                         is_urgent: true,
                     };
                     self.extra_outputs.push(Output::Submit(Box::new(submission)));

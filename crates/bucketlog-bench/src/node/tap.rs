@@ -51,7 +51,7 @@ impl StatementTap {
     fn add_message(&mut self, message: &Message) {
         match message {
             Message::Propose(offer) => self.add_support(&offer.proposal.to_value(), &offer.support),
-            Message::Support { value, support } => self.add_support(value, support),
+            Message::Support { value, support, .. } => self.add_support(value, support),
             Message::Commit(Commit { checkpoint, cosignature, .. })
             | Message::Cosign { checkpoint, cosignature, .. } => {
                 self.add_cosignature(checkpoint, cosignature);

@@ -86,17 +86,21 @@ impl Bucket {
             return;
         }
         let (incarnations, peer_indexes) = (self.get_incarnations(context), self.list_peer_indexes());
-        let Some(round) = &mut self.round else { return };
+        let Some(round) = &self.round else { return };
+        let mut is_submitted = false;
         for candidate in &round.candidates {
             let Some(own_support) = candidate.supports.get_support(self.own_index) else { continue };
             let tally = candidate.to_tally(self.own_index, incarnations);
             // Each peer's statement is tried, because the ledger may know a later incarnation of one of them.
             for peer_index in peer_indexes.into_iter().filter(|index| tally.has_current_support(*index)) {
-                let Some(peer_support) = candidate.supports.get_support(peer_index) else { continue };
+                let Some(peer_support) = self.get_verified_support(context, candidate, peer_index) else { continue };
                 let submission = Submission { value: candidate.value, supports: [own_support.clone(), peer_support] };
                 context.outputs.push(Output::Submit(Box::new(submission)));
-                round.is_submitted = true;
+                is_submitted = true;
             }
+        }
+        if let Some(round) = &mut self.round {
+            round.is_submitted = is_submitted;
         }
     }
 }

@@ -85,8 +85,8 @@ impl Bucket {
             Message::Ready { epoch, .. } => self.handle_ready(context, sender, epoch),
             Message::Propose(offer) => self.handle_offer(context, sender, offer),
             _ if !self.is_active() => Ok(()),
-            Message::Support { value, support } => {
-                self.handle_support(context, self.get_peer_index(sender)?, value, support)
+            Message::Support { value, support, tag } => {
+                self.handle_support(context, self.get_peer_index(sender)?, value, support, tag)
             }
             Message::Commit(commit) => self.handle_commit(context, self.get_peer_index(sender)?, commit),
             Message::Cosign { checkpoint, cosignature, is_retry } => {

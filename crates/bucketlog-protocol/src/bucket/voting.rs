@@ -10,9 +10,9 @@ use crate::ballot::{Ballot, get_third_index};
 use crate::candidate::{Candidate, EntryList, Supports};
 use crate::context::{Context, HandlerError};
 use crate::leader::has_precedence;
-use crate::message::{Commit, Offer};
+use crate::message::{Commit, Offer, RelayedVote};
 use crate::round::Round;
-use crate::{Message, Storage, StorageError};
+use crate::{Message, Storage, StorageError, VoteTag};
 
 /// Bounds what a cheating peer can make a primary store in one round. An honest peer offers at most three values.
 const MAX_CANDIDATES_PER_SENDER: usize = 4;
@@ -165,16 +165,27 @@ impl Bucket {
         sender_index: usize,
         value: RoundValue,
         support: Support,
+        tag: Option<VoteTag>,
     ) -> Result<(), HandlerError> {
         if value.round < self.get_next_round() {
             return Ok(self.send_checkpoint(context, sender_index)?);
         }
         let Some(index) = self.round.as_ref().and_then(|round| round.find_candidate(&value)) else { return Ok(()) };
-        self.verify_peer_statement(context, sender_index, &support.kind.to_statement(value), &support.signature)?;
+        let own_value = self.round.as_ref().and_then(|round| round.get_own_proposal()).map(|own| own.value);
+        let is_vote_for_own = support.kind == SupportKind::Vote && own_value == Some(value);
+        if is_vote_for_own {
+            // The link authenticates the vote. `get_verified_support` checks its signature before it is passed on.
+            check_field("signer", self.get_primary(sender_index), support.signature.signer)?;
+        } else {
+            self.verify_peer_statement(context, sender_index, &support.kind.to_statement(value), &support.signature)?;
+        }
         context.peers.get_mut(self.get_primary(sender_index)).is_slow = false;
         let Some(round) = &mut self.round else { return Ok(()) };
         let is_yield = support.kind == SupportKind::Yield;
         round.needs_ledger |= is_yield;
+        if is_vote_for_own {
+            round.vote_tags[sender_index] = tag;
+        }
         round.candidates[index].supports.insert(sender_index, support);
         if round.first_vote.is_none() && round.get_own_proposal().is_some() {
             round.first_vote = Some((sender_index, context.now_us()));
@@ -201,14 +212,29 @@ impl Bucket {
             &Statement::Checkpoint(commit.checkpoint),
             &commit.cosignature,
         )?;
-        self.verify_peer_statement(context, voter_index, &Statement::Vote(commit.value), &commit.vote)?;
+        let voter = self.get_primary(voter_index);
+        let vote_incarnation = match &commit.vote {
+            RelayedVote::Tagged(tag) => {
+                let secret = context.peers.link_secrets.get(&voter);
+                secret.is_some_and(|secret| tag.is_valid(secret, &voter, &commit.value)).then_some(tag.incarnation)
+            }
+            RelayedVote::Signed(vote) => {
+                self.verify_peer_statement(context, voter_index, &Statement::Vote(commit.value), vote)?;
+                Some(vote.position.incarnation)
+            }
+        };
         let incarnations = self.get_incarnations(context);
         let Some(round) = &mut self.round else { return Ok(()) };
         let candidate = &mut round.candidates[index];
         check_field("proposer index", candidate.proposer_index, sender_index)?;
         check_field("checkpoint", &candidate.checkpoint, &commit.checkpoint)?;
-        candidate.supports.insert(voter_index, Support { kind: SupportKind::Vote, signature: commit.vote });
-        let tally = candidate.to_tally(self.own_index, incarnations);
+        if let RelayedVote::Signed(signature) = commit.vote {
+            candidate.supports.insert(voter_index, Support { kind: SupportKind::Vote, signature });
+        }
+        let mut tally = candidate.to_tally(self.own_index, incarnations);
+        tally.votes[voter_index] = tally.votes[voter_index].max(vote_incarnation);
+        // A voter that sends false tags must not delay every round by a retry interval.
+        round.needs_ledger |= vote_incarnation.is_none();
         let may_cosign = round.ballot.may_cosign_as_follower(&tally, Some(commit.cosignature.position.incarnation));
         round.cosignatures[sender_index] = Some((commit.checkpoint, commit.cosignature));
         if may_cosign && round.decided_index.is_none() {
@@ -343,7 +369,7 @@ impl Bucket {
     pub(super) fn send_offer(&self, context: &mut Context<impl Storage>, index: usize, peer_index: usize) {
         let Some(candidate) = self.round.as_ref().map(|round| &round.candidates[index]) else { return };
         let Some(support) = candidate.supports.get_support(self.own_index) else { return };
-        let third_vote = candidate.supports.votes[get_third_index(self.own_index, peer_index)].clone();
+        let third_vote = self.get_verified_vote(context, candidate, get_third_index(self.own_index, peer_index));
         let offer =
             Offer { proposal: candidate.proposal, entries: candidate.list.entries.clone(), support, third_vote };
         context.send_message(self.get_primary(peer_index), Message::Propose(offer), true);
@@ -352,7 +378,34 @@ impl Bucket {
     pub(super) fn send_support(&self, context: &mut Context<impl Storage>, index: usize, peer_index: usize) {
         let Some(candidate) = self.round.as_ref().map(|round| &round.candidates[index]) else { return };
         let Some(support) = candidate.supports.get_support(self.own_index) else { return };
-        context.send_message(self.get_primary(peer_index), Message::Support { value: candidate.value, support }, true);
+        let (value, voter) = (candidate.value, self.get_primary(self.own_index));
+        let follower = self.get_primary(get_third_index(self.own_index, peer_index));
+        let is_tagged = support.kind == SupportKind::Vote && peer_index == candidate.proposer_index;
+        let secret = context.peers.link_secrets.get(&follower).filter(|_| is_tagged);
+        let tag = secret.map(|secret| VoteTag::new(secret, &voter, support.signature.position.incarnation, &value));
+        context.send_message(self.get_primary(peer_index), Message::Support { value, support, tag }, true);
+    }
+
+    /// Returns primary `index`'s latest statement for `candidate`, if its signature is valid.
+    pub(super) fn get_verified_support(
+        &self,
+        context: &Context<impl Storage>,
+        candidate: &Candidate,
+        index: usize,
+    ) -> Option<Support> {
+        let support = candidate.supports.get_support(index)?;
+        context.verify_statement(&support.kind.to_statement(candidate.value), &support.signature).ok()?;
+        Some(support)
+    }
+
+    fn get_verified_vote(
+        &self,
+        context: &Context<impl Storage>,
+        candidate: &Candidate,
+        index: usize,
+    ) -> Option<StatementSignature> {
+        let vote = candidate.supports.votes[index].as_ref()?;
+        context.verify_statement(&Statement::Vote(candidate.value), vote).ok().map(|()| vote.clone())
     }
 
     /// Sends this primary's co-signature. A proposer that decided directly adds the votes that followers need.
@@ -368,8 +421,13 @@ impl Bucket {
         let (checkpoint, value) = (*checkpoint, candidate.value);
         for peer_index in self.list_peer_indexes() {
             let peer = self.get_primary(peer_index);
-            let vote = &candidate.supports.votes[get_third_index(self.own_index, peer_index)];
-            if let Some(vote) = vote.clone().filter(|_| is_direct_proposer) {
+            let voter_index = get_third_index(self.own_index, peer_index);
+            let vote = match round.vote_tags[voter_index] {
+                _ if !is_direct_proposer => None,
+                Some(tag) if !is_retry => Some(RelayedVote::Tagged(tag)),
+                _ => self.get_verified_vote(context, candidate, voter_index).map(RelayedVote::Signed),
+            };
+            if let Some(vote) = vote {
                 // One reply completes the checkpoint, so the slower follower's copy shares a later packet.
                 let is_urgent = is_retry || round.first_vote.is_none_or(|(index, _)| index == peer_index);
                 let commit = Commit { value, checkpoint, cosignature: cosignature.clone(), vote, is_urgent };

@@ -49,7 +49,7 @@ fn get_signature(message: &Message) -> Option<&StatementSignature> {
 fn build_statement(message: &Message) -> Option<Statement> {
     match message {
         Message::Propose(offer) => Some(offer.support.kind.to_statement(offer.proposal.to_value())),
-        Message::Support { value, support } => Some(support.kind.to_statement(*value)),
+        Message::Support { value, support, .. } => Some(support.kind.to_statement(*value)),
         Message::Commit(commit) => Some(Statement::Checkpoint(commit.checkpoint)),
         Message::Cosign { checkpoint, .. } => Some(Statement::Checkpoint(*checkpoint)),
         _ => None,

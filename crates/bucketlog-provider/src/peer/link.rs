@@ -120,6 +120,7 @@ async fn start_link(
             Some(link) => link.outbox.close(),
             None => session.shards.broadcast_input(Input::PeerLink { peer: peer.id, is_connected: true }),
         }
+        session.shards.broadcast_input(Input::LinkSecret { peer: peer.id, secret: stream.shared_secret });
         *current = Some(Link { outbox: outbox.clone(), peer_boot_id: boot_id, is_preferred });
         true
     });

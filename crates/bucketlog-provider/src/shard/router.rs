@@ -140,6 +140,10 @@ fn get_bucket(input: &Input) -> Option<BucketId> {
         Input::Migration(record) => Some(record.bucket()),
         Input::Agreement(record) => Some(record.bucket),
         Input::Decision(value) => Some(value.bucket),
-        Input::PeerLink { .. } | Input::LedgerLink { .. } | Input::LedgerTime { .. } | Input::Provider(_) => None,
+        Input::PeerLink { .. }
+        | Input::LinkSecret { .. }
+        | Input::LedgerLink { .. }
+        | Input::LedgerTime { .. }
+        | Input::Provider(_) => None,
     }
 }

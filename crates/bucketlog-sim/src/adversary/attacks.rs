@@ -84,11 +84,15 @@ impl Forger<'_> {
             }
             Attack::Support => {
                 let value = self.choose_candidate()?.proposal.to_value();
-                recipients.iter().for_each(|peer| self.send_support(*peer, value, kind));
+                match self.env.random.draw_index(4) {
+                    choice @ 0..2 => recipients.iter().for_each(|peer| self.send_false_vote(*peer, value, choice == 0)),
+                    _ => recipients.iter().for_each(|peer| self.send_support(*peer, value, kind)),
+                }
             }
             Attack::Commit => {
                 let candidate = self.choose_candidate()?;
                 recipients.iter().for_each(|peer| self.send_commit(*peer, &candidate));
+                recipients.iter().for_each(|peer| self.send_tagged_commit(*peer, &candidate));
             }
             Attack::Cosign => {
                 let candidate = self.choose_candidate()?;

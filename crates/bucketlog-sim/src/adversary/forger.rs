@@ -5,8 +5,8 @@ use bucketlog_proof::{
     BatchPosition, BucketId, Canonical, Checkpoint, Entry, Proposal, ProviderId, RoundValue, SignedEntry, Statement,
     StatementSignature, Submission, Support, SupportKind,
 };
-use bucketlog_protocol::Message;
-use bucketlog_protocol::message::{Commit, Offer};
+use bucketlog_protocol::message::{Commit, Offer, RelayedVote};
+use bucketlog_protocol::{Message, VoteTag};
 
 use crate::checker::{compute_log_root, count_live_bytes};
 use crate::environment::Environment;
@@ -94,7 +94,26 @@ impl<'a> Forger<'a> {
     }
 
     pub fn send_support(&mut self, recipient: usize, value: RoundValue, kind: SupportKind) {
-        self.send_message(recipient, Message::Support { value, support: self.sign_support(kind, value) });
+        self.send_message(recipient, Message::Support { value, support: self.sign_support(kind, value), tag: None });
+    }
+
+    /// Votes with a false tag, and with a false signature if `is_signature_false`.
+    pub fn send_false_vote(&mut self, recipient: usize, value: RoundValue, is_signature_false: bool) {
+        let mut support = self.sign_support(SupportKind::Vote, value);
+        support.signature.signature.0[40] ^= u8::from(is_signature_false);
+        self.send_message(recipient, Message::Support { value, support, tag: Some(self.create_false_tag()) });
+    }
+
+    /// Claims that `candidate` was decided directly, with a false tag of the third primary's vote.
+    pub fn send_tagged_commit(&mut self, recipient: usize, candidate: &Candidate) {
+        let (value, checkpoint) = (candidate.proposal.to_value(), self.compute_checkpoint(candidate));
+        let cosignature = self.sign_statement(Statement::Checkpoint(checkpoint));
+        let vote = RelayedVote::Tagged(self.create_false_tag());
+        self.send_message(recipient, Message::Commit(Commit { value, checkpoint, cosignature, vote, is_urgent: true }));
+    }
+
+    fn create_false_tag(&self) -> VoteTag {
+        VoteTag { incarnation: self.incarnation, mac: [0; 32] }
     }
 
     /// Claims that `candidate` was decided directly. If the third primary has not voted, it passes off its own vote.
@@ -109,6 +128,7 @@ impl<'a> Forger<'a> {
                 ..own_vote
             }
         });
+        let vote = RelayedVote::Signed(vote);
         self.send_message(recipient, Message::Commit(Commit { value, checkpoint, cosignature, vote, is_urgent: true }));
     }
 
