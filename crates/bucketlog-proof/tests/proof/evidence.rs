@@ -7,14 +7,16 @@ use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction, Verdic
 use bucketlog_proof::*;
 use serde_json::Value;
 
+use crate::audit::build_challenge_evidence;
 use crate::files::{list_alterations, verify_text};
 use crate::fixture::{Fixture, TIME_MS};
 
 /// Files of format version 1. They must remain valid in every later release.
-const STORED_FILES: [&str; 3] = [
+const STORED_FILES: [&str; 4] = [
     include_str!("../data/lapsed-receipt.json"),
     include_str!("../data/conflicting-votes.json"),
     include_str!("../data/conflicting-checkpoints.json"),
+    include_str!("../data/failed-challenge.json"),
 ];
 
 fn build_lapse_evidence(fixture: &Fixture, index: usize, exemption: Option<Exemption>) -> LapsedReceiptEvidence {
@@ -57,7 +59,7 @@ fn prove_prefix(fixture: &Fixture) -> (Checkpoint, PrefixProof) {
     )
 }
 
-fn build_files(fixture: &Fixture) -> [EvidenceFile; 3] {
+fn build_files(fixture: &Fixture) -> [EvidenceFile; 4] {
     let statements = sign_votes(fixture, |value| RoundValue { proposal: Digest([5; 32]), ..value });
     let verdict = Verdict {
         case: Equivocation::get_case_id(&statements.provider()),
@@ -73,6 +75,7 @@ fn build_files(fixture: &Fixture) -> [EvidenceFile; 3] {
         Evidence::LapsedReceipt(Box::new(build_lapse_evidence(fixture, 2, None))),
         Evidence::Equivocation(Box::new(EquivocationEvidence { statements, verdict })),
         Evidence::Equivocation(Box::new(EquivocationEvidence { statements: fork, verdict: None })),
+        build_challenge_evidence(fixture).evidence,
     ]
     .map(|evidence| EvidenceFile::new(fixture.network, evidence))
 }
@@ -92,6 +95,7 @@ fn summaries_name_the_provider_the_promise_and_the_consequence() {
         (1, ["within 30 s of 2027-01-15T07:59:20.000Z", "pay the bucket's payer 0.01 credits, and suspended it"]),
         (0, ["one vote per round", "slashed 1000 credits of its stake, and evicted it"]),
         (0, ["one history", "(round 0, size 3)"]),
+        (1, ["8 random positions between bytes 0 and 21", "slashed 500 credits of its stake, and evicted it"]),
     ];
     for (text, (provider_index, phrases)) in STORED_FILES.iter().zip(expected) {
         let summary = verify_text(text).unwrap().to_string();
