@@ -1,14 +1,15 @@
 //! The real ledger state machine as one node that is either available or not. Raft is not simulated.
 
 use bucketlog_ledger::state::{
-    BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS, VerifiedBucketRequest,
-    VerifiedRegistration,
+    AuditAction, AuditCommand, BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS,
+    VerifiedBucketRequest, VerifiedRegistration,
 };
 use bucketlog_proof::{
-    AnchorRecord, BatchPosition, BucketId, Digest, MigrationOperation, Operation, ProviderId, Record, RoundValue,
-    SigningKey, Transaction,
+    AnchorRecord, BatchPosition, BucketId, Canonical, Digest, MigrationOperation, Operation, ProviderId, Record,
+    RoundValue, SigningKey, Transaction,
 };
 
+use crate::disk::Image;
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::packet::{Envelope, Node, Packet};
 
@@ -43,7 +44,10 @@ impl LedgerNode {
     }
 
     pub(crate) fn read_feed(&self, provider: &ProviderId, from_index: u64) -> FeedBatch {
-        self.state.view().read_feed(provider, from_index, 1024).expect(STORE_ERROR)
+        let mut batch = self.state.view().read_feed(provider, from_index, 1024).expect(STORE_ERROR);
+        // No shard reads these, and `answer_challenges` stands in for the provider's auditor.
+        batch.records.retain(|item| !matches!(item.record, Record::Audit(_)));
+        batch
     }
 
     pub(crate) fn create_buckets(&mut self, env: &mut Environment) {
@@ -72,6 +76,32 @@ impl LedgerNode {
     pub(crate) fn post_heartbeat(&mut self, provider: ProviderId, position: BatchPosition, env: &mut Environment) {
         let anchor = AnchorRecord { provider, position, checkpoint_count: 0, root: Digest([0; 32]) };
         self.apply_command(&Command::PostAnchor(anchor), env);
+    }
+
+    /// Passes each of `provider`'s storage challenges whose log is in `image`, and ends its recovery period once
+    /// `is_current`. The blob proofs are not simulated.
+    pub(crate) fn answer_challenges(
+        &mut self,
+        provider: ProviderId,
+        image: &Image,
+        is_current: bool,
+        env: &mut Environment,
+    ) {
+        let status = self.state.view().get_audit_status(&provider, None).expect(STORE_ERROR);
+        let answers = status.challenges.into_iter().filter_map(|(case, challenge)| {
+            let checkpoint = challenge.request.checkpoint.checkpoint;
+            let is_held = image.buckets.get(&checkpoint.bucket)?.state.checkpoint.size >= checkpoint.size;
+            is_held.then(|| AuditAction::AnswerChallenge { case, challenge: challenge.digest() })
+        });
+        let recovery = status.recovery.filter(|_| is_current);
+        for action in
+            answers.chain(recovery.map(|period| AuditAction::FinishRecovery { record_index: period.record_index }))
+        {
+            self.apply_command(
+                &Command::Audit(AuditCommand { sender: provider, entropy: Digest([0; 32]), action }),
+                env,
+            );
+        }
     }
 
     pub(crate) fn handle_tick(&mut self, env: &mut Environment) {
