@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{Bucket, Error, LogEntry};
-use bucketlog_proof::{Checkpoint, Deletion, WriteId};
+use bucketlog_client::{Bucket, Error, LogEntry, generate_write_id};
+use bucketlog_proof::{Checkpoint, Deletion};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -158,11 +158,11 @@ impl Generator {
         pending.operation.deleted_sequence = self.recorder.take_live_sequence(bucket_index, random);
         let entry = if let Some(sequence) = pending.operation.deleted_sequence {
             let deletions = Deletion::split_ranges(std::iter::once(sequence..sequence + 1));
-            bucket.sign_deletion(WriteId(random.random()), &deletions[0])
+            bucket.sign_deletion(generate_write_id(), &deletions[0])
         } else {
             let mut blob = vec![0; blob_length as usize];
             random.fill_bytes(&mut blob);
-            bucket.sign_blob(WriteId(random.random()), blob.into())
+            bucket.sign_blob(generate_write_id(), blob.into())
         };
         let entry = entry.expect("the plan validates blob lengths");
         let header = &entry.entry.header;
