@@ -7,7 +7,7 @@ use bucketlog_proof::Credits;
 use bucketlog_proof::market::{Allocation, MarketConfig, Plan};
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, User, wait_until};
+use crate::harness::{TestCluster, User, generate_bytes, wait_until};
 
 const QUOTA_BYTES: u64 = 100_000;
 
@@ -151,4 +151,43 @@ fn an_operator_earns_exits_and_recovers_its_stake() {
     market.cluster.kill_node("provider-0");
     assert!(user.get_json(&["head"])["providers"].as_array().unwrap().contains(&json!(market.get_provider_id(3))));
     assert_eq!((user.append_blob(b"later"), user.read_blob(0)), (1, b"note".to_vec()));
+}
+
+#[test]
+fn quota_and_capacity_are_enforced() {
+    let market = Market::start(3);
+    (0..3).for_each(|index| market.open_provider(index, "0.5"));
+    let (user, blob) = (market.create_owner(), generate_bytes(QUOTA_BYTES as usize * 3 / 5));
+    user.append_blob(&blob);
+    user.assert_failure(&["append", "-"], &blob, 1, "bucketlog fund --quota");
+    user.assert_failure(&["fund", "--quota", "2GB"], b"", 1, "bytes of free capacity");
+    user.get_json(&["fund", "--quota", "1MB"]);
+    wait_until("the primaries know the quota", || {
+        user.run_command(&["append", "-"], &blob).status.success().then_some(())
+    });
+}
+
+#[test]
+fn an_unpaid_bucket_is_read_only_and_exportable_until_it_is_funded() {
+    let billing_period_ms = 200.try_into().unwrap();
+    let market = MarketConfig { initial_term_ms: 0, billing_period_ms, ..MarketConfig::for_test_network() };
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 3,
+        ledger_node_count: 1,
+        market,
+        ..Default::default()
+    });
+    let user = cluster.create_owner().user;
+    wait_until("a short term covers an append", || {
+        user.get_json(&["fund", "--term", "3s"]);
+        user.run_command(&["append", "-"], b"note").status.success().then_some(())
+    });
+    wait_until("the term ends", || (user.get_json(&["status"])["is_paid"] == false).then_some(()));
+    user.assert_failure(&["append", "-"], b"unpaid", 1, "read-only");
+    assert_eq!(user.read_blob(0), b"note");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["verify", "archive"]);
+
+    user.get_json(&["fund"]);
+    wait_until("the bucket is writable", || user.run_command(&["append", "-"], b"paid").status.success().then_some(()));
 }
