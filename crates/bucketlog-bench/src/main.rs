@@ -11,6 +11,7 @@ mod node;
 mod options;
 mod plan;
 mod progress;
+mod reads;
 mod report;
 mod resources;
 mod retry;
@@ -28,9 +29,10 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 use crate::node::NodeCommand;
-use crate::options::RunOptions;
+use crate::options::{CommonOptions, RunOptions};
 use crate::plan::Plan;
 use crate::progress::report_progress;
+use crate::reads::ReadOptions;
 use crate::run::{RunOutput, execute_plan};
 use crate::scenario::ScenarioOptions;
 
@@ -58,6 +60,8 @@ enum Command {
     Run(Box<RunOptions>),
     /// Run a predefined failure at full size
     Scenario(Box<ScenarioOptions>),
+    /// Measure reads, subscriptions, uploads and restores, and their effect on small writes
+    Reads(Box<ReadOptions>),
     #[command(subcommand, hide = true)]
     Provider(NodeCommand),
     #[command(subcommand, hide = true)]
@@ -69,6 +73,7 @@ fn main() -> ExitCode {
     let (plan, scenario) = match command {
         Command::Provider(command) => return get_exit_code(node::run_provider(command).map(|()| 0)),
         Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
+        Command::Reads(options) => return get_exit_code(run_reads(&options, json)),
         Command::Run(options) => (Plan::from_options(*options), None),
         Command::Scenario(options) => (options.build_plan(), Some(*options)),
     };
@@ -82,18 +87,32 @@ fn main() -> ExitCode {
 }
 
 fn run_plan(plan: Plan) -> Result<RunOutput> {
+    run_on_generator_cpus(&plan.common.clone(), async |available_cpus| execute_plan(plan, available_cpus).await)
+}
+
+/// Returns the exit code.
+fn run_reads(options: &ReadOptions, is_json: bool) -> Result<u8> {
+    let measure = async |available_cpus: &[usize]| reads::measure_reads(options, available_cpus).await;
+    let reports = run_on_generator_cpus(&options.common, measure)?;
+    let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { reads::format_reports(&reports) };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
+    Ok(0)
+}
+
+/// Runs `work` in a new runtime, and passes it the CPUs that the process could use before.
+fn run_on_generator_cpus<T>(options: &CommonOptions, work: impl AsyncFnOnce(&[usize]) -> Result<T>) -> Result<T> {
     bucketlog::node::raise_open_file_limit().context("cannot raise the open-file limit")?;
     let this_thread = Pid::from_raw(0);
     let available = sched_getaffinity(this_thread)?;
     let available_cpus: Vec<usize> = (0..CpuSet::count()).filter(|cpu| available.is_set(*cpu) == Ok(true)).collect();
-    if let Some(cpus) = &plan.common.generator_cpus {
+    if let Some(cpus) = &options.generator_cpus {
         let mut cpu_set = CpuSet::new();
         cpus.0.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
         sched_setaffinity(this_thread, &cpu_set).context("cannot apply --generator-cpus")?;
     }
-    let thread_count = plan.common.get_thread_count();
+    let thread_count = options.get_thread_count();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-    let result = runtime.block_on(execute_plan(plan, &available_cpus));
+    let result = runtime.block_on(work(&available_cpus));
     // After an error or a signal, the generator's threads may still be running.
     runtime.shutdown_background();
     result

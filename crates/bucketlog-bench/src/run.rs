@@ -184,7 +184,7 @@ async fn run_load(
     Ok((measurement, injector.map(|injector| injector.result).unwrap_or_default()))
 }
 
-fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
+pub fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
     let config = ClientConfig {
         append_timeout: options.timeout,
         read_timeout: options.timeout,
@@ -198,7 +198,7 @@ fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
 }
 
 /// Returns the providers in the order of their indexes: that of the node names, or else that of the ledger's list.
-async fn list_providers(client: &Client, cluster: Option<&TestCluster>) -> Result<Vec<ProviderRecord>> {
+pub async fn list_providers(client: &Client, cluster: Option<&TestCluster>) -> Result<Vec<ProviderRecord>> {
     let mut records = client.ledger().list_providers().await?;
     let Some(TestCluster { cluster, .. }) = cluster else {
         records.retain(|record| record.status == ProviderStatus::Active);

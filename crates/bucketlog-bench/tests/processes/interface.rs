@@ -137,3 +137,15 @@ async fn two_generators_share_one_network() {
     cluster.kill_all().await.unwrap();
     assert_eq!(outputs.map(|output| get_count(&parse_report(&output), "saved_count")), [12, 8]);
 }
+
+#[test]
+fn read_benchmark_reports_every_phase_and_removes_its_cluster() {
+    let fixture = Fixture::new();
+    let output = fixture.build_command("reads --scale 0.01 --ledger-nodes 1").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let phases: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(phases.len(), 10);
+    assert!(phases[0]["small_write_p99_ms"].as_f64() > Some(0.0));
+    assert!(phases[1..].iter().all(|phase| phase["entries_per_second"].as_f64() > Some(0.0)), "{phases:?}");
+    assert_eq!(fixture.count_cluster_directories(), 0);
+}
