@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::append::Appender;
+use crate::disputes::Watcher;
 use crate::epoch::MAX_SPECULATIVE_CHECKS;
 use crate::open::OpenBuckets;
 use crate::provider::{Directory, Provider, run_directory_refresh};
@@ -27,7 +28,8 @@ pub struct Client(Arc<Handle>);
 
 struct Handle {
     shared: Arc<Shared>,
-    _shutdown_guard: DropGuard,
+    /// `None` in the handles of the client's own tasks, which must not keep it running.
+    _shutdown_guard: Option<DropGuard>,
 }
 
 /// Counters since the client's creation, and the current number of appends in flight.
@@ -35,6 +37,8 @@ struct Handle {
 pub struct ClientStatistics {
     /// Appends in flight.
     pub pending_append_count: usize,
+    /// Receipts of slow or failed appends that are neither honored nor judged yet.
+    pub watched_receipt_count: usize,
     /// Times that an append was sent again.
     pub retry_count: u64,
     /// Answers of providers that failed verification.
@@ -64,6 +68,7 @@ impl Client {
             directory: Directory::default(),
             open_buckets: OpenBuckets::default(),
             speculative_checks: Arc::new(Semaphore::new(MAX_SPECULATIVE_CHECKS)),
+            watcher: Watcher::default(),
             statistics: Counters::default(),
             shutdown: CancellationToken::new(),
             genesis,
@@ -74,7 +79,7 @@ impl Client {
         });
         appender_tasks.spawn_tasks(&shared);
         shared.spawn_task(run_directory_refresh(shared.clone()));
-        Ok(Self(Arc::new(Handle { _shutdown_guard: shared.shutdown.clone().drop_guard(), shared })))
+        Ok(Self(Arc::new(Handle { _shutdown_guard: Some(shared.shutdown.clone().drop_guard()), shared })))
     }
 
     /// Returns the network's genesis parameters.
@@ -94,13 +99,19 @@ impl Client {
 
     /// Returns the client's counters.
     pub fn get_statistics(&self) -> ClientStatistics {
-        let Shared { appender, statistics, .. } = &**self.shared();
+        let Shared { appender, statistics, watcher, .. } = &**self.shared();
         ClientStatistics {
             pending_append_count: appender.get_pending_count(),
+            watched_receipt_count: watcher.get_receipt_count(),
             retry_count: statistics.retry_count.load(Ordering::Relaxed),
             invalid_reply_count: statistics.invalid_reply_count.load(Ordering::Relaxed),
             uncached_verification_count: statistics.uncached_verification_count.load(Ordering::Relaxed),
         }
+    }
+
+    /// Returns a client that, unlike any other, does not keep the tasks of `shared` running.
+    pub(crate) fn for_task(shared: &Arc<Shared>) -> Self {
+        Self(Arc::new(Handle { shared: shared.clone(), _shutdown_guard: None }))
     }
 
     pub(crate) fn shared(&self) -> &Arc<Shared> {
@@ -122,6 +133,7 @@ pub(crate) struct Shared {
     pub persistence: Persistence,
     pub open_buckets: OpenBuckets,
     pub speculative_checks: Arc<Semaphore>,
+    pub watcher: Watcher,
     pub statistics: Counters,
     pub shutdown: CancellationToken,
 }
@@ -141,8 +153,7 @@ impl Shared {
 
     /// Returns the bucket's primaries in the current leader order.
     pub fn rank_providers(&self, record: &BucketRecord) -> [Arc<Provider>; 3] {
-        let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let ranking = rank_primaries(&self.genesis.window, &record.bucket, &record.primaries, unix_ms);
+        let ranking = rank_primaries(&self.genesis.window, &record.bucket, &record.primaries, get_unix_ms());
         ranking.map(|provider| self.directory.get_provider(&provider))
     }
 
@@ -158,6 +169,10 @@ impl Shared {
     pub fn get_verifier(&self, is_uncached: bool) -> OperationVerifier<'_> {
         OperationVerifier { cache: (!is_uncached).then_some(&self.signature_cache) }
     }
+}
+
+pub(crate) fn get_unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 pub(crate) struct OperationVerifier<'a> {

@@ -10,7 +10,10 @@ use bucketlog_proof::{
 use bucketlog_rpc::ledger::Outcome;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
+use crate::client::Shared;
+use crate::disputes::watch_receipt;
 use crate::state::{BucketState, KnownCheckpoints};
 use crate::{Bucket, Client, Error};
 
@@ -99,6 +102,8 @@ impl Client {
     }
 
     /// Opens `bucket` for `key`, with its state in the client's store. Only the first opening needs the ledger.
+    ///
+    /// The client resumes watching the bucket's stored receipts, and `key` pays the deposits of their disputes.
     pub async fn open_bucket(&self, bucket: BucketId, key: &SigningKey) -> Result<Bucket, Error> {
         let shared = self.shared();
         if let Some(state) = shared.open_buckets.get_state(&bucket) {
@@ -114,7 +119,9 @@ impl Client {
                 shared.persistence.insert_bucket(record, record_proof).await?
             }
         };
-        let state = shared.open_buckets.insert_state(stored.into_state()?);
+        let receipts: Vec<_> = stored.receipts.values().flat_map(|by_proposer| by_proposer.values()).cloned().collect();
+        let state = shared.open_buckets.insert_state(stored.into_state(key.clone())?);
+        receipts.into_iter().for_each(|kept| watch_receipt(shared, &state, kept, CancellationToken::new()));
         Ok(self.build_handle(state, key.clone()))
     }
 
@@ -123,7 +130,12 @@ impl Client {
     /// `known` is an earlier handle's [`Bucket::get_known_checkpoint`]. Each attached handle acts as its own device.
     pub fn attach_bucket(&self, record: BucketRecord, key: SigningKey, known: Option<Checkpoint>) -> Bucket {
         let known = KnownCheckpoints::new(known.unwrap_or_else(|| Checkpoint::initial(record.bucket)));
-        self.build_handle(Arc::new(BucketState::new(record, known, false)), key)
+        self.build_handle(Arc::new(BucketState::new(record, key.clone(), known, false)), key)
+    }
+
+    /// Returns a handle for one of the client's own tasks.
+    pub(crate) fn create_background_handle(shared: &Arc<Shared>, state: &Arc<BucketState>) -> Bucket {
+        Self::for_task(shared).build_handle(state.clone(), state.key.clone())
     }
 
     fn build_handle(&self, state: Arc<BucketState>, key: SigningKey) -> Bucket {

@@ -125,6 +125,12 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         export_dir: Option<PathBuf>,
     },
+    /// Dispute the receipts that were not honored within 30 s, and write the evidence files
+    Dispute {
+        /// Where the evidence files go
+        #[arg(long, value_name = "DIR", default_value = "evidence")]
+        evidence_dir: PathBuf,
+    },
     /// Show this profile's public key, for `grant`; creates it if necessary
     Key,
     /// Let another profile's key use the bucket, and print its invitation

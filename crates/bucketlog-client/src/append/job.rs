@@ -1,13 +1,18 @@
 //! One append's entry, and the delivery of its receipt and result to the caller.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bucketlog_proof::{Proposal, Receipt, SignedEntry};
+use bucketlog_protocol::api::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
 
 use super::{AppendObserver, Saved};
-use crate::state::{BucketState, Change, Persistence, Prefix};
+use crate::client::Shared;
+use crate::disputes::watch_receipt;
+use crate::state::{BucketState, Change, Prefix};
 use crate::{Error, KeptReceipt};
 
 pub(crate) struct Job {
@@ -15,7 +20,8 @@ pub(crate) struct Job {
     pub bucket: Arc<BucketState>,
     /// True if replies are verified without the signature cache.
     pub is_uncached: bool,
-    known_size: u64,
+    /// True once the append is slow or has failed, from when on its receipts are watched.
+    is_watched: AtomicBool,
     progress: Mutex<Progress>,
 }
 
@@ -27,6 +33,8 @@ struct Progress {
     receipt_epoch: Option<u32>,
     /// Which primaries' receipts were accepted in that epoch, by index in its record.
     has_receipt: [bool; 3],
+    /// The accepted receipts, each with the token that ends its watch if it has one.
+    receipts: Vec<(KeptReceipt, Option<CancellationToken>)>,
 }
 
 impl Job {
@@ -37,18 +45,18 @@ impl Job {
         observer: Box<dyn AppendObserver>,
         permit: OwnedSemaphorePermit,
     ) -> Self {
-        let known_size = bucket.known.lock().highest().size;
         let progress = Progress {
             observer: Some((observer, permit)),
             has_result: false,
             receipt_epoch: None,
             has_receipt: [false; 3],
+            receipts: Vec::new(),
         };
-        Self { entry, bucket, is_uncached, known_size, progress: Mutex::new(progress) }
+        Self { entry, bucket, is_uncached, is_watched: AtomicBool::new(false), progress: Mutex::new(progress) }
     }
 
     /// Stores a verified receipt, one per proposer and epoch, and then shows the first one to the observer.
-    pub fn accept_receipt(self: &Arc<Self>, receipt: Receipt, persistence: &Persistence) {
+    pub fn accept_receipt(self: &Arc<Self>, receipt: Receipt, shared: &Arc<Shared>) {
         let Proposal { epoch, proposer, .. } = receipt.proposal;
         let Ok(Ok(index)) = self.bucket.get_primaries(epoch).map(|primaries| primaries.get_index(&proposer)) else {
             return;
@@ -64,18 +72,36 @@ impl Job {
         {
             return;
         }
-        if !self.bucket.is_stored {
-            if is_first {
-                progress.deliver_receipt(&receipt);
-            }
-            return;
+        let kept = KeptReceipt::new(self.entry.entry.header.clone(), receipt);
+        if self.bucket.is_stored {
+            self.store_receipt(kept.clone(), is_first, shared);
+        } else if is_first {
+            progress.deliver_receipt(&kept.receipt);
         }
-        let header = self.entry.entry.header.clone();
-        let kept = KeptReceipt { header, receipt: receipt.clone(), known_size: self.known_size };
-        let job = self.clone();
+        progress.receipts.reserve_exact(1);
+        progress.receipts.push((kept, None));
+        if self.is_watched() {
+            progress.watch_receipts(&self.bucket, shared);
+        }
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.is_watched.load(Ordering::Relaxed)
+    }
+
+    /// Has the append's receipts disputed if they lapse, including those that it has yet to get.
+    pub fn watch_receipts(&self, shared: &Arc<Shared>) {
+        let mut progress = self.progress.lock();
+        self.is_watched.store(true, Ordering::Relaxed);
+        progress.watch_receipts(&self.bucket, shared);
+    }
+
+    fn store_receipt(self: &Arc<Self>, kept: KeptReceipt, is_first: bool, shared: &Arc<Shared>) {
+        shared.examine_receipt(&self.bucket, &kept.receipt);
+        let (job, receipt) = (self.clone(), kept.receipt.clone());
         // Queued while `progress` is locked, so that it precedes the change that releases the receipt.
         let changes = vec![Change::KeepReceipt(Box::new(kept))];
-        persistence.queue_changes(self.bucket.id, changes, move |result| match result {
+        shared.persistence.queue_changes(self.bucket.id, changes, move |result| match result {
             Ok(()) if is_first => job.progress.lock().deliver_receipt(&receipt),
             Ok(()) => {}
             Err(error) => tracing::warn!(%error, "cannot keep a receipt"),
@@ -83,20 +109,21 @@ impl Job {
     }
 
     /// Records a verified result in the bucket's state, and then delivers it.
-    pub fn accept_saved(self: &Arc<Self>, saved: Saved, persistence: &Persistence) {
+    pub fn accept_saved(self: &Arc<Self>, saved: Saved, shared: &Arc<Shared>) {
         let checkpoint = *saved.checkpoint.checkpoint();
+        shared.examine_checkpoint(&self.bucket, saved.checkpoint.signed());
+        self.progress.lock().finish_append();
         let prefix = Prefix::from_entry_proof(&saved.proof, checkpoint.size);
         let result = self.bucket.known.lock().insert_checkpoint(checkpoint, prefix.as_slice());
         if result.is_err() || !self.bucket.is_stored {
             return self.deliver_result(result.map(|_| saved));
         }
-        self.progress.lock().has_result = true;
         let changes = vec![
             Change::InsertCheckpoint(checkpoint, prefix.into_iter().collect()),
             Change::ReleaseReceipts { entry_id: saved.header.id() },
         ];
         let job = self.clone();
-        persistence.queue_changes(checkpoint.bucket, changes, move |result| {
+        shared.persistence.queue_changes(checkpoint.bucket, changes, move |result| {
             job.deliver_result(match result {
                 Ok(()) => Ok(saved),
                 Err(Error::Store { reason }) => Err(Error::Store {
@@ -108,16 +135,23 @@ impl Job {
     }
 
     /// Delivers `error` once the append's receipts are durable.
-    pub fn accept_error(self: &Arc<Self>, error: Error, persistence: &Persistence) {
+    pub fn accept_error(self: &Arc<Self>, error: Error, shared: &Arc<Shared>) {
         let mut progress = self.progress.lock();
-        progress.has_result = true;
         let is_receipt_queued = self.bucket.is_stored && progress.has_receipt.contains(&true);
+        let mut changes = Vec::new();
+        // An honest primary is among those that say so, and a dispute would only cost its deposit.
+        if matches!(error, Error::Refused { refusal: Refusal::Unauthorized | Refusal::Limit(_), .. }) {
+            progress.finish_append();
+            changes.push(Change::ReleaseReceipts { entry_id: self.entry.entry.header.id() });
+        }
+        progress.has_result = true;
+        progress.watch_receipts(&self.bucket, shared);
         drop(progress);
         if !is_receipt_queued {
             return self.deliver_result(Err(error));
         }
         let job = self.clone();
-        persistence.queue_changes(self.bucket.id, Vec::new(), move |_| job.deliver_result(Err(error)));
+        shared.persistence.queue_changes(self.bucket.id, changes, move |_| job.deliver_result(Err(error)));
     }
 
     fn deliver_result(&self, result: Result<Saved, Error>) {
@@ -130,6 +164,20 @@ impl Job {
 }
 
 impl Progress {
+    fn watch_receipts(&mut self, bucket: &Arc<BucketState>, shared: &Arc<Shared>) {
+        for (kept, token) in self.receipts.iter_mut().filter(|(_, token)| token.is_none()) {
+            watch_receipt(shared, bucket, kept.clone(), token.insert(CancellationToken::new()).clone());
+        }
+    }
+
+    /// Ends the watch of the receipts whose deadline has not passed, because the entry is saved or invalid.
+    fn finish_append(&mut self) {
+        self.has_result = true;
+        for (kept, token) in self.receipts.drain(..) {
+            token.filter(|_| !kept.is_overdue()).inspect(CancellationToken::cancel);
+        }
+    }
+
     fn deliver_receipt(&mut self, receipt: &Receipt) {
         if let Some((observer, _)) = &mut self.observer {
             observer.handle_receipt(receipt);

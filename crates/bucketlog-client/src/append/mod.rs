@@ -6,6 +6,7 @@
 mod failover;
 mod job;
 mod replies;
+mod slow;
 mod stream;
 mod table;
 mod timer;
@@ -128,6 +129,7 @@ pub(crate) struct AppenderTasks(Vec<mpsc::Receiver<replies::ReplyMessage>>);
 impl AppenderTasks {
     pub fn spawn_tasks(self, shared: &Arc<Shared>) {
         self.0.into_iter().for_each(|receiver| shared.spawn_task(replies::run_verifier(shared.clone(), receiver)));
+        shared.spawn_task(slow::watch_slow_appends(shared.clone()));
         tokio::spawn(timer::run_timer(shared.clone()));
     }
 }

@@ -85,13 +85,13 @@ fn handle_messages(shared: &Arc<Shared>, messages: &mut [ReplyMessage]) {
             Ok(claim)
         };
         match claim.and_then(verify_claim) {
-            Ok(Claim::Acknowledged(receipt)) => job.accept_receipt(receipt, &shared.persistence),
+            Ok(Claim::Acknowledged(receipt)) => job.accept_receipt(receipt, shared),
             Ok(Claim::Saved(saved)) => {
                 let Some(pending) = shared.appender.table.remove_append(get_append_id(request_id)) else { continue };
                 if let Some(attempt) = pending.get_attempt(provider) {
                     provider.update_health(|health| health.record_saved(now - attempt.sent_at, now));
                 }
-                job.accept_saved(saved, &shared.persistence);
+                job.accept_saved(saved, shared);
             }
             Err(failure) => {
                 provider.report_failure(shared, &failure);

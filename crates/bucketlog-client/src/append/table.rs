@@ -239,9 +239,9 @@ pub(super) fn fail_provider(shared: &Arc<Shared>, provider: &Provider, failure: 
 }
 
 /// Ends an append with the error that `build_error` returns.
-pub(super) fn fail_append(shared: &Shared, append_id: u64, build_error: impl FnOnce(&PendingEntry) -> Error) {
+pub(super) fn fail_append(shared: &Arc<Shared>, append_id: u64, build_error: impl FnOnce(&PendingEntry) -> Error) {
     if let Some(pending) = shared.appender.table.remove_append(append_id) {
-        pending.job.accept_error(build_error(&pending), &shared.persistence);
+        pending.job.accept_error(build_error(&pending), shared);
     }
 }
 

@@ -7,6 +7,7 @@ use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::mmr::verify_prefix;
 use bucketlog_proof::{Checkpoint, LogRange, ReadGrant, VerifiedCheckpoint, VerifyError};
 use bucketlog_rpc::provider::{MAX_KNOWN_SIZES, ReadRequest, ReadResponse};
+use tokio::time::timeout;
 
 use super::{LogEntry, VerifiedHead};
 use crate::failure::Failure;
@@ -112,6 +113,12 @@ impl Bucket {
     }
 
     pub(super) async fn record_answer(&self, answer: &mut Answer) -> Result<(), Error> {
+        if let Some(report) =
+            answer.head.signed.as_ref().and_then(|signed| self.shared().examine_checkpoint(&self.state, signed))
+        {
+            // The caller is about to get an error, and may exit.
+            _ = timeout(self.shared().config.read_timeout, report).await;
+        }
         self.record_checkpoint(answer.head.checkpoint, std::mem::take(&mut answer.prefixes)).await
     }
 

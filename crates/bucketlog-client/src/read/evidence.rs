@@ -1,19 +1,16 @@
 //! Proof files and receipt files, which a third party verifies with the genesis file alone.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::file::{AnchorProof, ProofFile, ReceiptFile};
 use bucketlog_proof::{ProviderId, SignedCheckpoint};
-use bucketlog_rpc::provider::{AnchorPath, ProveRequest, ProveResponse};
-use futures::TryStreamExt;
+use bucketlog_rpc::provider::{AnchorPath, EntryKey, ProveRequest, ProveResponse};
 
 use super::answer::Query;
 use crate::failure::Failure;
 use crate::provider::Provider;
-use crate::state::Change;
 use crate::{Bucket, Error, KeptReceipt};
 
 /// How long a proof waits for the ledger's record of its anchor. The proof is valid without it.
@@ -25,7 +22,8 @@ impl Bucket {
     /// It contains the checkpoint's anchor if there is one yet and the ledger answers within 500 ms.
     pub async fn prove(&self, sequence: u64) -> Result<ProofFile, Error> {
         self.confirm_entry(sequence).await?;
-        let (provider, response) = self.query_primaries(|provider| self.fetch_proof(provider, sequence)).await?;
+        let (provider, response) =
+            self.query_primaries(|provider| self.fetch_proof(provider, EntryKey::Sequence(sequence))).await?;
         let ProveResponse { header, proof, checkpoint, anchor } = response;
         self.record_checkpoint(checkpoint.checkpoint, Vec::new()).await?;
         let link_checkpoint = async {
@@ -50,50 +48,35 @@ impl Bucket {
         Ok(receipts)
     }
 
-    /// Searches the log for the entries of the stored receipts, and drops the receipts of those that it finds.
-    /// Returns the number of such entries.
-    pub async fn release_saved_receipts(&self) -> Result<usize, Error> {
-        let receipts = self.list_receipts().await?;
-        let Some(first_sequence) = receipts.iter().map(|kept| kept.known_size).min() else { return Ok(0) };
-        let mut entry_ids: HashSet<_> = receipts.iter().map(|kept| kept.header.id()).collect();
-        let mut changes = Vec::new();
-        let mut entries = self.read_range(first_sequence..);
-        while !entry_ids.is_empty()
-            && let Some(entry) = entries.try_next().await?
-        {
-            changes.extend(entry_ids.take(&entry.header.id()).map(|entry_id| Change::ReleaseReceipts { entry_id }));
-        }
-        let released_count = changes.len();
-        self.shared().persistence.apply_changes(self.id(), changes).await?;
-        Ok(released_count)
-    }
-
     /// Returns a self-contained proof that a primary acknowledged the entry of `kept`.
     pub async fn export_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptFile, Error> {
         let record_proof = self.get_record_proof(kept.receipt.proposal.epoch).await?;
         Ok(ReceiptFile::new(*self.client.network_id(), kept.header.clone(), kept.receipt.clone(), record_proof))
     }
 
-    async fn fetch_proof(
+    pub(crate) async fn fetch_proof(
         &self,
         provider: Arc<Provider>,
-        sequence: u64,
+        entry: EntryKey,
     ) -> Result<(ProviderId, ProveResponse), Failure> {
         let shared = self.shared();
         let connections = provider.get_connections(shared).await?;
         let (grant, min_round) = (self.get_read_grant(), self.get_known_checkpoint().round);
         // The earliest checkpoint is the first to be anchored, and proves the earliest time.
-        let request = ProveRequest { bucket: self.id(), grant, sequence, is_earliest: true, min_round };
+        let request = ProveRequest { bucket: self.id(), grant, entry, is_earliest: true, min_round };
         let response = connections.read.prove(request).await?;
         self.resolve_epoch(response.checkpoint.checkpoint.epoch).await?;
         let verifier = shared.get_verifier(shared.sample_uncached());
         let checkpoint = self.state.verify_checkpoint(response.checkpoint.clone(), &shared.network, &verifier)?;
-        check_field("sequence", sequence, response.proof.sequence)?;
+        match entry {
+            EntryKey::Sequence(sequence) => check_field("sequence", sequence, response.proof.sequence)?,
+            EntryKey::Id(entry_id) => check_field("entry ID", entry_id, response.header.id())?,
+        }
         response.proof.verify(&response.header, &checkpoint)?;
         Ok((provider.id, response))
     }
 
-    async fn fetch_anchor(
+    pub(crate) async fn fetch_anchor(
         &self,
         provider: ProviderId,
         path: Option<AnchorPath>,

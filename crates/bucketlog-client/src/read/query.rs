@@ -32,7 +32,7 @@ impl Bucket {
     }
 
     /// Runs `request` at one candidate after another. A late request keeps running while the next one starts.
-    pub(super) async fn query_primaries<T, F>(&self, request: impl Fn(Arc<Provider>) -> F) -> Result<T, Error>
+    pub(crate) async fn query_primaries<T, F>(&self, request: impl Fn(Arc<Provider>) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Failure>>,
     {

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 
 use bucketlog_proof::{
     BucketId, BucketRecord, EntryHeader, NetworkId, Primaries, ReadGrant, Receipt, SignatureVerifier, SignedCheckpoint,
-    VerifiedCheckpoint,
+    SigningKey, VerifiedCheckpoint,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,11 +19,16 @@ pub(crate) use self::known::{KnownCheckpoints, Prefix};
 pub use self::store::{DiskStore, MemoryStore, StateStore, UpdateFunction};
 pub use self::stored::KeptReceipt;
 pub(crate) use self::stored::{Change, Persistence};
+use crate::disputes::Witness;
 use crate::failure::Failure;
 
 /// The state that all clones of a [`crate::Bucket`] and its pending appends share.
 pub(crate) struct BucketState {
     pub id: BucketId,
+    /// The key that first opened the bucket. It signs and pays for disputes.
+    pub key: SigningKey,
+    /// Only a stored bucket has one, because its writes cost far more than the copies.
+    pub witness: Option<Box<Mutex<Witness>>>,
     epochs: Mutex<KnownEpochs>,
     epoch_change: Notify,
     /// True while a background task asks the ledger for an epoch.
@@ -38,9 +43,11 @@ pub(crate) struct BucketState {
 }
 
 impl BucketState {
-    pub fn new(record: BucketRecord, known: KnownCheckpoints, is_stored: bool) -> Self {
+    pub fn new(record: BucketRecord, key: SigningKey, known: KnownCheckpoints, is_stored: bool) -> Self {
         Self {
             id: record.bucket,
+            key,
+            witness: is_stored.then(Box::default),
             epochs: Mutex::new(KnownEpochs::new(record)),
             epoch_change: Notify::new(),
             is_checking_epoch: AtomicBool::new(false),

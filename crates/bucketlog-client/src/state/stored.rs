@@ -6,12 +6,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Digest, EntryHeader, NetworkId, ProviderId, ProviderRecord, Receipt,
-    RecordProof, decode, encode,
+    RecordProof, SigningKey, decode, encode,
 };
 use tokio::sync::{mpsc, oneshot};
 
 use super::epochs::MAX_EARLIER_EPOCH_COUNT;
 use super::{BucketState, KnownCheckpoints, Prefix};
+use crate::client::get_unix_ms;
 use crate::{Error, StateStore};
 
 const FORMAT_VERSION: u8 = 1;
@@ -25,8 +26,15 @@ pub struct KeptReceipt {
     pub header: EntryHeader,
     /// The proposer's promise.
     pub receipt: Receipt,
-    /// The bucket's known size when the entry was submitted, which is where a search for the entry starts.
-    pub known_size: u64,
+    /// When the client received it, in milliseconds since the Unix epoch.
+    pub received_ms: u64,
+}
+
+impl KeptReceipt {
+    /// Records `receipt` as received now.
+    pub fn new(header: EntryHeader, receipt: Receipt) -> Self {
+        Self { header, receipt, received_ms: get_unix_ms() }
+    }
 }
 
 /// Everything that a client stores about one bucket.
@@ -44,14 +52,21 @@ pub(crate) enum Change {
     InsertCheckpoint(Checkpoint, Vec<Prefix>),
     InsertEpoch(Box<(BucketRecord, RecordProof)>),
     KeepReceipt(Box<KeptReceipt>),
-    ReleaseReceipts { entry_id: Digest },
+    /// Releases the receipts of an entry that has just been seen saved, unless their deadline has passed.
+    ReleaseReceipts {
+        entry_id: Digest,
+    },
+    ReleaseReceipt {
+        entry_id: Digest,
+        proposer: ProviderId,
+    },
 }
 
 impl StoredBucket {
-    pub fn into_state(self) -> Result<BucketState, Error> {
+    pub fn into_state(self, key: SigningKey) -> Result<BucketState, Error> {
         let mut records = self.epochs.values().map(|(record, _)| *record);
         let current = records.next_back().ok_or_else(|| Error::Store { reason: "a bucket has no epoch".to_owned() })?;
-        let state = BucketState::new(current, self.known, true);
+        let state = BucketState::new(current, key, self.known, true);
         records.for_each(|record| _ = state.insert_record(record));
         Ok(state)
     }
@@ -76,11 +91,20 @@ impl StoredBucket {
                 let receipts = self.receipts.entry(kept.header.id()).or_default();
                 receipts.entry(kept.receipt.proposal.proposer).or_insert_with(|| (**kept).clone());
             }
-            Change::ReleaseReceipts { entry_id } => {
-                self.receipts.remove(entry_id);
+            Change::ReleaseReceipts { entry_id } => self.retain_receipts(entry_id, |kept| kept.is_overdue()),
+            Change::ReleaseReceipt { entry_id, proposer } => {
+                self.retain_receipts(entry_id, |kept| kept.receipt.proposal.proposer != *proposer);
             }
         }
         Ok(())
+    }
+
+    fn retain_receipts(&mut self, entry_id: &Digest, should_keep: impl Fn(&KeptReceipt) -> bool) {
+        let Some(receipts) = self.receipts.get_mut(entry_id) else { return };
+        receipts.retain(|_, kept| should_keep(kept));
+        if receipts.is_empty() {
+            self.receipts.remove(entry_id);
+        }
     }
 }
 

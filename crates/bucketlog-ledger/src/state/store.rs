@@ -80,6 +80,7 @@ pub(crate) enum TableId {
     DisputeQueues = 27,
     PaidProposals = 28,
     Rollbacks = 29,
+    FormerLimits = 30,
     Audits = 60,
     AuditEntropy = 61,
     StartedChallenges = 62,

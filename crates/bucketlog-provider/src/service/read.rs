@@ -10,7 +10,7 @@ use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_rpc::provider::{
-    AnchorPath, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
+    AnchorPath, EntryKey, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
 };
 use bucketlog_rpc::{ConnectionBudget, ResponsePermits};
 
@@ -66,7 +66,7 @@ impl ReadCall {
     }
 
     pub async fn prove_entry(&self, request: ProveRequest) -> Result<ProveResponse, Refusal> {
-        let ProveRequest { bucket, grant, sequence, is_earliest, min_round } = request;
+        let ProveRequest { bucket, grant, entry, is_earliest, min_round } = request;
         let access = Access {
             bucket,
             needs_grant: true,
@@ -77,6 +77,12 @@ impl ReadCall {
         };
         self.run_read(access, move |session, _| {
             let store = &session.store;
+            let sequence = match entry {
+                EntryKey::Sequence(sequence) => sequence,
+                EntryKey::Id(id) => store
+                    .find_entry(&bucket, &id)?
+                    .ok_or_else(|| Refusal::Invalid(format!("entry {id} is not in the log")))?,
+            };
             let latest = store.get_latest_checkpoint(&bucket)?;
             let size = latest.as_ref().map_or(0, |stored| stored.signed.checkpoint.size);
             let Some(latest) = latest.filter(|_| sequence < size) else {

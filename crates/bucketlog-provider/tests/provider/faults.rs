@@ -9,7 +9,7 @@ use bucketlog_proof::Checkpoint;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::{Input, LogReader, Output};
 use bucketlog_provider::ShardHook;
-use bucketlog_rpc::provider::{ProveRequest, ReadRequest};
+use bucketlog_rpc::provider::{EntryKey, ProveRequest, ReadRequest};
 use futures::future::join_all;
 
 use crate::bucket::Bucket;
@@ -95,7 +95,13 @@ async fn providers_restart_and_save_without_the_ledger_and_anchor_afterwards() {
     cluster.start_ledger();
     for sequence in 0..3 {
         let grant = bucket.sign_grant(&bucket.owner);
-        let request = ProveRequest { bucket: bucket.id, grant, sequence, is_earliest: true, min_round: 0 };
+        let request = ProveRequest {
+            bucket: bucket.id,
+            grant,
+            entry: EntryKey::Sequence(sequence),
+            is_earliest: true,
+            min_round: 0,
+        };
         let find_anchor = async || {
             let anchor = client.prove(request.clone()).await.unwrap().anchor?;
             cluster.ledger.prove_anchor(cluster.keys[0].public_key(), anchor.root).await.unwrap()

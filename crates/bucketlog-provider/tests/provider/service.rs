@@ -5,7 +5,7 @@ use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{Canonical, DirectVerifier, EntryKind, Policy, ReadGrant, Record, SigningKey, encode};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::ProviderError;
-use bucketlog_rpc::provider::{ProveRequest, ReadRequest};
+use bucketlog_rpc::provider::{EntryKey, ProveRequest, ReadRequest};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::bucket::Bucket;
@@ -68,7 +68,8 @@ async fn proof_leads_to_an_anchor_on_the_ledger() {
         bucket.append_blob(&client, blob).await;
     }
     let grant = bucket.sign_grant(&bucket.owner);
-    let request = ProveRequest { bucket: bucket.id, grant, sequence: 0, is_earliest: true, min_round: 0 };
+    let request =
+        ProveRequest { bucket: bucket.id, grant, entry: EntryKey::Sequence(0), is_earliest: true, min_round: 0 };
     let prove =
         async || Some(client.prove(request.clone()).await.unwrap()).filter(|response| response.anchor.is_some());
     let response = wait_until("the checkpoint is in an anchor", prove).await;
@@ -82,7 +83,7 @@ async fn proof_leads_to_an_anchor_on_the_ledger() {
     let record = proof.verify(&cluster.genesis, &DirectVerifier).unwrap();
     assert!(matches!(record, Record::Anchor(record) if record.root == anchor.root));
 
-    let error = client.prove(ProveRequest { sequence: 2, ..request }).await.unwrap_err();
+    let error = client.prove(ProveRequest { entry: EntryKey::Sequence(2), ..request }).await.unwrap_err();
     assert_eq!(error, Refusal::Invalid("sequence 2 is out of range for size 2".into()).into());
 }
 
@@ -99,8 +100,13 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
     for grant in [None, Some(bucket.sign_grant(&stranger)), Some(other_session.clone())] {
         assert_eq!(client.read(ReadRequest { grant, ..bucket.build_read(0) }).await.unwrap_err(), unauthorized);
     }
-    let request =
-        ProveRequest { bucket: bucket.id, grant: other_session, sequence: 0, is_earliest: false, min_round: 0 };
+    let request = ProveRequest {
+        bucket: bucket.id,
+        grant: other_session,
+        entry: EntryKey::Sequence(0),
+        is_earliest: false,
+        min_round: 0,
+    };
     assert_eq!(client.prove(request).await.unwrap_err(), unauthorized);
     let entry = bucket.sign_entry(&stranger, EntryKind::Blob, "intrusion");
     assert_eq!(bucket.try_append(&client, &entry).await.unwrap_err(), unauthorized);

@@ -8,7 +8,8 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use super::{
-    AnchorPath, AppendRequest, AppendResponse, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse,
+    AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ProviderError, ReadRequest,
+    ReadResponse,
 };
 use crate::proto::append_response::Reply;
 use crate::proto::refusal::Reason;
@@ -216,19 +217,27 @@ impl Wire for ProveRequest {
     type Proto = proto::ProveRequest;
 
     fn into_proto(self) -> Self::Proto {
-        let Self { bucket, grant, sequence, is_earliest, min_round } = self;
+        let Self { bucket, grant, entry, is_earliest, min_round } = self;
+        let entry = Some(match entry {
+            EntryKey::Sequence(sequence) => proto::prove_request::Entry::Sequence(sequence),
+            EntryKey::Id(id) => proto::prove_request::Entry::EntryId(encode_bytes(&id)),
+        });
         proto::ProveRequest {
             bucket: encode_bytes(&bucket),
             grant: encode_bytes(&grant),
-            sequence,
+            entry,
             is_earliest,
             min_round,
         }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
-        let proto::ProveRequest { bucket, grant, sequence, is_earliest, min_round } = message;
-        Ok(Self { bucket: decode(&bucket)?, grant: decode(&grant)?, sequence, is_earliest, min_round })
+        let proto::ProveRequest { bucket, grant, entry, is_earliest, min_round } = message;
+        let entry = match require_field(entry, "ProveRequest")? {
+            proto::prove_request::Entry::Sequence(sequence) => EntryKey::Sequence(sequence),
+            proto::prove_request::Entry::EntryId(id) => EntryKey::Id(decode(&id)?),
+        };
+        Ok(Self { bucket: decode(&bucket)?, grant: decode(&grant)?, entry, is_earliest, min_round })
     }
 }
 

@@ -73,11 +73,17 @@ pub struct ReadResponse {
     pub consistency_paths: Vec<Vec<Digest>>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryKey {
+    Sequence(u64),
+    Id(Digest),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProveRequest {
     pub bucket: BucketId,
     pub grant: ReadGrant,
-    pub sequence: u64,
+    pub entry: EntryKey,
     /// Selects the earliest stored checkpoint that includes the entry instead of the latest.
     pub is_earliest: bool,
     /// The provider catches up to this round, or refuses.

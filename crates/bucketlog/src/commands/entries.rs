@@ -30,7 +30,7 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
         None => (UnconfirmedWrite { write_id: generate_write_id(), blob: cipher.encrypt_blob(&plaintext)? }, false),
     };
     let entry = session.bucket.sign_blob(write.write_id, write.blob.clone().into())?;
-    let (header, known_size) = (entry.entry.header.clone(), session.bucket.get_known_checkpoint().size);
+    let header = entry.entry.header.clone();
     let mut receipt = None;
     let result = signals
         .run_until_signal(async {
@@ -49,7 +49,7 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
     if let Some(path) = receipt_file {
         let export = async {
             let receipt = receipt.context("no primary sent one")?;
-            write_receipt_file(&session.bucket, &KeptReceipt { header, receipt, known_size }, path).await
+            write_receipt_file(&session.bucket, &KeptReceipt::new(header, receipt), path).await
         };
         match signals.run_until_signal(export).await {
             Ok(()) => receipt_path = Some(path.display().to_string()),

@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod cluster;
 mod demo;
+mod dispute;
 mod entries;
 mod evidence;
 pub mod files;
@@ -59,6 +60,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Import { file, providers } => block_on_threads(archive::import_archive(context, &file, providers)),
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
+        Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),
         Command::Key => access::print_key(context),
         Command::Grant { key, read_only } => block_on(access::grant_key(context, key, read_only)),
         Command::Revoke { key } => block_on(access::revoke_key(context, key)),

@@ -9,7 +9,8 @@ use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{Canonical, InclusionPath};
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_rpc::provider::{
-    AnchorPath, AppendRequest, AppendResponse, ProveRequest, ProveResponse, ReadRequest, ReadResponse, encode_refusal,
+    AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
+    encode_refusal,
 };
 use bucketlog_rpc::{Status, Wire, proto};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -130,8 +131,15 @@ impl proto::provider_server::Provider for MockProvider {
     }
 
     async fn prove(&self, request: Request<proto::ProveRequest>) -> Reply<proto::ProveResponse> {
-        let ProveRequest { mut sequence, .. } = Wire::from_proto(request.into_inner()).unwrap();
+        let ProveRequest { entry, .. } = Wire::from_proto(request.into_inner()).unwrap();
         self.world.admit_read(self.index).await?;
+        let find_entry = |id| self.world.log.lock().entries.iter().position(|entry| entry.header.id() == id);
+        let mut sequence = match entry {
+            EntryKey::Sequence(sequence) => sequence,
+            EntryKey::Id(id) => {
+                find_entry(id).ok_or_else(|| encode_refusal(Refusal::Invalid("no such entry".into())))? as u64
+            }
+        };
         if self.world.get_behavior(self.index) == Behavior::Corrupting {
             sequence ^= 1;
         }

@@ -2,6 +2,7 @@
 
 mod command;
 mod equivocation;
+mod limits;
 mod receipts;
 
 use bucketlog_proof::dispute::DISPUTE_FEE;

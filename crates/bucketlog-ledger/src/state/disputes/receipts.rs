@@ -26,6 +26,8 @@ const MAX_QUEUE_DELAY_MS: u64 = 120_000;
 const LAST_ANSWER_MS: u64 = 2_000;
 /// More downtime than a change of leader takes is an outage.
 const MAX_ELECTION_MS: u64 = 2_000;
+/// How long after a purchase a primary may still apply the earlier limits.
+const MAX_FEED_DELAY_MS: u64 = 60_000;
 
 const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
 /// For each provider, the uptime from which the answer timeout of its latest dispute counts.
@@ -200,7 +202,7 @@ impl<S: Store> Ledger<S> {
 
     /// Returns the lowest limits that a primary may have applied to the entry of `row`.
     fn find_limits(&self, row: &DisputeRow) -> Result<Option<Limits>, StoreError> {
-        Ok(self.view().get_agreement(&row.value.bucket)?.map(|agreement| agreement.limits))
+        self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS))
     }
 
     /// Returns the current epoch of `bucket` and its primaries.

@@ -135,6 +135,7 @@ impl<S: Store> Ledger<S> {
             return Err(MarketRejection::CostTooHigh { cost, max_cost: purchase.max_cost }.into());
         }
         self.debit_account(sender, cost)?;
+        purchase.buckets.iter().try_for_each(|bucket| self.record_former_limits(bucket))?;
         Ok(self.commit_escrow(batch)?)
     }
 

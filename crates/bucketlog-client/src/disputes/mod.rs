@@ -1,0 +1,186 @@
+//! Turns receipts that were not honored into evidence. See `docs/evidence.md`.
+
+mod equivocation;
+mod watcher;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::dispute::{DISPUTE_WINDOW_MS, DismissalReason, Dispute, DisputeOperation, DisputeRecord};
+use bucketlog_proof::file::{Evidence, EvidenceFile, LapsedReceiptEvidence};
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::{Operation, Record, RecordProof, SigningKey, Transaction};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::ledger::Outcome;
+use bucketlog_rpc::provider::EntryKey;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::equivocation::Witness;
+pub(crate) use self::watcher::{WATCH_DELAY, Watcher, watch_receipt};
+use crate::client::get_unix_ms;
+use crate::failure::Failure;
+use crate::provider::Provider;
+use crate::state::Change;
+use crate::{Bucket, Client, Error, KeptReceipt};
+
+/// How long the primaries get to show that an entry is saved. The search ends at the receipt's deadline.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A receipt whose time is further ahead of this client's clock is post-dated.
+const CLOCK_TOLERANCE_MS: u64 = 2_000;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const CONCURRENT_SEARCH_COUNT: usize = 64;
+
+/// What became of a receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReceiptOutcome {
+    /// The entry was saved in time.
+    Honored,
+    /// The owner revoked the writer, or the quota was used up, before the entry was saved.
+    Invalidated,
+    /// The receipt is too old for a dispute.
+    Expired,
+    /// The ledger found that the receipt was not honored in time.
+    Lapsed(Box<EvidenceFile>),
+}
+
+impl Bucket {
+    /// Returns the client that this handle belongs to.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Waits for the deadline of `kept`, disputes it unless its entry is saved, and waits for the ledger's ruling.
+    /// That takes about 40 s from the receipt. The handle's key pays the deposit.
+    ///
+    /// The client does this by itself for every receipt, and passes evidence to [`Client::set_evidence_handler`].
+    /// The receipt stays in the store only if it has lapsed, until [`Self::release_receipt`].
+    pub async fn resolve_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
+        sleep(kept.get_search_delay()).await;
+        let outcome = self.dispute_receipt(kept).await?;
+        if !matches!(outcome, ReceiptOutcome::Lapsed(_)) {
+            self.release_receipt(kept).await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Removes `kept` from the store.
+    pub async fn release_receipt(&self, kept: &KeptReceipt) -> Result<(), Error> {
+        if !self.state.is_stored {
+            return Ok(());
+        }
+        let change = Change::ReleaseReceipt { entry_id: kept.header.id(), proposer: kept.receipt.proposal.proposer };
+        self.shared().persistence.apply_changes(self.id(), vec![change]).await
+    }
+
+    /// Asks the primaries about each stored receipt, and releases those that were honored.
+    /// Returns the number of their entries.
+    pub async fn release_saved_receipts(&self) -> Result<usize, Error> {
+        let check_receipt = |kept: KeptReceipt| async move {
+            match self.confirm_honored(&kept).await {
+                Ok(()) => self.release_receipt(&kept).await.map(|()| Some(kept.header.id())),
+                Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let entry_ids =
+            stream::iter(self.list_receipts().await?).map(check_receipt).buffer_unordered(CONCURRENT_SEARCH_COUNT);
+        Ok(entry_ids.try_collect::<HashSet<_>>().await?.into_iter().flatten().count())
+    }
+
+    async fn dispute_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
+        let dispute = Dispute { entry: kept.header.clone(), receipt: kept.receipt.clone() };
+        let (case, ledger) = (dispute.to_promise().id(), self.client.ledger());
+        let permit = self.shared().watcher.acquire_permit().await;
+        if timeout(SEARCH_TIMEOUT, self.confirm_honored(kept)).await.is_ok_and(|result| result.is_ok()) {
+            return Ok(ReceiptOutcome::Honored);
+        }
+        // Another device or an earlier process may have opened it, and a second dispute would cost the fee.
+        let mut proof = ledger.prove_case(case).await?;
+        if proof.is_none() {
+            if kept.get_age_ms() > DISPUTE_WINDOW_MS {
+                return Ok(ReceiptOutcome::Expired);
+            }
+            self.client.submit_dispute_operation(DisputeOperation::Open(vec![dispute]), &self.key).await?;
+        }
+        drop(permit);
+        loop {
+            match proof {
+                Some(RecordProof { record: Record::Dispute(DisputeRecord::Dismissed { reason, .. }), .. }) => {
+                    return Ok(match reason {
+                        DismissalReason::Saved => ReceiptOutcome::Honored,
+                        DismissalReason::Invalid => ReceiptOutcome::Invalidated,
+                    });
+                }
+                Some(verdict @ RecordProof { record: Record::Verdict(_), .. }) => {
+                    return self.build_evidence(kept, verdict).await.map(Box::new).map(ReceiptOutcome::Lapsed);
+                }
+                _ => sleep(POLL_INTERVAL).await,
+            }
+            let _permit = self.shared().watcher.acquire_permit().await;
+            proof = ledger.prove_case(case).await?;
+        }
+    }
+
+    /// Returns `Ok` if a primary proves that the entry of `kept` was saved in time.
+    async fn confirm_honored(&self, kept: &KeptReceipt) -> Result<(), Error> {
+        let proposal = &kept.receipt.proposal;
+        let confirm = |provider: Arc<Provider>| async move {
+            let (provider, response) = self.fetch_proof(provider, EntryKey::Id(kept.header.id())).await?;
+            // The primaries of a later epoch cannot show when an entry was saved, and the ledger does not ask them to.
+            if !kept.is_overdue() || self.record().epoch != proposal.epoch {
+                return Ok(());
+            }
+            let deadline_ms = proposal.time_ms.saturating_add(RECEIPT_DEADLINE_MS);
+            match self.fetch_anchor(provider, response.anchor, &response.checkpoint).await {
+                Some(anchor) if anchor.record.time_ms <= deadline_ms => Ok(()),
+                _ => Err(Failure::Refused(Refusal::Invalid("the entry has no anchor within its deadline".into()))),
+            }
+        };
+        self.query_primaries(confirm).await
+    }
+
+    async fn build_evidence(&self, kept: &KeptReceipt, verdict: RecordProof) -> Result<EvidenceFile, Error> {
+        let file = self.export_receipt(kept).await?;
+        let (entry, receipt, bucket_record) = (file.entry, file.receipt, file.bucket_record);
+        let evidence = LapsedReceiptEvidence { entry, receipt, bucket_record, verdict };
+        self.client.verify_evidence(Evidence::LapsedReceipt(Box::new(evidence)))
+    }
+}
+
+impl Client {
+    /// Submits an operation of one item.
+    async fn submit_dispute_operation(&self, operation: DisputeOperation, sender: &SigningKey) -> Result<(), Error> {
+        let transaction = Transaction::sign(Operation::Dispute(operation), sender, self.network_id());
+        match self.ledger().submit(&transaction).await? {
+            Outcome::Items(results) if results.len() == 1 => results[0].clone().map_err(Error::LedgerRejected),
+            _ => Err(Error::Verification { reason: "the ledger's outcome does not match the request".into() }),
+        }
+    }
+
+    fn verify_evidence(&self, evidence: Evidence) -> Result<EvidenceFile, Error> {
+        let file = EvidenceFile::new(*self.network_id(), evidence);
+        file.verify(self.genesis()).map_err(Error::from_ledger_proof)?;
+        Ok(file)
+    }
+}
+
+impl KeptReceipt {
+    /// Returns the time since the client received it.
+    fn get_age_ms(&self) -> u64 {
+        get_unix_ms().saturating_sub(self.received_ms)
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.get_age_ms() > RECEIPT_DEADLINE_MS
+    }
+
+    /// The deadline of a post-dated receipt counts from its dispute, so that is opened early.
+    fn get_search_delay(&self) -> Duration {
+        let is_post_dated = self.receipt.proposal.time_ms > self.received_ms.saturating_add(CLOCK_TOLERANCE_MS);
+        let delay =
+            if is_post_dated { WATCH_DELAY } else { Duration::from_millis(RECEIPT_DEADLINE_MS) - SEARCH_TIMEOUT };
+        delay.saturating_sub(Duration::from_millis(self.get_age_ms()))
+    }
+}

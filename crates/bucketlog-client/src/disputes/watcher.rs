@@ -1,0 +1,119 @@
+//! Follows each receipt whose entry is not saved promptly, with one task per receipt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::ProviderId;
+use bucketlog_proof::file::EvidenceFile;
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::ReceiptOutcome;
+use crate::client::Shared;
+use crate::state::BucketState;
+use crate::{Client, Error, ErrorKind, KeptReceipt};
+
+/// An append that is saved within this time costs the watcher nothing.
+pub(crate) const WATCH_DELAY: Duration = Duration::from_secs(3);
+/// The most receipts that are watched. Further ones stay in the store until the bucket is opened again.
+const MAX_WATCHED_RECEIPTS: usize = 1 << 17;
+/// The most receipts that have a request in flight.
+const MAX_CONCURRENT_REQUESTS: usize = 1024;
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+type EvidenceHandler = Arc<dyn Fn(EvidenceFile) + Send + Sync>;
+
+pub(crate) struct Watcher {
+    receipts: Arc<Semaphore>,
+    requests: Semaphore,
+    handler: Mutex<Option<EvidenceHandler>>,
+    /// The providers whose equivocation this client has reported.
+    reported: Mutex<HashSet<ProviderId>>,
+}
+
+impl Default for Watcher {
+    fn default() -> Self {
+        Self {
+            receipts: Arc::new(Semaphore::new(MAX_WATCHED_RECEIPTS)),
+            requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            handler: Mutex::default(),
+            reported: Mutex::default(),
+        }
+    }
+}
+
+impl Watcher {
+    pub fn get_receipt_count(&self) -> usize {
+        MAX_WATCHED_RECEIPTS - self.receipts.available_permits()
+    }
+
+    pub(super) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        self.requests.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Returns false if `provider` was marked before.
+    pub(super) fn mark_reported(&self, provider: ProviderId) -> bool {
+        self.reported.lock().insert(provider)
+    }
+
+    pub(super) fn deliver_evidence(&self, file: EvidenceFile) {
+        let handler = self.handler.lock().clone();
+        match handler {
+            Some(handler) => handler(file),
+            None => tracing::warn!("a provider broke a promise, and no evidence handler is set"),
+        }
+    }
+}
+
+impl Client {
+    /// Sets the function that receives the evidence that this client obtains by itself. It must not block.
+    ///
+    /// The evidence of a stored receipt is delivered again each time that its bucket is opened, until
+    /// [`crate::Bucket::release_receipt`].
+    pub fn set_evidence_handler(&self, handler: impl Fn(EvidenceFile) + Send + Sync + 'static) {
+        *self.shared().watcher.handler.lock() = Some(Arc::new(handler));
+    }
+}
+
+/// Resolves `kept` in the background, unless `honored` is cancelled first.
+pub(crate) fn watch_receipt(
+    shared: &Arc<Shared>,
+    state: &Arc<BucketState>,
+    kept: KeptReceipt,
+    honored: CancellationToken,
+) {
+    let Ok(permit) = shared.watcher.receipts.clone().try_acquire_owned() else {
+        return tracing::warn!(limit = MAX_WATCHED_RECEIPTS, "cannot watch a receipt: too many are unresolved");
+    };
+    let bucket = Client::create_background_handle(shared, state);
+    shared.spawn_task(async move {
+        let _permit = permit;
+        let outcome = honored.run_until_cancelled(retry_request(|| bucket.resolve_receipt(&kept))).await;
+        if let Some(Some(ReceiptOutcome::Lapsed(file))) = outcome {
+            bucket.shared().watcher.deliver_evidence(*file);
+        }
+    });
+}
+
+/// Repeats `request` for as long as it is worth retrying. Returns `None` after logging any other error.
+pub(super) async fn retry_request<T, F: Future<Output = Result<T, Error>>>(request: impl Fn() -> F) -> Option<T> {
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let error = match request().await {
+            Ok(value) => return Some(value),
+            Err(error) => error,
+        };
+        // A full queue or an empty account can change, and repeating a refused request costs nothing.
+        let may_change = matches!(error, Error::LedgerRejected(_)) && retry_delay < MAX_RETRY_DELAY;
+        if error.kind() != ErrorKind::Unavailable && !may_change {
+            tracing::warn!(%error, "cannot submit a dispute or an equivocation report");
+            return None;
+        }
+        sleep(retry_delay).await;
+        retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+    }
+}

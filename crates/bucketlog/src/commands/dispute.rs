@@ -1,0 +1,81 @@
+//! `dispute`.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use bucketlog_client::{Bucket, ReceiptOutcome};
+use bucketlog_proof::Digest;
+use bucketlog_proof::file::EvidenceFile;
+use bucketlog_vault::atomic_file::{PUBLIC_MODE, replace_file};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::context::Context;
+use crate::output::print_diagnostic;
+
+/// Resolves every kept receipt, and writes all evidence against the bucket's primaries to `directory`.
+pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()> {
+    let bucket = context.open_session().await?.bucket;
+    let receipts = bucket.list_receipts().await?;
+    if !receipts.is_empty() {
+        // Only a receipt that this does not release has to wait for its deadline.
+        bucket.release_saved_receipts().await.ok();
+    }
+    let open_receipts = bucket.list_receipts().await?;
+    if !open_receipts.is_empty() {
+        let count = open_receipts.len();
+        print_diagnostic(&format!("Receipts to resolve: {count}. A verdict takes about 40 s from the receipt."));
+    }
+    let outcomes = join_all(open_receipts.iter().map(|kept| bucket.resolve_receipt(kept))).await;
+    let (mut written, mut first_error) = (Vec::new(), None);
+    let (mut honored_count, mut invalidated_count, mut expired_count) =
+        (receipts.len().saturating_sub(open_receipts.len()), 0, 0);
+    for (kept, outcome) in open_receipts.iter().zip(outcomes) {
+        match outcome {
+            Ok(ReceiptOutcome::Honored) => honored_count += 1,
+            Ok(ReceiptOutcome::Invalidated) => invalidated_count += 1,
+            Ok(ReceiptOutcome::Expired) => expired_count += 1,
+            Ok(ReceiptOutcome::Lapsed(file)) => {
+                written.push(write_evidence(&bucket, &file, directory)?);
+                bucket.release_receipt(kept).await?;
+            }
+            Err(error) => first_error = first_error.or(Some(error)),
+        }
+    }
+    for provider in bucket.record().primaries.0 {
+        match bucket.client().fetch_equivocation_evidence(&provider).await {
+            Ok(file) => written.extend(file.map(|file| write_evidence(&bucket, &file, directory)).transpose()?),
+            Err(error) => {
+                first_error = first_error.or(Some(error));
+                break;
+            }
+        }
+    }
+    let (items, mut paragraphs): (Vec<_>, Vec<_>) = written.into_iter().unzip();
+    paragraphs.push(format!(
+        "Evidence files: {}. Receipts honored: {honored_count}, made invalid by the owner: {invalidated_count}, too old \
+         to dispute: {expired_count}.",
+        items.len()
+    ));
+    let json = json!({
+        "evidence": items,
+        "honored_count": honored_count,
+        "invalidated_count": invalidated_count,
+        "expired_count": expired_count,
+    });
+    context.print_result(json, &paragraphs.join("\n\n"))?;
+    first_error
+        .map_or(Ok(()), |error| Err(error).context("not every dispute is resolved; run `bucketlog dispute` again"))
+}
+
+/// Returns the file's description as JSON and as text.
+fn write_evidence(bucket: &Bucket, file: &EvidenceFile, directory: &Path) -> Result<(Value, String)> {
+    let summary = file.verify(bucket.client().genesis())?;
+    let case = summary.verdict.as_ref().map_or(Digest(summary.provider.0), |verdict| verdict.case);
+    let path = directory.join(format!("{}-{case:.16}.json", summary.kind.replace('_', "-")));
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    replace_file(&path, file.to_json().as_bytes(), PUBLIC_MODE)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    let json = json!({ "file": path.display().to_string(), "kind": summary.kind, "provider": summary.provider });
+    Ok((json, format!("{}\n{summary}", path.display())))
+}
