@@ -29,6 +29,7 @@
 
 mod append;
 mod archive;
+mod audit;
 mod bucket;
 mod client;
 mod config;
@@ -47,6 +48,7 @@ mod state;
 
 pub use append::{AppendObserver, PendingAppend, Saved};
 pub use archive::{Archive, CopyProgress, ExportOptions, Imported};
+pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_protocol::api::Refusal;
 pub use client::{Client, ClientStatistics};

@@ -131,6 +131,8 @@ pub enum Command {
         #[arg(long, value_name = "DIR", default_value = "evidence")]
         evidence_dir: PathBuf,
     },
+    /// Check that each primary holds the bucket, and obtain evidence against one that does not
+    Audit(crate::commands::audit::AuditOptions),
     /// Show this profile's public key, for `grant`; creates it if necessary
     Key,
     /// Let another profile's key use the bucket, and print its invitation
@@ -140,6 +142,9 @@ pub enum Command {
         /// Allow reads but no appends
         #[arg(long)]
         read_only: bool,
+        /// Allow only audits: the key gets ciphertext, and no invitation with which to decrypt it
+        #[arg(long, conflicts_with = "read_only")]
+        auditor: bool,
     },
     /// End another key's access to the bucket
     Revoke { key: PublicKey },

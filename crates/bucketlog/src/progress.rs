@@ -22,3 +22,10 @@ pub fn set_copy_progress(bar: &ProgressBar, progress: CopyProgress) {
         bar.reset_eta();
     }
 }
+
+/// Returns a spinner for work of unknown length.
+pub fn create_spinner(action: &'static str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(action).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(std::time::Duration::from_millis(100));
+    spinner
+}

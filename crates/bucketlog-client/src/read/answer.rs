@@ -22,7 +22,7 @@ const MAX_UNLINKED_COUNT: usize = 1024;
 
 /// What to read. The default reads only the checkpoint.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Query {
+pub(crate) struct Query {
     pub first_sequence: u64,
     pub max_count: u64,
     pub min_round: u64,
@@ -30,14 +30,14 @@ pub(super) struct Query {
 }
 
 /// A verified answer that is not yet recorded in the bucket's state.
-pub(super) struct Answer {
+pub(crate) struct Answer {
     pub head: VerifiedHead,
     pub entries: Vec<LogEntry>,
     prefixes: Vec<Prefix>,
 }
 
 impl Bucket {
-    pub(super) async fn fetch_answer(&self, provider: Arc<Provider>, query: Query) -> Result<Answer, Failure> {
+    pub(crate) async fn fetch_answer(&self, provider: Arc<Provider>, query: Query) -> Result<Answer, Failure> {
         let connections = provider.get_connections(self.shared()).await?;
         let known = self.list_known_checkpoints();
         let response = connections.read.read(self.build_request(query, &known)).await?;
@@ -66,7 +66,7 @@ impl Bucket {
         }
     }
 
-    pub(super) fn get_read_grant(&self) -> ReadGrant {
+    pub(crate) fn get_read_grant(&self) -> ReadGrant {
         let shared = self.shared();
         let mut cached = self.state.grant.lock();
         cached.take_if(|grant| grant.reader != self.key.public_key());

@@ -11,7 +11,8 @@ use bucketlog_proof::{Checkpoint, EntryHeader, SignedCheckpoint};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-use self::answer::{Answer, Query};
+use self::answer::Answer;
+pub(crate) use self::answer::Query;
 pub(crate) use self::range::{flatten_pages, resolve_bounds};
 use crate::{Bucket, Error};
 

@@ -30,6 +30,15 @@ pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) ->
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
 
+/// An auditor is a reader without the data key.
+pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
+    let session = open_owner_session(context, &key).await?;
+    let (sequence, bucket) = (change_access(&session, key, Some(KeyAccess::Read)).await?, session.bucket.id());
+    let text =
+        format!("Granted in entry {sequence}. On the auditor's profile, run:\n  bucketlog audit --bucket {bucket}");
+    context.print_result(json!({ "sequence": sequence, "bucket": bucket }), &text)
+}
+
 pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
     let sequence = change_access(&session, key, None).await?;

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+pub mod audit;
 mod cluster;
 mod demo;
 mod dispute;
@@ -61,8 +62,10 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),
+        Command::Audit(options) => block_on_threads(audit::audit_bucket(context, options)),
+        Command::Grant { key, auditor: true, .. } => block_on(access::grant_auditor(context, key)),
         Command::Key => access::print_key(context),
-        Command::Grant { key, read_only } => block_on(access::grant_key(context, key, read_only)),
+        Command::Grant { key, read_only, .. } => block_on(access::grant_key(context, key, read_only)),
         Command::Revoke { key } => block_on(access::revoke_key(context, key)),
         Command::Grants => block_on(access::list_grants(context)),
         Command::Join { invitation } => block_on(access::join_bucket(context, invitation)),

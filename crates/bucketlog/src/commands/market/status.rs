@@ -7,6 +7,7 @@ use bucketlog_proof::{Checkpoint, Operation, Transaction};
 use bytesize::ByteSize;
 use serde_json::json;
 
+use crate::commands::audit::{AuditSummary, load_last_audit};
 use crate::context::Context;
 use crate::output::format_table;
 
@@ -18,6 +19,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
         futures::try_join!(session.bucket.refresh_record(), client.get_agreement(bucket), client.list_listings())?;
     let head = session.bucket.head().await;
 
+    let last_audit = load_last_audit(&session.profile, &session.network, &bucket)?;
     let (mut providers, mut rows) = (Vec::new(), Vec::new());
     for (provider, prices) in record.primaries.0.iter().zip(agreement.prices) {
         let Some(Listing { record, offer, .. }) = listings.iter().find(|item| item.id() == *provider) else { continue };
@@ -52,6 +54,10 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
             agreement.escrow.round()
         ),
         format!("Term:       {}", describe_term(&agreement)),
+        format!(
+            "Last audit: {}",
+            last_audit.as_ref().map_or("none; run `bucketlog audit`".to_owned(), AuditSummary::describe)
+        ),
     ];
     let table = format_table(["PROVIDER", "STATUS", "CREDITS/MONTH", "ADDRESS", "REGION"], rows);
     let json = json!({
@@ -66,6 +72,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
         "escrow": agreement.escrow,
         "is_paid": agreement.is_paid(),
         "kept_until_ms": agreement.kept_until_ms,
+        "last_audit": last_audit,
     });
     context.print_result(json, &format!("{}\n\n{table}", lines.join("\n")))?;
     if let Some(signed) = head?.signed.filter(|_| is_published) {

@@ -1,0 +1,142 @@
+//! Asks one primary for samples or for every entry, without the ledger.
+
+use std::time::Duration;
+
+use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, MAX_SAMPLE_COUNT};
+use bucketlog_proof::{Digest, Primaries, ProviderId, SignedCheckpoint};
+use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
+use bucketlog_rpc::provider::SampleRequest;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::AuditScope;
+use crate::Bucket;
+use crate::failure::{Failure, get_backoff};
+use crate::read::Query;
+
+/// How long a request is repeated before the primary has failed. It covers a restart.
+const RETRY_PERIOD: Duration = Duration::from_secs(4);
+/// In a mostly deleted bucket, a check ends after this many times the requests that it would otherwise need.
+const MAX_REQUEST_FACTOR: u32 = 8;
+/// The positions of a failed request are challenged in groups of the size that the ledger runs at once.
+const STAGE_LENGTH: usize = 16;
+
+/// The progress of one primary's check.
+pub(super) struct DirectCheck<'a> {
+    pub provider: ProviderId,
+    pub verified_count: u64,
+    bucket: &'a Bucket,
+    primaries: Primaries,
+    checkpoint: &'a SignedCheckpoint,
+    scope: AuditScope,
+    request_count: u32,
+    /// The end of the entries that a full check has verified.
+    byte_offset: u64,
+}
+
+pub(super) struct CheckFailure {
+    pub cause: Failure,
+    /// The ranges and sample counts to challenge. Each stage starts once the previous one has passed.
+    pub stages: Vec<Vec<(ByteRange, u8)>>,
+}
+
+impl<'a> DirectCheck<'a> {
+    pub fn new(
+        bucket: &'a Bucket,
+        primaries: Primaries,
+        provider: ProviderId,
+        checkpoint: &'a SignedCheckpoint,
+        scope: AuditScope,
+    ) -> Self {
+        Self { provider, verified_count: 0, bucket, primaries, checkpoint, scope, request_count: 0, byte_offset: 0 }
+    }
+
+    /// After a failure, a further call continues where this one stopped.
+    pub async fn run_to_end(&mut self) -> Result<(), CheckFailure> {
+        match self.scope {
+            AuditScope::Samples { count } => {
+                let max_request_count = count.div_ceil(MAX_SAMPLE_COUNT.into()).saturating_mul(MAX_REQUEST_FACTOR);
+                while self.verified_count < count.into() && self.request_count < max_request_count {
+                    self.verified_count += self.check_samples().await?;
+                    self.request_count += 1;
+                }
+            }
+            AuditScope::Full => {
+                while self.verified_count < self.checkpoint.checkpoint.size {
+                    self.check_next_entries().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_samples(&self) -> Result<u64, CheckFailure> {
+        let (shared, bytes) = (self.bucket.shared(), ByteRange::from_checkpoint(&self.checkpoint.checkpoint));
+        let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0 };
+        let challenge = Challenge { request, primaries: self.primaries, seed: Digest(rand::random()) };
+        let request_samples = || async {
+            let connections = shared.directory.get_provider(&provider).get_connections(shared).await?;
+            let request = SampleRequest { grant: self.bucket.get_read_grant(), challenge: challenge.clone() };
+            let answer = connections.read.sample(request).await?;
+            Ok(answer.verify(&challenge, &shared.network, &shared.get_verifier(false))? as u64)
+        };
+        self.retry_request(request_samples).await.map_err(|cause| {
+            // Fresh positions would probably miss a small loss, so the ledger is asked for these.
+            let ranges: Vec<_> =
+                challenge.list_positions().map(|start| (ByteRange { start, end: start + 1 }, 1)).collect();
+            let stages = ranges.chunks(STAGE_LENGTH).map(<[_]>::to_vec);
+            let first_stage = matches!(cause, Failure::Unreachable(_)).then(|| vec![(bytes, MAX_SAMPLE_COUNT)]);
+            CheckFailure { cause, stages: first_stage.into_iter().chain(stages).collect() }
+        })
+    }
+
+    async fn check_next_entries(&mut self) -> Result<(), CheckFailure> {
+        let (first_sequence, checkpoint) = (self.verified_count, &self.checkpoint.checkpoint);
+        let read_entries = |max_count| {
+            let provider = self.bucket.shared().directory.get_provider(&self.provider);
+            self.bucket.fetch_answer(
+                provider,
+                Query { first_sequence, max_count, min_round: checkpoint.round, is_fresh: false },
+            )
+        };
+        let max_count = MAX_RANGE_ENTRIES.min(checkpoint.size - first_sequence);
+        // A primary may refuse a whole page for one entry, which single reads then find.
+        let result = match self.limit_request(read_entries(max_count)).await {
+            Err(_) => self.retry_request(|| read_entries(1)).await,
+            result => result,
+        };
+        let cause = match result {
+            Ok(answer) => {
+                self.verified_count += answer.entries.len() as u64;
+                self.byte_offset += answer.entries.iter().map(|entry| u64::from(entry.header.blob_length)).sum::<u64>();
+                return Ok(());
+            }
+            Err(cause) => cause,
+        };
+        let blob_length = self.bucket.read(first_sequence).await.map_or(1, |entry| entry.header.blob_length.max(1));
+        let start = self.byte_offset.min(checkpoint.byte_count - 1);
+        let bytes = ByteRange { start, end: checkpoint.byte_count.min(start + u64::from(blob_length)) };
+        Err(CheckFailure { cause, stages: vec![vec![(bytes, MAX_SAMPLE_COUNT)]] })
+    }
+
+    async fn retry_request<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        let (deadline, mut retry_index) = (Instant::now() + RETRY_PERIOD, 0);
+        loop {
+            match self.limit_request(request()).await {
+                Err(_) if Instant::now() < deadline => sleep(get_backoff(retry_index, &self.bucket.id())).await,
+                result => return result,
+            }
+            retry_index += 1;
+        }
+    }
+
+    async fn limit_request<T>(&self, request: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        let limit = self.bucket.shared().config.read_timeout;
+        timeout(limit, request)
+            .await
+            .unwrap_or_else(|_| Err(Failure::Unreachable(format!("no answer within {limit:?}"))))
+    }
+}

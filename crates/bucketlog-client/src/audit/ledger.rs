@@ -1,0 +1,90 @@
+//! Challenges on the ledger, and the evidence of their verdicts.
+
+use std::time::Duration;
+
+use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, CHALLENGE_DEADLINE_MS, ChallengeRequest};
+use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
+use bucketlog_proof::verdict::Fault;
+use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint, Transaction};
+use bucketlog_rpc::ledger::Outcome;
+use tokio::time::{Instant, sleep};
+
+use crate::{Bucket, Client, Error};
+
+/// The longest wait for a verdict. A challenge takes longer behind others, or while its provider recovers.
+const VERDICT_TIMEOUT: Duration = Duration::from_millis(3 * CHALLENGE_DEADLINE_MS);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// Returns the verified evidence of `verdict`, which proves the ledger's record of a failed challenge.
+    pub async fn build_challenge_evidence(&self, verdict: RecordProof) -> Result<EvidenceFile, Error> {
+        let (provider, index) = match &verdict.record {
+            Record::Verdict(verdict) if let Fault::FailedChallenge(failed) = &verdict.fault => {
+                (verdict.provider, failed.bucket_record_index)
+            }
+            _ => return Err(Error::InvalidInput(format!("record {} is not a verdict on a challenge", verdict.index))),
+        };
+        let bucket_record = self.ledger().prove_record(index).await?;
+        let bucket_record =
+            bucket_record.ok_or_else(|| Error::Verification { reason: format!("the ledger lacks record {index}") })?;
+        let evidence =
+            Evidence::FailedChallenge(Box::new(FailedChallengeEvidence { provider, bucket_record, verdict }));
+        let file = EvidenceFile::new(*self.network_id(), evidence);
+        file.verify(self.genesis()).map_err(Error::from_ledger_proof)?;
+        Ok(file)
+    }
+}
+
+impl Bucket {
+    /// Opens one challenge for each range and sample count. Returns the evidence of the first that `provider` fails,
+    /// or `None` once it has passed all of them.
+    pub(super) async fn run_challenges(
+        &self,
+        provider: ProviderId,
+        checkpoint: &SignedCheckpoint,
+        ranges: &[(ByteRange, u8)],
+    ) -> Result<Option<EvidenceFile>, Error> {
+        let requests = ranges.iter().map(|&(bytes, sample_count)| ChallengeRequest {
+            provider,
+            checkpoint: checkpoint.clone(),
+            bytes,
+            sample_count,
+            nonce: rand::random(),
+        });
+        let requests: Vec<_> = requests.collect();
+        let cases: Vec<_> = requests.iter().map(|request| request.get_case(&self.key.public_key())).collect();
+        let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
+        let transaction = Transaction::sign(operation, &self.key, self.client.network_id());
+        let Outcome::Items(results) = self.client.ledger().submit(&transaction).await? else {
+            return Err(Error::Verification { reason: "the ledger answered challenges with no results".to_owned() });
+        };
+        results.into_iter().collect::<Result<(), _>>().map_err(Error::LedgerRejected)?;
+        let deadline = Instant::now() + VERDICT_TIMEOUT;
+        for case in cases {
+            if let Some(verdict) = self.wait_for_verdict(case, deadline).await? {
+                return self.client.build_challenge_evidence(verdict).await.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the provider passes.
+    async fn wait_for_verdict(&self, case: Digest, deadline: Instant) -> Result<Option<RecordProof>, Error> {
+        let mut interval = MIN_POLL_INTERVAL;
+        while Instant::now() < deadline {
+            // The challenge outlasts an outage of the ledger.
+            let proof = self.client.ledger().prove_case(case).await.ok().flatten();
+            match proof.as_ref().map(|proof| &proof.record) {
+                Some(Record::Verdict(_)) => return Ok(proof),
+                Some(Record::Audit(AuditRecord::ChallengePassed { .. })) => return Ok(None),
+                Some(Record::Audit(AuditRecord::ChallengeCancelled { .. })) => {
+                    return Err(Error::Unavailable { reason: "the bucket changed its primaries".to_owned() });
+                }
+                _ => sleep(interval).await,
+            }
+            interval = (2 * interval).min(MAX_POLL_INTERVAL);
+        }
+        Err(Error::Unavailable { reason: format!("challenge {case:.12} is still open after {VERDICT_TIMEOUT:?}") })
+    }
+}

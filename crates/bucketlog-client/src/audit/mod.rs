@@ -1,0 +1,132 @@
+//! Checks that each primary holds a bucket, first directly and then, to obtain evidence, on the ledger.
+
+mod direct;
+mod ledger;
+
+use bucketlog_proof::file::EvidenceFile;
+use bucketlog_proof::{Checkpoint, ProviderId, SignedCheckpoint};
+use bucketlog_protocol::api::Refusal;
+use futures::future::join_all;
+
+use self::direct::{CheckFailure, DirectCheck};
+use crate::failure::Failure;
+use crate::{Bucket, Error};
+
+/// How much of a bucket an audit checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AuditScope {
+    /// At least this many random live bytes. A loss of the fraction `f` is missed with probability `(1 - f)^count`.
+    /// In a bucket that is mostly deleted, the audit may end with fewer.
+    Samples {
+        /// The number of positions per primary.
+        count: u32,
+    },
+    /// Every byte, which downloads the bucket from each primary.
+    Full,
+}
+
+impl Default for AuditScope {
+    /// Finds a loss of 1% with a probability of 99%.
+    fn default() -> Self {
+        Self::Samples { count: 459 }
+    }
+}
+
+/// The result of [`Bucket::audit`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AuditReport {
+    /// The fresh checkpoint whose entries were checked.
+    pub checkpoint: Checkpoint,
+    /// In the order of the bucket's record.
+    pub providers: Vec<ProviderAudit>,
+}
+
+/// The audit of one primary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProviderAudit {
+    /// The primary.
+    pub provider: ProviderId,
+    /// The verified samples, or the verified entries of a full audit.
+    pub verified_count: u64,
+    /// Whether it holds the data.
+    pub outcome: AuditOutcome,
+}
+
+/// Whether a primary holds a bucket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AuditOutcome {
+    /// Everything that was asked for is verified.
+    Passed,
+    /// The primary also failed a challenge on the ledger.
+    Failed {
+        /// How the direct check failed.
+        reason: String,
+        /// The verified evidence.
+        evidence: Box<EvidenceFile>,
+    },
+    /// The direct check failed, and the ledger gave no verdict. The audit is worth repeating.
+    Inconclusive {
+        /// How the direct check failed, and what happened on the ledger.
+        reason: String,
+    },
+}
+
+impl Bucket {
+    /// Audits each primary against a fresh checkpoint. The handle's key must be allowed to read.
+    ///
+    /// A primary that fails is challenged on the ledger, with deposits from the key's account. The call then takes
+    /// about 35 s, because the primary has 30 s to answer.
+    pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
+        let head = self.head().await?;
+        let record = self.refresh_record().await?;
+        let Some(signed) = head.signed.filter(|signed| signed.checkpoint.byte_count > 0) else {
+            let pass = |provider| ProviderAudit { provider, verified_count: 0, outcome: AuditOutcome::Passed };
+            return Ok(AuditReport { checkpoint: head.checkpoint, providers: record.primaries.0.map(pass).into() });
+        };
+        if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
+            return Err(Error::Unavailable { reason: format!("bucket {:.12} is changing its primaries", self.id()) });
+        }
+        let mut checks =
+            record.primaries.0.map(|provider| DirectCheck::new(self, record.primaries, provider, &signed, scope));
+        let results = join_all(checks.iter_mut().map(DirectCheck::run_to_end)).await;
+        let is_unauthorized = |result: &&Result<(), CheckFailure>| {
+            matches!(result, Err(CheckFailure { cause: Failure::Refused(Refusal::Unauthorized), .. }))
+        };
+        if results.iter().filter(is_unauthorized).count() >= 2 {
+            return Err(Error::Refused { bucket: self.id(), refusal: Refusal::Unauthorized });
+        }
+        let finish = async |(mut check, result): (DirectCheck<'_>, Result<(), CheckFailure>)| {
+            let outcome = match result {
+                Ok(()) => AuditOutcome::Passed,
+                Err(failure) => self.resolve_failure(&mut check, &signed, failure).await,
+            };
+            ProviderAudit { provider: check.provider, verified_count: check.verified_count, outcome }
+        };
+        let providers = join_all(checks.into_iter().zip(results).map(finish)).await;
+        Ok(AuditReport { checkpoint: head.checkpoint, providers })
+    }
+
+    /// Challenges what the direct check did not get. A primary that passes, as after a restart, resumes the check.
+    async fn resolve_failure(
+        &self,
+        check: &mut DirectCheck<'_>,
+        checkpoint: &SignedCheckpoint,
+        CheckFailure { cause, stages }: CheckFailure,
+    ) -> AuditOutcome {
+        for ranges in stages {
+            match self.run_challenges(check.provider, checkpoint, &ranges).await {
+                Ok(None) => {}
+                Ok(Some(evidence)) => {
+                    return AuditOutcome::Failed { reason: cause.to_string(), evidence: Box::new(evidence) };
+                }
+                Err(error) => return AuditOutcome::Inconclusive { reason: format!("{cause}; {error}") },
+            }
+        }
+        match check.run_to_end().await {
+            Ok(()) => AuditOutcome::Passed,
+            Err(CheckFailure { cause, .. }) => {
+                AuditOutcome::Inconclusive { reason: format!("{cause}; it passed the ledger's challenges") }
+            }
+        }
+    }
+}
