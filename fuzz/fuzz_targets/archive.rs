@@ -20,11 +20,14 @@ static ORIGINAL: LazyLock<(Genesis, Vec<u8>, ArchiveSummary)> = LazyLock::new(||
     let mut writer = ArchiveWriter::new(Vec::new(), genesis.clone(), entry.bucket).unwrap();
     for index in 0..size as u8 {
         let blob = vec![index; index.into()].into();
-        let Entry { header, blob } = Entry::new(entry.bucket, entry.kind, WriteId([index; 16]), entry.writer, blob).unwrap();
+        let Entry { header, blob } =
+            Entry::new(entry.bucket, entry.kind, WriteId([index; 16]), entry.writer, blob).unwrap();
         writer.write_entry(header, &blob, None).unwrap();
     }
-    let claims = ArchiveClaims { checkpoint: Some(checkpoint), bucket_record, is_fresh: true, unavailable_size: 0, time_ms: 0 };
-    let (bytes, summary) = writer.finish(ArchiveTrailer::sign(claims, &SigningKey::from_seed(&[1; 32]), &network)).unwrap();
+    let claims =
+        ArchiveClaims { checkpoint: Some(checkpoint), bucket_record, is_fresh: true, unavailable_size: 0, time_ms: 0 };
+    let (bytes, summary) =
+        writer.finish(ArchiveTrailer::sign(claims, &SigningKey::from_seed(&[1; 32]), &network)).unwrap();
     (genesis, bytes, summary)
 });
 

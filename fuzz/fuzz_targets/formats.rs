@@ -47,7 +47,8 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
         }
         7 => {
             let ledger_nodes = vec![LedgerNode { key: RECORD.owner, address: String::new() }];
-            let genesis = Genesis { ledger_nodes, window: WindowConfig::default(), market: MarketConfig::for_test_network() };
+            let genesis =
+                Genesis { ledger_nodes, window: WindowConfig::default(), market: MarketConfig::for_test_network() };
             decode_canonical::<RecordProof>(bytes)?.verify(&genesis, &AcceptingVerifier).ok().map(drop)
         }
         8 => {

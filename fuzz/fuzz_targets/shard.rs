@@ -106,7 +106,9 @@ fn edit_payload(payload: &Payload, edits: &[Edit], is_signed: bool) -> Option<Pa
             }
             Some(Payload::Message(message))
         }
-        Payload::Fetched(response) => edit_value(response, edits).map(Payload::Fetched),
+        Payload::Fetched(request, response) => {
+            edit_value(response, edits).map(|response| Payload::Fetched(*request, response))
+        }
         Payload::Decision(_) => None,
     }
 }

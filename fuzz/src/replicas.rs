@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bucketlog_proof::{ProviderId, ProviderRecord, ProviderStatus, RoundValue};
-use bucketlog_protocol::api::{FetchResponse, MAX_RANGE_ENTRIES, read_range};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
 use bucketlog_protocol::{
     Identity, Input, Message, Now, Output, RequestToken, Shard, ShardConfig, Storage, StorageError,
 };
@@ -20,7 +20,7 @@ pub struct Packet {
 #[derive(Clone)]
 pub enum Payload {
     Message(Box<Message>),
-    Fetched(Option<Box<FetchResponse>>),
+    Fetched(FetchRequest, Option<Box<FetchResponse>>),
     Decision(RoundValue),
 }
 
@@ -68,7 +68,7 @@ impl<S: Storage> Replicas<S> {
         let sender = RECORD.primaries.0[sender];
         let input = match payload {
             Payload::Message(message) => Input::Message { sender, message: *message },
-            Payload::Fetched(response) => Input::Fetched { peer: sender, bucket: RECORD.bucket, response },
+            Payload::Fetched(request, response) => Input::Fetched { peer: sender, request, response },
             Payload::Decision(value) => Input::Decision(value),
         };
         self.step_shard(recipient, vec![input])
@@ -105,11 +105,11 @@ impl<S: Storage> Replicas<S> {
             Output::Fetch { peer, request } => {
                 let Some(sender) = get_index(peer) else { return Ok(()) };
                 let storage = self.shards[sender].storage();
-                let response = read_range(storage, &request.bucket, request.first_sequence, MAX_RANGE_ENTRIES)?;
+                let response = read_range(storage, &request.bucket, request.first_sequence, request.max_count)?;
                 self.packets.push_back(Packet {
                     sender,
                     recipient: index,
-                    payload: Payload::Fetched(Some(response.into())),
+                    payload: Payload::Fetched(request, Some(response.into())),
                 });
             }
             Output::Submit(submission) => {

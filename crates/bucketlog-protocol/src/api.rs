@@ -54,6 +54,7 @@ pub enum Refusal {
 pub struct FetchRequest {
     pub bucket: BucketId,
     pub first_sequence: u64,
+    pub max_count: u64,
 }
 
 /// A provider's latest checkpoint and a range of the entries below it.

@@ -6,6 +6,7 @@ use bucketlog_proof::{CachingVerifier, MigrationStep, ProviderId, Statement, Sta
 
 use crate::api::{AppendReply, Refusal};
 use crate::bucket::Equivocations;
+use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::receipt_clock::ReceiptClock;
 use crate::storage::JournalSequence;
@@ -35,6 +36,7 @@ pub(crate) struct Usage {
     /// Bytes of unverified offers for rounds that this primary cannot join yet.
     pub early_offer_bytes: usize,
     pub catch_up_count: usize,
+    pub read_ahead_count: usize,
 }
 
 impl Usage {
@@ -45,6 +47,7 @@ impl Usage {
         self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
         self.early_offer_bytes = self.early_offer_bytes + new.early_offer_bytes - old.early_offer_bytes;
         self.catch_up_count = self.catch_up_count + new.catch_up_count - old.catch_up_count;
+        self.read_ahead_count = self.read_ahead_count + new.read_ahead_count - old.read_ahead_count;
     }
 }
 
@@ -66,6 +69,7 @@ pub(crate) struct Context<S> {
     pub unsent_steps: Vec<(JournalSequence, MigrationStep)>,
     /// The latest time at which storage had capacity.
     capacity_us: u64,
+    pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
     pub statistics: ShardStatistics,
     /// A moving average of the time until a proposal's first vote. One slow peer does not affect it.
@@ -89,6 +93,7 @@ impl<S: Storage> Context<S> {
             unsigned: Vec::new(),
             unsent_steps: Vec::new(),
             capacity_us: 0,
+            unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
             statistics: ShardStatistics::default(),
             vote_latency_us: 0,

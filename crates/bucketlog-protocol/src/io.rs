@@ -37,7 +37,7 @@ pub enum Input {
     /// A message from the authenticated provider `sender`.
     Message { sender: ProviderId, message: Message },
     /// The result of [`Output::Fetch`]: `None` if it failed.
-    Fetched { peer: ProviderId, bucket: BucketId, response: Option<Box<FetchResponse>> },
+    Fetched { peer: ProviderId, request: FetchRequest, response: Option<Box<FetchResponse>> },
     /// Whether the link to `peer` is up. Links are initially down.
     PeerLink { peer: ProviderId, is_connected: bool },
     /// A secret that only this provider and `peer` know. It replaces the previous one.

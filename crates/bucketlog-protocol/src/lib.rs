@@ -8,6 +8,7 @@ mod bucket;
 mod candidate;
 mod config;
 mod context;
+mod fetch_window;
 mod io;
 pub mod leader;
 pub mod message;

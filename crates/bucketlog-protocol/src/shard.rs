@@ -165,10 +165,9 @@ impl<S: Storage> Shard<S> {
                 }
             }
             Input::Message { sender, message } => self.handle_message(sender, message)?,
-            Input::Fetched { peer, bucket, response } => {
-                table.visit(context, bucket, |bucket, context| {
-                    let result = bucket.handle_fetched(context, &peer, response);
-                    context.discard_invalid(result)
+            Input::Fetched { peer, request, response } => {
+                table.visit(context, request.bucket, |bucket, context| {
+                    bucket.handle_fetched(context, &peer, &request, response)
                 })?;
             }
             Input::PeerLink { peer, is_connected } => context.peers.get_mut(peer).is_connected = is_connected,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::{BatchPosition, BucketId, ProviderId, ProviderRecord, Record};
-use bucketlog_protocol::api::read_range;
+use bucketlog_protocol::api::{FetchRequest, read_range};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{Identity, Input, LogReader, Now, Output, RequestToken, Shard, ShardConfig, Storage};
 
@@ -20,7 +20,7 @@ const STORAGE_ERROR: &str = "the simulated disk returns no error";
 
 struct Fetch {
     peer: ProviderId,
-    bucket: BucketId,
+    request: FetchRequest,
     deadline_us: u64,
 }
 
@@ -102,9 +102,9 @@ impl Process {
             self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
         }
         let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
-        self.inputs.extend(expired.map(|(_, Fetch { peer, bucket, .. })| Input::Fetched {
+        self.inputs.extend(expired.map(|(_, Fetch { peer, request, .. })| Input::Fetched {
             peer,
-            bucket,
+            request,
             response: None,
         }));
     }
@@ -207,13 +207,13 @@ impl Process {
                 Input::Message { sender: env.topology.get_provider_id(sender), message }
             }
             (sender, Packet::Fetch { request_id, request }) => {
-                let response = read_range(&self.disk, &request.bucket, request.first_sequence, u64::MAX);
+                let response = read_range(&self.disk, &request.bucket, request.first_sequence, request.max_count);
                 let response = Box::new(response.expect(STORAGE_ERROR));
                 return Some((sender, Packet::FetchReply { request_id, response }, 0));
             }
             (_, Packet::FetchReply { request_id, response }) => {
-                let Fetch { peer, bucket, .. } = self.fetches.remove(&request_id)?;
-                Input::Fetched { peer, bucket, response: Some(response) }
+                let Fetch { peer, request, .. } = self.fetches.remove(&request_id)?;
+                Input::Fetched { peer, request, response: Some(response) }
             }
             (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
                 Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry, is_takeover }
@@ -248,7 +248,7 @@ impl Process {
             }
             Output::Fetch { peer, request } => {
                 self.fetch_count += 1;
-                let fetch = Fetch { peer, bucket: request.bucket, deadline_us: env.now_us + FETCH_TIMEOUT_US };
+                let fetch = Fetch { peer, request, deadline_us: env.now_us + FETCH_TIMEOUT_US };
                 self.fetches.insert(self.fetch_count, fetch);
                 let packet = Packet::Fetch { request_id: self.fetch_count, request };
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0))

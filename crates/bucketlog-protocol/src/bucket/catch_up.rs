@@ -1,31 +1,45 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
-use std::collections::VecDeque;
-
 use bucketlog_proof::{ProviderId, RoundValue};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
 use crate::context::{Context, HandlerError};
+use crate::fetch_window::{Fetch, FetchWindow, MissingRange};
 use crate::message::Report;
 use crate::storage::{NewEntries, Role};
 use crate::{Message, Output, Storage, StorageError};
 
 /// A fetch is given up for the next source after this many retry intervals.
 const FETCH_INTERVAL_COUNT: u64 = 4;
+/// The most ranges that a shard reads ahead, for all of its buckets.
+const MAX_READ_AHEAD_COUNT: usize = 16;
+/// How long a long copy pauses when the disk is behind.
+const SYNC_WAIT_US: u64 = 2_000;
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
     /// The attempt ends at this time unless it makes progress.
-    pub deadline_us: u64,
+    deadline_us: u64,
+    /// The end of a pause for the disk.
+    resume_us: Option<u64>,
     /// The peers' answers to `Recover`.
     pub reports: [Option<Report>; 3],
-    /// The peers to ask, next one first. One that brings nothing new is removed for the rest of the attempt.
-    sources: VecDeque<ProviderId>,
-    /// The source of the fetch in flight.
-    active_source: Option<ProviderId>,
+    /// A source that fails or brings nothing new is removed for the rest of the attempt.
+    pub window: FetchWindow,
     /// The sources whose checkpoint the log has reached.
     reached_sources: Vec<ProviderId>,
+}
+
+impl CatchUp {
+    pub fn get_deadline_us(&self) -> u64 {
+        self.resume_us.map_or(self.deadline_us, |resume_us| resume_us.min(self.deadline_us))
+    }
+
+    fn extend_deadline(&mut self, context: &Context<impl Storage>) {
+        let interval_count = if self.window.get_awaited_source().is_some() { FETCH_INTERVAL_COUNT } else { 1 };
+        self.deadline_us = context.now_us() + interval_count * context.get_retry_interval_us();
+    }
 }
 
 impl Bucket {
@@ -58,8 +72,8 @@ impl Bucket {
         self.catch_up = Some(Box::new(CatchUp {
             deadline_us: context.now_us() + context.get_retry_interval_us(),
             reports: Default::default(),
-            sources: sources.into(),
-            active_source: None,
+            resume_us: None,
+            window: FetchWindow::new(sources),
             reached_sources: Vec::new(),
         }));
         self.report_custody(context)
@@ -82,8 +96,9 @@ impl Bucket {
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
-            if catch_up.active_source.take().is_some() {
-                catch_up.deadline_us = context.now_us() + context.get_retry_interval_us();
+            if let Some(peer) = catch_up.window.get_awaited_source() {
+                catch_up.window.remove_source(&peer);
+                catch_up.extend_deadline(context);
             } else {
                 self.catch_up = None;
                 self.early_offers.clear();
@@ -99,6 +114,9 @@ impl Bucket {
         if self.has_waiting_work() || self.round.is_some() || self.is_seal_known() {
             self.start_catch_up(context)?;
         }
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.resume_us = None;
+        }
         if needs_entries {
             self.fetch_entries(context);
         }
@@ -109,32 +127,56 @@ impl Bucket {
         &mut self,
         context: &mut Context<impl Storage>,
         peer: &ProviderId,
+        request: &FetchRequest,
         response: Option<Box<FetchResponse>>,
-    ) -> Result<(), HandlerError> {
-        let before = (self.end.frontier.size(), self.checkpoint.round);
-        let response = response.filter(|_| self.info.role != Role::Retired);
-        let is_answered = response.is_some();
-        let result = response.map_or(Ok(()), |response| self.apply_fetched(context, *response));
-        let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
-        let is_reached = is_answered && result.is_ok() && self.target.is_none();
-        let is_copying = self.is_copying();
-        let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.active_source == Some(*peer)) else {
-            return result;
+    ) -> Result<(), StorageError> {
+        let prompt_start_us = context.now_us().saturating_sub(context.get_retry_interval_us() / 2);
+        let window = self.catch_up.as_mut().map(|catch_up| &mut catch_up.window);
+        let Some((mut fetch, window)) =
+            window.and_then(|window| Some((window.finish_fetch(peer, request, prompt_start_us)?, window)))
+        else {
+            // A response that came too late for its attempt may still extend the log.
+            let response = response.filter(|_| self.info.role != Role::Retired);
+            let result = response.map_or(Ok(()), |response| self.apply_fetched(context, *response));
+            return context.discard_invalid(result);
         };
-        catch_up.active_source = None;
-        catch_up.deadline_us = context.now_us() + context.get_retry_interval_us();
-        if is_progress {
-            catch_up.sources.push_back(*peer);
+        fetch.response = response;
+        if fetch.count_entries() > 0 && request.first_sequence > self.end.frontier.size() {
+            window.hold_fetch(fetch);
+            return Ok(());
         }
-        if is_copying && is_reached && !catch_up.reached_sources.contains(peer) {
-            catch_up.reached_sources.push(*peer);
+        self.complete_fetch(context, fetch)?;
+        while let Some(fetch) =
+            self.catch_up.as_mut().and_then(|catch_up| catch_up.window.take_held_fetch(self.end.frontier.size()))
+        {
+            self.complete_fetch(context, fetch)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the result of `fetch`, and judges its source by it.
+    fn complete_fetch(&mut self, context: &mut Context<impl Storage>, fetch: Fetch) -> Result<(), StorageError> {
+        let before = (self.end.frontier.size(), self.checkpoint.round);
+        let is_outdated = fetch.request.first_sequence < before.0;
+        let result = fetch.response.map(|response| self.apply_fetched(context, *response));
+        let is_valid = matches!(result, Some(Ok(())));
+        context.discard_invalid(result.unwrap_or(Ok(())))?;
+        let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
+        let is_reached = is_valid && self.target.is_none() && self.is_copying();
+        let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
+        if !is_valid || !(is_progress || is_outdated) {
+            catch_up.window.remove_source(&fetch.peer);
+        }
+        catch_up.extend_deadline(context);
+        if is_reached && !catch_up.reached_sources.contains(&fetch.peer) {
+            catch_up.reached_sources.push(fetch.peer);
             // One source alone could pretend that the log is short.
             if catch_up.reached_sources.len() == 2 {
                 self.catch_up = None;
                 self.send_ready(context);
             }
         }
-        result
+        Ok(())
     }
 
     /// Returns true if a peer probably has a later checkpoint. Offers and readers are unverified hints.
@@ -159,16 +201,27 @@ impl Bucket {
     }
 
     fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
-        let request = FetchRequest { bucket: self.id(), first_sequence: self.end.frontier.size() };
-        let Some(catch_up) = &mut self.catch_up else { return };
-        while catch_up.active_source.is_none()
-            && context.storage.has_capacity()
-            && let Some(peer) = catch_up.sources.pop_front()
+        let (bucket, first_sequence) = (self.id(), self.end.frontier.size());
+        let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_capacity()) else { return };
+        let target = self.target.as_ref().map_or(&self.checkpoint, |target| &target.checkpoint);
+        let missing = MissingRange {
+            bucket,
+            first_sequence,
+            entry_count: target.size.saturating_sub(first_sequence),
+            byte_count: target.byte_count.saturating_sub(self.end.byte_count),
+        };
+        if missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence()) {
+            catch_up.resume_us = Some(context.now_us() + SYNC_WAIT_US);
+            return;
+        }
+        catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
+        let may_read_ahead = context.usage.read_ahead_count < MAX_READ_AHEAD_COUNT;
+        while let Some(&Fetch { peer, request, .. }) =
+            catch_up.window.start_fetch(missing, may_read_ahead, context.now_us())
         {
-            if context.peers.get(&peer).is_connected {
-                catch_up.active_source = Some(peer);
-                catch_up.deadline_us = context.now_us() + FETCH_INTERVAL_COUNT * context.get_retry_interval_us();
-                context.outputs.push(Output::Fetch { peer, request });
+            context.outputs.push(Output::Fetch { peer, request });
+            if request.first_sequence == first_sequence {
+                catch_up.extend_deadline(context);
             }
         }
     }

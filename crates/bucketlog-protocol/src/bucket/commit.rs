@@ -170,7 +170,13 @@ impl Bucket {
         self.decision.take_if(|value| value.round <= checkpoint.round);
         self.target.take_if(|target| target.checkpoint.round <= checkpoint.round);
         // No sync is needed: the votes, the ledger and the peers can reproduce this record.
-        self.write_change(context, Change { is_info_changed, entries, checkpoint: signed })?;
+        let sequence = self.write_change(context, Change { is_info_changed, entries, checkpoint: signed })?;
+        if matches!(entries, NewEntries::Copied { .. }) {
+            let byte_count = end.byte_count - self.end.byte_count;
+            if context.unsynced_copies.add_range(sequence, byte_count, context.storage.get_durable_sequence()) {
+                context.storage.request_sync(sequence);
+            }
+        }
         self.checkpoint = checkpoint;
         context.statistics.committed_entry_count += end.frontier.size() - self.end.frontier.size();
         if signed.is_some() {

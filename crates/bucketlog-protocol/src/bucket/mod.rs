@@ -125,7 +125,7 @@ impl Bucket {
             self.get_queue_deadline_us(context),
             self.get_handover_deadline_us(),
             self.read_waiters.first().map(|waiter| waiter.expiry_us),
-            self.catch_up.as_ref().map(|catch_up| catch_up.deadline_us),
+            self.catch_up.as_ref().map(|catch_up| catch_up.get_deadline_us()),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -150,6 +150,7 @@ impl Bucket {
                 .sum(),
             early_offer_bytes: self.early_offers.iter().map(|(_, offer)| offer.count_bytes()).sum(),
             catch_up_count: self.catch_up.iter().count(),
+            read_ahead_count: self.catch_up.as_ref().map_or(0, |catch_up| catch_up.window.count_read_ahead()),
         }
     }
 

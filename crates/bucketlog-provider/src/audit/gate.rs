@@ -73,7 +73,7 @@ pub(crate) async fn limit_fetch(
     request: FetchRequest,
     max_count: u64,
 ) -> Result<u64, ReadError> {
-    let (threads, FetchRequest { bucket, first_sequence }) = (&session.reader.peer_threads, request);
+    let (threads, FetchRequest { bucket, first_sequence, .. }) = (&session.reader.peer_threads, request);
     let find_old_entry = move |session: &Session, state: BucketState| {
         // Any other member is joining the bucket.
         if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {

@@ -28,7 +28,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// The payload of a `Fetch` call. The response is a [`FetchResponse`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum FetchCall {
-    /// As many entries as fit a range.
+    /// As many of the requested entries as fit a range.
     Range(FetchRequest),
     /// One entry, to repair the caller's copy. The recipient does not try to repair its own.
     Repair(FetchRequest),
@@ -69,7 +69,7 @@ pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: 
         response.iter().for_each(|response| audit::report_refused_fetch(session, request, response));
         let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
         let byte_count = entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum();
-        let input = Input::Fetched { peer: peer_id, bucket: request.bucket, response: response.map(Box::new) };
+        let input = Input::Fetched { peer: peer_id, request, response: response.map(Box::new) };
         session.shards.send_inputs(vec![input], byte_count).await;
         Ok(())
     });
@@ -83,7 +83,7 @@ pub(crate) async fn fetch_entry(
     sequence: u64,
 ) -> Option<Entry> {
     let peer = session.peers.get_peer(peer)?;
-    let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence });
+    let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
     timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.into_iter().next()
 }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bucketlog_proof::decode;
-use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
@@ -47,7 +46,7 @@ impl Replication for PeerService {
     async fn fetch(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let call = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
         let (fetch, max_count, may_repair) = match call {
-            FetchCall::Range(fetch) => (fetch, MAX_RANGE_ENTRIES, true),
+            FetchCall::Range(fetch) => (fetch, fetch.max_count, true),
             FetchCall::Repair(fetch) => (fetch, 1, false),
         };
         let permits = ResponsePermits::default();

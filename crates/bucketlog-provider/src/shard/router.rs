@@ -135,7 +135,8 @@ fn get_bucket(input: &Input) -> Option<BucketId> {
     match input {
         Input::Append { entry, .. } => Some(entry.entry.header.bucket),
         Input::Message { message, .. } => Some(message.bucket()),
-        Input::Settle { bucket, .. } | Input::Fetched { bucket, .. } | Input::Resume(bucket) => Some(*bucket),
+        Input::Settle { bucket, .. } | Input::Resume(bucket) => Some(*bucket),
+        Input::Fetched { request, .. } => Some(request.bucket),
         Input::Bucket(record) => Some(record.bucket),
         Input::Migration(record) => Some(record.bucket()),
         Input::Agreement(record) => Some(record.bucket),

@@ -65,7 +65,9 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
     let cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "blob").await;
-    let call = proto::Payload { data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence: 0 })) };
+    let call = proto::Payload {
+        data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence: 0, max_count: 1 })),
+    };
 
     let mut client = ReplicationClient::new(cluster.open_channel(0, &cluster.identity));
     assert_eq!(client.fetch(call.clone()).await.unwrap_err().code(), Code::PermissionDenied);

@@ -136,22 +136,28 @@ fn receipt_that_loses_its_round_to_the_seal_is_honored_by_the_new_set() {
 fn long_log_is_copied_from_all_sources_at_once() {
     let mut script = Script::start_for_migration();
     script.fill_with_large_blobs();
-    let source_counts = Rc::new(Cell::new([0; 3]));
-    let filter_counts = source_counts.clone();
+    // The entries from each source, and the current and highest numbers of fetches in flight.
+    let counts = Rc::new(Cell::new(([0; 3], 0, 0)));
+    let filter_counts = counts.clone();
     script.drop_packets(move |envelope| {
-        if let (Node::Provider(source), Node::Provider(C), Packet::FetchReply { response, .. }) =
-            (envelope.sender, envelope.recipient, &envelope.packet)
-            && response.range.is_some()
-        {
-            let mut counts = filter_counts.get();
-            counts[source] += 1;
-            filter_counts.set(counts);
+        let (mut entry_counts, mut fetch_count, max_fetch_count) = filter_counts.get();
+        match (envelope.sender, envelope.recipient, &envelope.packet) {
+            (Node::Provider(C), _, Packet::Fetch { .. }) => fetch_count += 1,
+            (Node::Provider(source), Node::Provider(C), Packet::FetchReply { response, .. }) => {
+                entry_counts[source] += response.range.as_ref().map_or(0, |range| range.entries.len());
+                fetch_count -= 1;
+            }
+            _ => {}
         }
+        filter_counts.set((entry_counts, fetch_count, fetch_count.max(max_fetch_count)));
         false
     });
     script.start_migration([A, B, C]);
     script.wait_for_members([A, B, C]);
-    assert!(source_counts.get().iter().all(|count| (2..12).contains(count)), "{source_counts:?}");
+    let ((entry_counts, _, max_fetch_count), size) = (counts.get(), script.get_history().entries.len());
+    assert_eq!(entry_counts.iter().sum::<usize>(), size, "no entry is fetched twice");
+    assert!(entry_counts.iter().all(|count| *count >= size / 5), "{entry_counts:?}");
+    assert!((3..=9).contains(&max_fetch_count), "{max_fetch_count} fetches were in flight");
     script.check_final_state();
 }
 

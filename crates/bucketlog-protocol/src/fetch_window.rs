@@ -1,0 +1,159 @@
+//! Plans one bucket's fetches. A long copy reads ahead from all sources in parallel, in bounded memory.
+
+use std::collections::VecDeque;
+
+use bucketlog_proof::{BucketId, ProviderId};
+
+use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
+use crate::storage::JournalSequence;
+
+/// The most ranges of one bucket that are in flight or wait for an earlier one.
+const MAX_WINDOW_LENGTH: usize = 8;
+/// A shard stops reading ahead while this many bytes that it copied are not durable, since votes wait behind them.
+const MAX_UNSYNCED_COPY_BYTES: u64 = 16 << 20;
+/// Smaller ranges are left to the next sync.
+const MIN_SYNCED_RANGE_BYTES: u64 = 128 << 10;
+
+pub(crate) struct FetchWindow {
+    /// The peers to ask, least recently asked first.
+    sources: VecDeque<ProviderId>,
+    /// In order of `request.first_sequence`.
+    fetches: Vec<Fetch>,
+    /// Grows while responses are prompt and halves when one is not, so a copy yields to other traffic.
+    max_length: usize,
+}
+
+pub(crate) struct Fetch {
+    pub peer: ProviderId,
+    pub request: FetchRequest,
+    /// `None` while the fetch is in flight.
+    pub response: Option<Box<FetchResponse>>,
+    start_us: u64,
+}
+
+/// The entries that a log is known to lack.
+#[derive(Clone, Copy)]
+pub(crate) struct MissingRange {
+    pub bucket: BucketId,
+    pub first_sequence: u64,
+    pub entry_count: u64,
+    pub byte_count: u64,
+}
+
+impl MissingRange {
+    /// Returns true if the entries do not fit one response.
+    pub fn is_long(&self) -> bool {
+        self.entry_count > self.get_stripe_length()
+    }
+
+    /// Returns a number of entries that rarely exceeds the bytes of one response.
+    fn get_stripe_length(&self) -> u64 {
+        let mean_bytes = self.byte_count.checked_div(self.entry_count).unwrap_or(0).max(1);
+        (MAX_RANGE_BYTES as u64 * 3 / 4 / mean_bytes).clamp(1, MAX_RANGE_ENTRIES)
+    }
+}
+
+impl FetchWindow {
+    pub fn new(sources: Vec<ProviderId>) -> Self {
+        Self { sources: sources.into(), fetches: Vec::new(), max_length: 1 }
+    }
+
+    /// Returns the number of ranges beyond the first.
+    pub fn count_read_ahead(&self) -> usize {
+        self.fetches.len().saturating_sub(1)
+    }
+
+    /// Returns the source of the earliest range that is in flight.
+    pub fn get_awaited_source(&self) -> Option<ProviderId> {
+        self.fetches.iter().find(|fetch| fetch.response.is_none()).map(|fetch| fetch.peer)
+    }
+
+    /// Stops using `peer`, and forgets its ranges.
+    pub fn remove_source(&mut self, peer: &ProviderId) {
+        self.sources.retain(|source| source != peer);
+        self.fetches.retain(|fetch| fetch.peer != *peer);
+    }
+
+    pub fn retain_sources(&mut self, should_keep: impl Fn(&ProviderId) -> bool) {
+        self.sources.retain(should_keep);
+    }
+
+    /// Adds a fetch for the first gap, if there is one that may be fetched now.
+    pub fn start_fetch(&mut self, missing: MissingRange, may_read_ahead: bool, now_us: u64) -> Option<&Fetch> {
+        let mut first_sequence = missing.first_sequence;
+        let mut index = 0;
+        while let Some(fetch) = self.fetches.get(index).filter(|fetch| fetch.request.first_sequence <= first_sequence) {
+            first_sequence = first_sequence.max(fetch.get_end());
+            index += 1;
+        }
+        let is_known_missing = first_sequence - missing.first_sequence < missing.entry_count;
+        // The window may exceed its length by one, because nothing can be stored without the first range.
+        if index > 0 && !(may_read_ahead && is_known_missing && self.fetches.len() < self.max_length) {
+            return None;
+        }
+        let count_fetches =
+            |peer| self.fetches.iter().filter(|fetch| fetch.peer == peer && fetch.response.is_none()).count();
+        let source_index = (0..self.sources.len()).min_by_key(|index| count_fetches(self.sources[*index]))?;
+        let peer = self.sources.remove(source_index)?;
+        self.sources.push_back(peer);
+        let gap_length = self.fetches.get(index).map_or(u64::MAX, |next| next.request.first_sequence - first_sequence);
+        let stripe_length = if missing.is_long() { missing.get_stripe_length() } else { MAX_RANGE_ENTRIES };
+        let request = FetchRequest { bucket: missing.bucket, first_sequence, max_count: gap_length.min(stripe_length) };
+        self.fetches.insert(index, Fetch { peer, request, response: None, start_us: now_us });
+        Some(&self.fetches[index])
+    }
+
+    /// Removes a fetch that has finished. It was prompt if it began after `prompt_start_us`.
+    pub fn finish_fetch(&mut self, peer: &ProviderId, request: &FetchRequest, prompt_start_us: u64) -> Option<Fetch> {
+        let is_match = |fetch: &Fetch| fetch.peer == *peer && fetch.request == *request && fetch.response.is_none();
+        let fetch = self.fetches.remove(self.fetches.iter().position(is_match)?);
+        let max_length = if fetch.start_us >= prompt_start_us { self.max_length + 1 } else { self.max_length / 2 };
+        self.max_length = max_length.clamp(1, MAX_WINDOW_LENGTH);
+        Some(fetch)
+    }
+
+    /// Keeps a fetch whose range starts beyond the end of the log.
+    pub fn hold_fetch(&mut self, fetch: Fetch) {
+        let index = self.fetches.partition_point(|other| other.request.first_sequence < fetch.request.first_sequence);
+        self.fetches.insert(index, fetch);
+    }
+
+    /// Removes a held fetch whose range starts within a log of `size` entries.
+    pub fn take_held_fetch(&mut self, size: u64) -> Option<Fetch> {
+        let is_due = |fetch: &Fetch| fetch.response.is_some() && fetch.request.first_sequence <= size;
+        Some(self.fetches.remove(self.fetches.iter().position(is_due)?))
+    }
+}
+
+impl Fetch {
+    /// Returns the number of entries in the response.
+    pub fn count_entries(&self) -> u64 {
+        self.response
+            .as_ref()
+            .and_then(|response| response.range.as_ref())
+            .map_or(0, |range| range.entries.len() as u64)
+    }
+
+    fn get_end(&self) -> u64 {
+        let FetchRequest { first_sequence, max_count, .. } = self.request;
+        first_sequence + if self.response.is_some() { self.count_entries().min(max_count) } else { max_count }
+    }
+}
+
+/// The ranges that a shard has copied and that may not be durable yet.
+#[derive(Default)]
+pub(crate) struct UnsyncedCopies(VecDeque<(JournalSequence, u64)>);
+
+impl UnsyncedCopies {
+    /// Records a range of `byte_count` bytes. Returns true if it should be synced now.
+    pub fn add_range(&mut self, sequence: JournalSequence, byte_count: u64, durable_sequence: JournalSequence) -> bool {
+        self.0.retain(|(sequence, _)| *sequence > durable_sequence);
+        self.0.extend((byte_count >= MIN_SYNCED_RANGE_BYTES).then_some((sequence, byte_count)));
+        byte_count >= MIN_SYNCED_RANGE_BYTES
+    }
+
+    pub fn is_full(&self, durable_sequence: JournalSequence) -> bool {
+        let unsynced = self.0.iter().filter(|(sequence, _)| *sequence > durable_sequence);
+        unsynced.map(|(_, byte_count)| byte_count).sum::<u64>() >= MAX_UNSYNCED_COPY_BYTES
+    }
+}
