@@ -13,13 +13,13 @@ use super::error::{FileError, IoContext, Result};
 use super::local::{Overwrite, PartialFile, PathMapping, create_directory, create_symlink, set_attributes};
 use super::log::read_entry;
 use super::upload::hash_chunk;
-use super::vault::{Shared, join_task};
+use super::vault::Shared;
+use super::window::run_transfers;
 use super::{Content, Item, Vault};
 
-/// The packs that are being downloaded or written at once. It bounds the memory of a restore.
-pub(super) const PACKS_IN_FLIGHT: usize = 24;
 /// The empty files and links that one task creates.
 const ITEMS_PER_TASK: usize = 256;
+const MAX_TASK_COUNT: usize = 16;
 
 /// The decrypted chunks of one pack.
 pub(super) struct Pack(Vec<u8>);
@@ -85,16 +85,16 @@ impl Vault {
         let write_pack = |(sequence, writes): (u64, Vec<ChunkWrite>)| {
             let restore = restore.clone();
             let consume = move |shared: &Shared, pack| restore.write_chunks(shared, &pack, writes);
-            join_task(tokio::spawn(self.clone().read_pack(sequence, consume)))
+            self.clone().read_pack(sequence, consume)
         };
-        restored.extend(stream::iter(writes).map(write_pack).buffer_unordered(PACKS_IN_FLIGHT).try_concat().await?);
+        restored.extend(run_transfers(writes.into_iter().map(write_pack)).try_concat().await?);
 
         let create_batch = |first_index: usize| {
             let restore = restore.clone();
             self.run_blocking(move |_| restore.create_chunkless_items(first_index))
         };
         let first_indexes = stream::iter((0..restore.items.len()).step_by(ITEMS_PER_TASK));
-        restored.extend(first_indexes.map(create_batch).buffer_unordered(PACKS_IN_FLIGHT).try_concat().await?);
+        restored.extend(first_indexes.map(create_batch).buffer_unordered(MAX_TASK_COUNT).try_concat().await?);
         run_step(|restore, _| restore.set_directory_attributes().map(|()| Vec::new())).await?;
         Ok(restored)
     }

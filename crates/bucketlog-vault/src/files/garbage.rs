@@ -13,7 +13,6 @@ use super::download::Pack;
 use super::envelope::{BodyKind, open_header};
 use super::error::{FileError, Result, retry_after_collection};
 use super::record::Operation;
-use super::reserve::is_quota_exceeded;
 use super::upload::{PackBuilder, group_chunks};
 use super::vault::Shared;
 use super::{Vault, VaultPath};
@@ -92,7 +91,7 @@ impl Vault {
                 report.rewritten_bytes = byte_count;
                 report.deleted_pack_count += self.delete_packs(rewritten).await?;
             }
-            Err(error) if is_quota_exceeded(&error) => report.lacks_quota = true,
+            Err(error) if error.is_quota_exceeded() => report.lacks_quota = true,
             Err(error) => return Err(error),
         }
         report.unfinished_pack_count = self.list_packs(|pack| pack.is_uncommitted, drop).len();

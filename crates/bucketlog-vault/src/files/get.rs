@@ -4,14 +4,15 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use super::download::{PACKS_IN_FLIGHT, Pack};
+use super::download::Pack;
 use super::error::{FileError, IoContext, Result, retry_after_collection};
 use super::local::{Overwrite, PathMapping};
-use super::vault::{Shared, join_task};
-use super::{Content, Item, Vault, VaultPath};
+use super::vault::Shared;
+use super::window::run_transfers;
+use super::{Content, Item, Vault, VaultPath, Version};
 
 /// What [`Vault::get_tree`] restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,11 +50,11 @@ impl Vault {
         let item = items.first().filter(|item| item.path == *path && matches!(item.node.content, Content::File { .. }));
         let item = item.ok_or_else(|| FileError::InvalidInput(format!("{path} is not a regular file")))?;
         self.0.total_bytes.fetch_add(item.node.size(), Ordering::Relaxed);
-        let spawn_read = |index| {
+        let read_chunk = |index| {
             let (vault, item) = (self.clone(), item.clone());
-            join_task(tokio::spawn(async move { vault.read_chunk(&item, index).await }))
+            async move { vault.read_chunk(&item, index).await }
         };
-        let mut chunks = stream::iter(0..item.node.chunks().len()).map(spawn_read).buffered(PACKS_IN_FLIGHT);
+        let mut chunks = run_transfers((0..item.node.chunks().len()).map(read_chunk));
         let output_name = Path::new("the output stream");
         while let Some(chunk) = chunks.try_next().await? {
             output.write_all(&chunk).await.with_path(output_name)?;
@@ -109,8 +110,16 @@ impl Vault {
         .await
     }
 
-    async fn mark_downloaded(&self, path: &VaultPath, log_size: u64) -> Result<()> {
-        let path = path.clone();
-        self.run_blocking(move |shared| shared.seen.access_versions(|seen| seen.insert_tree(&path, log_size))).await
+    async fn mark_downloaded(&self, root: &VaultPath, log_size: u64) -> Result<()> {
+        let root = root.clone();
+        let mark_tree = move |shared: &Shared| {
+            let mut seen = shared.load_seen_versions()?;
+            let is_new = |(path, versions): (_, &Vec<Version>)| {
+                versions.last().is_some_and(|version| version.number < log_size && !seen.contains(path, version))
+            };
+            let has_new_version = shared.state.read().catalog.walk_tree(&root).any(is_new);
+            if has_new_version { seen.insert_tree(root, log_size) } else { Ok(()) }
+        };
+        self.run_blocking(mark_tree).await
     }
 }

@@ -10,6 +10,7 @@ mod discovery;
 mod download;
 mod envelope;
 mod error;
+mod frames;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod garbage;
@@ -25,6 +26,7 @@ mod seen;
 mod sync;
 mod upload;
 mod vault;
+mod window;
 
 pub use catalog::{Conflict, Item, Version, VersionState};
 pub use envelope::is_file_entry;

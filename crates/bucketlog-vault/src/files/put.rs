@@ -92,28 +92,17 @@ impl Vault {
         self.prepare_upload().await?;
         let paths: Vec<VaultPath> = tree.items.keys().cloned().collect();
         let upload = self.read_files(&mut tree, &paths, ReadMode::Upload).await?;
-        let mut report =
-            PutReport { uploaded_bytes: upload.byte_count, skipped: tree.list_skipped(), ..PutReport::default() };
-        let mut operations = upload.operations;
-        let seen = self.load_seen_versions().await?;
-        {
-            let catalog = &self.0.state.read().catalog;
-            for (path, _) in catalog.walk_tree(&remote).rev() {
-                let is_missing = !tree.items.contains_key(path) && !tree.is_skipped(path);
-                match catalog.get_current(path).filter(|_| is_missing) {
-                    Some((current, _)) if seen.contains(path, current) => {
-                        operations.push(Operation::Remove { path: path.clone(), base: current.number });
-                        report.removed_count += 1;
-                    }
-                    Some(_) => report.unseen_count += 1,
-                    None => {}
-                }
-            }
-            for (path, item) in tree.items.into_iter().filter(|(path, _)| !path.is_root()) {
-                operations.extend(plan_write(catalog, &seen, path, item.node, &mut report));
-            }
-        }
-        self.finish_put(operations, PutReport { path: remote, ..report }).await
+        let report = PutReport {
+            path: remote,
+            uploaded_bytes: upload.byte_count,
+            skipped: tree.list_skipped(),
+            ..PutReport::default()
+        };
+        self.commit_changes(upload.operations, report, |plan| {
+            plan.remove_missing_paths(&tree);
+            tree.items.into_iter().for_each(|(path, item)| plan.write_node(path, item.node));
+        })
+        .await
     }
 
     async fn try_write_file(&self, path: &VaultPath, contents: Bytes) -> Result<PutReport> {
@@ -134,49 +123,68 @@ impl Vault {
             async move { Ok(vault.run_blocking(build_pack).await) }
         };
         let upload = self.upload_packs((0..contents.len()).step_by(PACK_BYTES).map(create_job)).await?;
-        let mut report = PutReport { path: path.clone(), uploaded_bytes: upload.byte_count, ..PutReport::default() };
-        let mut operations = upload.operations;
-        let seen = self.load_seen_versions().await?;
-        {
-            let catalog = &self.0.state.read().catalog;
-            let current_file =
-                catalog.get_current(path).filter(|(_, node)| matches!(node.content, Content::File { .. }));
-            let node = Node {
-                content: Content::File { size: contents.len() as u64, chunks: upload.outputs },
-                mode: current_file.map_or(NEW_FILE_MODE, |(_, node)| node.mode),
-                modified: Timestamp::now(),
-            };
-            operations.extend(plan_write(catalog, &seen, path.clone(), node, &mut report));
-        }
-        self.finish_put(operations, report).await
+        let report = PutReport { path: path.clone(), uploaded_bytes: upload.byte_count, ..PutReport::default() };
+        let (path, content) = (path.clone(), Content::File { size: contents.len() as u64, chunks: upload.outputs });
+        self.commit_changes(upload.operations, report, |plan| {
+            let current =
+                plan.catalog.get_current(&path).filter(|(_, node)| matches!(node.content, Content::File { .. }));
+            let mode = current.map_or(NEW_FILE_MODE, |(_, node)| node.mode);
+            plan.write_node(path, Node { content, mode, modified: Timestamp::now() });
+        })
+        .await
     }
 
-    async fn finish_put(&self, operations: Vec<Operation>, report: PutReport) -> Result<PutReport> {
+    /// Appends `operations` and those that `plan_changes` adds.
+    async fn commit_changes(
+        &self,
+        operations: Vec<Operation>,
+        report: PutReport,
+        plan_changes: impl FnOnce(&mut PutPlan<'_>) + Send + 'static,
+    ) -> Result<PutReport> {
+        let build_plan = |shared: &Shared| {
+            let (seen, state) = (shared.load_seen_versions()?, shared.state.read());
+            let mut plan = PutPlan { catalog: &state.catalog, seen: &seen, operations, report };
+            plan_changes(&mut plan);
+            Ok::<_, FileError>((plan.operations, plan.report))
+        };
+        let (operations, report) = self.run_blocking(build_plan).await?;
         let (sequence, conflicts) = self.append_operations(operations).await?;
         let version = sequence.filter(|_| report.changed_count + report.removed_count > 0);
         Ok(PutReport { version, conflicts, ..report })
     }
-
-    async fn load_seen_versions(&self) -> Result<SeenVersions> {
-        self.run_blocking(|shared| shared.seen.access_versions(|seen| seen.clone())).await
-    }
 }
 
-/// Counts `node` in `report`, and returns its write unless it is the current version.
-fn plan_write(
-    catalog: &Catalog,
-    seen: &SeenVersions,
-    path: VaultPath,
-    node: Node,
-    report: &mut PutReport,
-) -> Option<Operation> {
-    report.file_count += usize::from(!node.is_directory());
-    report.byte_count += node.size();
-    let current = catalog.get_current(&path);
-    if current.is_some_and(|(_, current_node)| **current_node == node) {
-        return None;
+struct PutPlan<'a> {
+    catalog: &'a Catalog,
+    seen: &'a SeenVersions,
+    operations: Vec<Operation>,
+    report: PutReport,
+}
+
+impl PutPlan<'_> {
+    fn remove_missing_paths(&mut self, tree: &LocalTree) {
+        for (path, _) in self.catalog.walk_tree(&tree.mapping.remote).rev() {
+            let is_missing = !tree.items.contains_key(path) && !tree.is_skipped(path);
+            match self.catalog.get_current(path).filter(|_| is_missing) {
+                Some((current, _)) if self.seen.contains(path, current) => {
+                    self.operations.push(Operation::Remove { path: path.clone(), base: current.number });
+                    self.report.removed_count += 1;
+                }
+                Some(_) => self.report.unseen_count += 1,
+                None => {}
+            }
+        }
     }
-    report.changed_count += 1;
-    let base = current.filter(|(version, _)| seen.contains(&path, version)).map(|(version, _)| version.number);
-    Some(Operation::Write { path, base, node })
+
+    /// Counts `node`, and writes it unless it is the current version.
+    fn write_node(&mut self, path: VaultPath, node: Node) {
+        self.report.file_count += usize::from(!node.is_directory());
+        self.report.byte_count += node.size();
+        let current = self.catalog.get_current(&path);
+        if !path.is_root() && current.is_none_or(|(_, current_node)| **current_node != node) {
+            let base = current.map(|(version, _)| version).filter(|version| self.seen.contains(&path, version));
+            self.operations.push(Operation::Write { base: base.map(|version| version.number), path, node });
+            self.report.changed_count += 1;
+        }
+    }
 }

@@ -27,7 +27,7 @@ impl Vault {
     /// Appends a record that leads to a deletion, and returns its sequence number. It may use up the reserve.
     pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<u64> {
         let mut result = self.append_record(operations.clone()).await;
-        if result.as_ref().is_err_and(is_quota_exceeded) {
+        if result.as_ref().is_err_and(FileError::is_quota_exceeded) {
             let reserves = self.0.state.read().catalog.chunks.reserves.iter().map(|item| *item..item + 1).collect();
             self.0.log.delete_entries(reserves).await?;
             result = self.append_record(operations).await;
@@ -36,6 +36,12 @@ impl Vault {
     }
 }
 
-pub(super) fn is_quota_exceeded(error: &FileError) -> bool {
-    matches!(error, FileError::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. }))
+impl FileError {
+    /// Returns true if the bucket is full.
+    pub fn is_quota_exceeded(&self) -> bool {
+        matches!(
+            self,
+            FileError::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. })
+        )
+    }
 }

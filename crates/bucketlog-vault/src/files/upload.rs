@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bucketlog_proof::Digest;
-use futures::stream::{self, StreamExt};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
@@ -17,11 +17,10 @@ use super::envelope::{BodyKind, PACK_BYTES, compress_bytes};
 use super::error::Result;
 use super::local::{Fingerprint, LocalTree};
 use super::record::Operation;
-use super::vault::{Shared, join_task};
+use super::vault::Shared;
+use super::window::run_transfers;
 use super::{Content, SkipReason, Vault, VaultPath};
 
-/// The packs that are being read, compressed or saved at once. It bounds the memory of an upload.
-const PACKS_IN_FLIGHT: usize = 24;
 /// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
 const MAX_UNINDEXED_PACKS: usize = 64;
 const INDEX_INTERVAL: Duration = Duration::from_secs(2);
@@ -128,8 +127,7 @@ impl Vault {
     where
         Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
     {
-        let spawn_job = |job| join_task(tokio::spawn(self.clone().save_pack(job)));
-        let mut results = stream::iter(jobs).map(spawn_job).buffered(PACKS_IN_FLIGHT);
+        let mut results = run_transfers(jobs.map(|job| self.clone().save_pack(job)));
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0 };
         let mut index_time = Instant::now();
         while let Some(result) = results.next().await {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_proof::deletion::Deletion;
 use bucketlog_proof::{EntryKind, Policy, decode, encode};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{Segment, append_segment, load_segment};
@@ -20,10 +20,12 @@ use super::envelope::{
 use super::error::{FileError, IoContext, Result};
 use super::keyring::Keyring;
 use super::record::{Operation, Record};
-use super::seen::SeenStore;
+use super::seen::SeenVersions;
 use super::{Conflict, EntryLog, Item, Timestamp, VaultPath, Version};
 use crate::atomic_file::create_private_directory;
 use crate::{BlobCipher, BucketAccess, Keys};
+
+const CACHE_FILE_NAME: &str = "metadata";
 
 /// The files of one bucket. Clones share their state. It needs a tokio runtime.
 ///
@@ -55,9 +57,10 @@ pub(super) struct Shared {
     pub options: VaultOptions,
     pub header_cipher: BlobCipher,
     pub state: RwLock<State>,
-    pub seen: SeenStore,
     pub completed_bytes: AtomicU64,
     pub total_bytes: AtomicU64,
+    /// Locked before `state`.
+    seen: Mutex<SeenVersions>,
     /// Packs and parts that this handle appended beyond [`State::log_size`].
     own_data_entries: Mutex<BTreeSet<u64>>,
     /// Held while [`State::log_size`] advances.
@@ -81,7 +84,9 @@ impl Vault {
         let vault = Self(Arc::new(Shared {
             log: Box::new(log),
             header_cipher: keyring.create_header_cipher(),
-            seen: SeenStore::new(options.state_directory.as_ref().map(|directory| directory.join("seen"))),
+            seen: Mutex::new(SeenVersions::new(
+                options.state_directory.as_ref().map(|directory| directory.join("seen")),
+            )),
             state: RwLock::new(State {
                 log_size: 0,
                 catalog: Catalog::default(),
@@ -182,7 +187,7 @@ impl Vault {
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, Vec<Conflict>)> {
         self.share_keys().await?;
         let compress_record = |shared: &Shared| {
-            let device = shared.seen.access_versions(|seen| seen.device)?;
+            let device = shared.load_seen_versions()?.device;
             let bytes = encode(&Record { device, time: Timestamp::now(), operations });
             if bytes.len() > MAX_RECORD_BYTES {
                 return Err(FileError::InvalidInput(format!(
@@ -237,8 +242,6 @@ impl Vault {
     }
 }
 
-const CACHE_FILE_NAME: &str = "metadata";
-
 /// Returns the task's output. Dropping the future aborts the task.
 pub(super) fn join_task<T>(task: tokio::task::JoinHandle<T>) -> impl Future<Output = T> {
     let task = AbortOnDropHandle::new(task);
@@ -253,6 +256,11 @@ pub(super) fn join_task<T>(task: tokio::task::JoinHandle<T>) -> impl Future<Outp
 }
 
 impl Shared {
+    pub fn load_seen_versions(&self) -> Result<MutexGuard<'_, SeenVersions>> {
+        let mut seen = self.seen.lock();
+        seen.reload().map(|()| seen)
+    }
+
     fn build_header(&self, body_kind: BodyKind) -> Result<(Header, BlobCipher)> {
         let State { log_size, keyring, metadata_sequences, .. } = &*self.state.read();
         let (omitted, sequences) =

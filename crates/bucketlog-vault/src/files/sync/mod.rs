@@ -3,7 +3,8 @@
 
 mod state;
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::path::Path;
 
 use self::state::{SyncState, SyncedItem, hash_node};
@@ -84,7 +85,7 @@ impl Vault {
         }
         pass.report.downloaded.sort();
         pass.report.skipped = pass.tree.list_skipped();
-        self.run_blocking(move |_| pass.state.save().map(|()| pass.report)).await
+        self.run_blocking(move |_| pass.finish()).await
     }
 
     async fn push_changes(&self, pass: &mut SyncPass) -> Result<()> {
@@ -220,6 +221,19 @@ impl SyncPass {
         }
         self.report.removed_locally.reverse();
         Ok(())
+    }
+
+    /// Makes the renames and removals durable before the state. Otherwise a power loss would undo them, and the next
+    /// pass would store that as the user's change.
+    fn finish(mut self) -> Result<SyncReport> {
+        let changed_paths = self.report.downloaded.iter().chain(&self.report.removed_locally);
+        for parent in changed_paths.filter_map(VaultPath::parent).collect::<BTreeSet<_>>() {
+            let path = self.tree.mapping.to_local(&parent);
+            if path.is_dir() {
+                File::open(&path).and_then(|directory| directory.sync_all()).with_path(&path)?;
+            }
+        }
+        self.state.save().map(|()| self.report)
     }
 
     /// Drops the downloads that a local item of the other type obstructs. That item has changed since the scan, so

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, decode, encode};
 
 use crate::atomic_file::{PRIVATE_MODE, replace_file};
-use crate::files::cache::open_locked;
 use crate::files::error::{IoContext, Result};
+use crate::files::frames::open_locked;
 use crate::files::local::{Fingerprint, PathMapping};
 use crate::files::upload::hash_chunk;
 use crate::files::{Content, Node, Timestamp, VaultPath};

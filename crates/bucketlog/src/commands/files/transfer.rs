@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
+use bucketlog_client::{Error as ClientError, Refusal};
 use bucketlog_vault::files::{FileError, GarbageOptions, GarbageReport, Vault, VaultPath};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
@@ -24,7 +25,15 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
             )?
         }
     };
-    let report = show_progress(vault, "Storing", vault.put_tree(local, &remote)).await?;
+    let report = show_progress(vault, "Storing", vault.put_tree(local, &remote)).await.map_err(|error| match error
+        .downcast_ref()
+    {
+        Some(ClientError::Unavailable { .. }) => error.context("the upload stopped; the same command resumes it"),
+        Some(ClientError::Refused { refusal: Refusal::Limit(_), .. }) => error.context(
+            "the upload stopped; the same command resumes it, and `bucketlog gc --unfinished` deletes its data",
+        ),
+        _ => error,
+    })?;
     let (path, size) = (format_path(&report.path), HumanBytes(report.byte_count));
     let mut text = match report.version {
         None => format!("{path} is up to date: {} files, {size}.", report.file_count),

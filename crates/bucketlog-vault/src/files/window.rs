@@ -1,0 +1,68 @@
+//! Runs the pack transfers of one operation in parallel, as many as the connection carries in about a second.
+//!
+//! With a fixed number, the transfers on a slow connection would share it until all of them exceeded their timeout.
+
+use std::time::Duration;
+
+use futures::stream::{self, FuturesOrdered, Stream, StreamExt};
+use tokio::time::Instant;
+
+use super::vault::join_task;
+
+/// The most packs in flight, which bounds the memory of a transfer.
+const MAX_WINDOW: usize = 24;
+const INITIAL_WINDOW: usize = 2;
+/// The window grows by one after each faster transfer, and shrinks by one after each slower one.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
+
+/// Spawns `transfers` and returns their outputs in order. Dropping the stream aborts those that are running.
+pub(super) fn run_transfers<T: Send + 'static>(
+    transfers: impl Iterator<Item = impl Future<Output = T> + Send + 'static>,
+) -> impl Stream<Item = T> + Unpin {
+    let (mut transfers, mut running, mut window) = (transfers.fuse(), FuturesOrdered::new(), INITIAL_WINDOW);
+    stream::poll_fn(move |context| {
+        for transfer in transfers.by_ref().take(window.saturating_sub(running.len())) {
+            let start = Instant::now();
+            running.push_back(join_task(tokio::spawn(async move { (transfer.await, start.elapsed()) })));
+        }
+        let adjust_window = |(output, latency)| {
+            window = if latency < TARGET_LATENCY { window + 1 } else { window - 1 }.clamp(1, MAX_WINDOW);
+            output
+        };
+        running.poll_next_unpin(context).map(|result| result.map(adjust_window))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::Mutex;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Returns the total time and the highest latency of 200 transfers over one link, in virtual time.
+    async fn simulate_link(transmission_time: Duration, round_trip: Duration) -> (Duration, Duration) {
+        let (link, start) = (Arc::new(Mutex::new(())), Instant::now());
+        let transfer = |link: Arc<Mutex<()>>| async move {
+            let start = Instant::now();
+            let guard = link.lock().await;
+            sleep(transmission_time).await;
+            drop(guard);
+            sleep(round_trip).await;
+            start.elapsed()
+        };
+        let latencies: Vec<_> = run_transfers(std::iter::repeat_n(link, 200).map(transfer)).collect().await;
+        (start.elapsed(), latencies.into_iter().max().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn window_fills_the_link_and_stays_below_the_timeouts() {
+        for transmission_time in [10, 100, 800, 4000].map(Duration::from_millis) {
+            let (total_time, max_latency) = simulate_link(transmission_time, Duration::from_millis(100)).await;
+            assert!(total_time < transmission_time * 240, "{transmission_time:?}: {total_time:?}");
+            assert!(max_latency < Duration::from_secs(9), "{transmission_time:?}: {max_latency:?}");
+        }
+    }
+}
