@@ -76,7 +76,7 @@ class Verifier:
 
     def verify_file(self, file: Json) -> None:
         require(file["network"] == self.network.hex(), "network")
-        entry = file["entry"] | {"kind": ["blob", "policy"].index(file["entry"]["kind"])}
+        entry = file["entry"] | {"kind": ["blob", "policy", "delete"].index(file["entry"]["kind"])}
         entry_id = hash_tagged("entry", encode_fields(entry, "bucket kind:1 write_id writer blob_length:4 blob_hash"))
         record = file["bucket_record"]["record"]["bucket"]
         primaries = bytes.fromhex("".join(record["primaries"]))
@@ -105,7 +105,9 @@ class Verifier:
         checkpoint, signatures = file["checkpoint"]["checkpoint"], file["checkpoint"]["signatures"]
         require(all(checkpoint[key] == record[key] for key in ("bucket", "epoch")), "checkpoint")
         require(len(signatures) == 2 and signatures[0]["signer"] != signatures[1]["signer"], "signers")
-        encoded = encode_fields(checkpoint, "bucket epoch:4 round:8 size:8 byte_count:8 live_byte_count:8 root is_sealed:1")
+        encoded = encode_fields(
+            checkpoint, "bucket epoch:4 round:8 size:8 byte_count:8 live_byte_count:8 root is_sealed:1"
+        )
         for signed in signatures:
             self.verify_statement(signed, b"\2" + encoded, record)
         require(all(checkpoint[key] == file[key] for key in ("size", "root")), "size or root")

@@ -6,6 +6,7 @@ mod commands;
 mod deployment;
 mod evidence;
 mod faults;
+mod files;
 mod harness;
 mod local_cluster;
 mod malformed;
