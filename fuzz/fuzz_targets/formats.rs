@@ -63,6 +63,7 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
             assert_eq!(keys::is_batch_valid(&[signed, signed]), DirectVerifier.verify_signature(&signed).is_ok());
             Some(())
         }
+        10 => Deletion::from_blob(bytes).ok().map(|deletion| assert_eq!(deletion.to_blob(), bytes)),
         _ => None,
     }
 }

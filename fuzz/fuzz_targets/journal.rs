@@ -23,6 +23,7 @@ use frame::{HEADER_BYTES, Header};
 const ENTRY_COUNT: u8 = 8;
 const IDENTITY_PATH: &str = "identity";
 const SEGMENT_PATH: &str = "journal/0000000000000000.segment";
+const COMPACTED_PATH: &str = "journal/0000000000000000.compacted";
 /// The location of the disk's secret in the identity file.
 const SECRET_RANGE: Range<usize> = 68..100;
 
@@ -37,6 +38,8 @@ struct RecordEdit {
 struct Template {
     identity: Vec<u8>,
     segment: Vec<u8>,
+    /// The same segment after compaction.
+    compacted: Vec<u8>,
     seed: u64,
     /// The position and header of each record.
     records: Vec<(usize, Header)>,
@@ -45,8 +48,8 @@ struct Template {
 
 static TEMPLATE: LazyLock<Template> = LazyLock::new(build_template);
 
-libfuzzer_sys::fuzz_target!(|input: (u16, Vec<RecordEdit>)| {
-    let (truncated_bytes, record_edits) = input;
+libfuzzer_sys::fuzz_target!(|input: (u16, Vec<RecordEdit>, Option<Vec<Edit>>)| {
+    let (truncated_bytes, record_edits, compacted_edits) = input;
     let Template { identity, segment, seed, records, .. } = &*TEMPLATE;
     let mut segment = segment.clone();
     for RecordEdit { record, edits, is_checksum_valid } in &record_edits {
@@ -66,6 +69,12 @@ libfuzzer_sys::fuzz_target!(|input: (u16, Vec<RecordEdit>)| {
     fs::create_dir(directory.path().join("journal")).unwrap();
     fs::write(directory.path().join(IDENTITY_PATH), identity).unwrap();
     fs::write(directory.path().join(SEGMENT_PATH), segment).unwrap();
+    if let Some(edits) = &compacted_edits {
+        // The compacted file takes the place of the original.
+        let mut bytes = TEMPLATE.compacted.clone();
+        apply_edits(&mut bytes, edits);
+        fs::write(directory.path().join(COMPACTED_PATH), bytes).unwrap();
+    }
 
     let store = open_store(directory.path(), 0);
     if record_edits.iter().any(|edit| edit.is_checksum_valid) {
@@ -73,7 +82,8 @@ libfuzzer_sys::fuzz_target!(|input: (u16, Vec<RecordEdit>)| {
         let _ = store.map(|store| read_entries(&store));
     } else if let Ok(entries) = read_entries(&store.unwrap()) {
         assert!(TEMPLATE.entries.starts_with(&entries), "{entries:?}");
-        assert!(truncated_bytes > 0 || !record_edits.is_empty() || entries == TEMPLATE.entries);
+        let is_edited = truncated_bytes > 0 || !record_edits.is_empty() || compacted_edits.is_some();
+        assert!(is_edited || entries == TEMPLATE.entries);
     }
 });
 
@@ -114,5 +124,10 @@ fn build_template() -> Template {
     let parse_header = |position: usize| Some((position, Header::parse(&segment[position..], seed, position as u64)?));
     let records: Vec<_> = (0..segment.len()).filter_map(parse_header).collect();
     assert!(records.len() > 2 * usize::from(ENTRY_COUNT), "found only {} records", records.len());
-    Template { identity, segment, seed, records, entries: (0..ENTRY_COUNT).map(|id| sign_entry(id).entry).collect() }
+    store.close();
+    let config = StoreConfig::new(directories[0].path(), NETWORK, RECORD.primaries.0[0]);
+    Store::open(StoreConfig { min_garbage_bytes: 1 << 14, ..config }).unwrap().compact_journal().unwrap();
+    let compacted = fs::read(directories[0].path().join(COMPACTED_PATH)).unwrap();
+    let entries = (0..ENTRY_COUNT).map(|id| sign_entry(id).entry).collect();
+    Template { identity, segment, compacted, seed, records, entries }
 }

@@ -41,6 +41,8 @@ pub struct RunDetails {
     pub uncached_verification_count: u64,
     /// Unsynced bytes that power losses discarded.
     pub discarded_bytes: u64,
+    /// The longest time from a provider's `start` until it was ready, or 0.
+    pub max_restart_ms: u64,
     pub is_disk_limit_reached: bool,
 }
 

@@ -141,6 +141,7 @@ async fn run_phases(
             invalid_reply_count: statistics.invalid_reply_count,
             uncached_verification_count: statistics.uncached_verification_count,
             discarded_bytes: injection.discarded_bytes,
+            max_restart_ms: injection.max_restart_ms.load(std::sync::atomic::Ordering::Relaxed),
             is_disk_limit_reached: measurement.is_disk_limit_reached,
         },
         handoff: None,

@@ -112,6 +112,21 @@ pub struct BucketState {
     pub pending: Option<Pending>,
 }
 
+impl BucketState {
+    /// Returns the update that changes nothing, from which others are built.
+    pub fn to_update(&self) -> BucketUpdate<'_> {
+        BucketUpdate {
+            info: &self.info,
+            is_info_changed: false,
+            previous_end: &self.end,
+            previous_checkpoint: &self.checkpoint,
+            entries: NewEntries::None,
+            checkpoint: None,
+            pending: self.pending.as_ref(),
+        }
+    }
+}
+
 /// Locates the entries of one [`Storage::stage_entries`] call. It stays valid across restarts for as long as a
 /// [`Pending`] refers to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -86,6 +86,8 @@ impl Monitor for ProviderMonitor {
             ("refused_fetches", "Fetches of old entries with no declared loss", audits.refused_fetches.get()),
             ("scrubbed_bytes", "Bytes that the scrub has read", audits.scrubbed_bytes.get()),
             ("damaged_entries", "Reads that found a damaged entry", store.damaged_entry_count),
+            ("compacted_bytes", "Bytes that journal compaction wrote", store.compacted_bytes),
+            ("journal_written_bytes", "Bytes ever appended to the journal", store.journal_bytes),
             ("journal_syncs", "Journal syncs", store.sync_count),
         ] {
             metrics.add_counter(name, help, value);
@@ -103,11 +105,11 @@ impl Monitor for ProviderMonitor {
             ("buckets", "Stored buckets", store.bucket_count),
             ("pending_buckets", "Buckets with an unfinished round or catch-up", store.pending_bucket_count),
             ("entries", "Stored entries", store.entry_count),
-            ("blob_bytes", "Total length of stored blobs", store.blob_bytes),
-            ("journal_bytes", "Size of the journal", store.journal_bytes),
+            ("blob_bytes", "Total length of the blobs that are not deleted", store.live_blob_bytes),
+            ("journal_bytes", "Size of the journal's files", store.journal_file_bytes),
             ("journal_unsynced_bytes", "Journal bytes that wait for a sync", store.unsynced_bytes),
             ("index_bytes", "Size of the index", store.index_bytes),
-            ("disk_available_bytes", "Free space of the file system", store.available_bytes),
+            ("disk_available_bytes", "Free space of the data disks", store.available_bytes),
         ] {
             metrics.add_gauge(name, help, value);
         }

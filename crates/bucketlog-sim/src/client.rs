@@ -39,6 +39,8 @@ pub enum Outcome {
     Acknowledged,
     /// Two primaries refused the writer's key.
     Unauthorized,
+    /// Two primaries refused the entry because of the bucket's paid limits.
+    OverLimit,
     Read {
         size: u64,
     },
@@ -216,6 +218,12 @@ impl Request {
                 write.refusing_providers.insert(sender);
                 if write.refusing_providers.len() == 2 {
                     self.outcome.get_or_insert(Outcome::Unauthorized);
+                }
+            }
+            AppendReply::Refused(Refusal::Limit(_)) => {
+                write.refusing_providers.insert(sender);
+                if write.refusing_providers.len() == 2 {
+                    self.outcome.get_or_insert(Outcome::OverLimit);
                 }
             }
             AppendReply::Refused(Refusal::Unauthorized | Refusal::Invalid(_)) => return None,

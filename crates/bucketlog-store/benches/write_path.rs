@@ -188,15 +188,8 @@ fn write_history(store: &mut Store, buckets: &[BucketId], entry_count: usize) {
             let build_entry = |_| Entry::new(bucket, EntryKind::Blob, WriteId(rand::random()), OWNER, Bytes::new());
             let entries: Vec<_> = (start..entry_count).take(part_length).flat_map(build_entry).collect();
             let signed = sign_checkpoint(&state.checkpoint, entries.len());
-            let update = BucketUpdate {
-                info: &state.info,
-                is_info_changed: false,
-                previous_end: &state.end,
-                previous_checkpoint: &state.checkpoint,
-                entries: NewEntries::Copied { entries: &entries, deleted_by: &vec![None; entries.len()] },
-                checkpoint: Some(&signed),
-                pending: None,
-            };
+            let entries = NewEntries::Copied { entries: &entries, deleted_by: &vec![None; entries.len()] };
+            let update = BucketUpdate { entries, checkpoint: Some(&signed), ..state.to_update() };
             store.write_update(update).unwrap();
             wait_for_capacity(store);
         }
@@ -242,15 +235,7 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
             let staged = store.stage_entries(&bucket, &entries).unwrap();
             // The repetition gives it the size of a real vote, about 300 bytes.
             let pending = Pending::from_staged(vec![staged; 24]);
-            let vote = BucketUpdate {
-                info: &state.info,
-                is_info_changed: false,
-                previous_end: &state.end,
-                previous_checkpoint: &state.checkpoint,
-                entries: NewEntries::None,
-                checkpoint: None,
-                pending: Some(&pending),
-            };
+            let vote = BucketUpdate { pending: Some(&pending), ..state.to_update() };
             store.write_update(vote).unwrap();
             store.write_update(vote).unwrap();
             let signed = sign_checkpoint(&state.checkpoint, entries.len());

@@ -35,15 +35,7 @@ impl Storage for Store {
 
     fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {
         let Some(state) = self.load_bucket(&info.record.bucket)? else { return Ok(()) };
-        let update = BucketUpdate {
-            info,
-            is_info_changed: true,
-            previous_end: &state.end,
-            previous_checkpoint: &state.checkpoint,
-            entries: NewEntries::None,
-            checkpoint: None,
-            pending: None,
-        };
+        let update = BucketUpdate { info, is_info_changed: true, pending: None, ..state.to_update() };
         self.journal_update(update, true).map(drop)
     }
 
@@ -105,15 +97,7 @@ impl Store {
             }
             self.report_lost_state()?;
             let Some(state) = self.load_bucket(&bucket)? else { continue };
-            self.clone().write_update(BucketUpdate {
-                info: &state.info,
-                is_info_changed: false,
-                previous_end: &state.end,
-                previous_checkpoint: &state.checkpoint,
-                entries: NewEntries::None,
-                checkpoint: None,
-                pending: None,
-            })?;
+            self.clone().write_update(BucketUpdate { pending: None, ..state.to_update() })?;
         }
         Ok(())
     }

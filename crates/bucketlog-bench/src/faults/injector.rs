@@ -1,14 +1,17 @@
 //! Applies fault actions to the processes and disks of a test cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use bucketlog::cluster::{Cluster, Signal};
+use bucketlog::cluster::{Cluster, Health, Node, Role, Signal};
 use bucketlog_client::Client;
 use futures::future::{select_ok, try_join_all};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tokio::task::JoinSet;
 
 use super::disk::{clear_directory, copy_directory, flip_bits};
 use super::outages::Outages;
@@ -22,6 +25,7 @@ use crate::retry::retry_for;
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Injector<'a> {
@@ -32,6 +36,7 @@ pub struct Injector<'a> {
     nodes: BTreeMap<NodeName, NodeCondition>,
     /// The nodes that `ledger-leader` has stood for, most recent last.
     former_leaders: Vec<NodeName>,
+    restart_timers: JoinSet<()>,
     pub result: InjectionResult,
 }
 
@@ -42,6 +47,8 @@ pub struct InjectionResult {
     /// The indexes of the providers that were told to equivocate.
     pub equivocators: BTreeSet<usize>,
     pub discarded_bytes: u64,
+    /// The longest time from a provider's `start` until it was ready, or 0.
+    pub max_restart_ms: Arc<AtomicU64>,
 }
 
 struct NodeCondition {
@@ -76,6 +83,7 @@ impl<'a> Injector<'a> {
             random: StdRng::seed_from_u64(seed),
             nodes: test_cluster.node_names.iter().map(|name| (*name, create_condition())).collect(),
             former_leaders: Vec::new(),
+            restart_timers: JoinSet::new(),
             result: InjectionResult {
                 outages: Outages::new(cluster.genesis().ledger_nodes.len()),
                 ..Default::default()
@@ -198,6 +206,9 @@ impl<'a> Injector<'a> {
                 }
             }
             Action::Start => {
+                if condition.is_stopped && node.role == Role::Provider {
+                    self.restart_timers.spawn(time_restart(node.clone(), self.result.max_restart_ms.clone()));
+                }
                 cluster.spawn_node(&node.name)?;
                 condition.may_exit &= !condition.is_stopped || state.is_disk_full || state.is_sync_failing;
                 condition.is_stopped = false;
@@ -256,6 +267,14 @@ impl<'a> Injector<'a> {
         self.result.outages.record_state(name, self.start.elapsed().as_micros() as u64, condition.is_faulty());
         Ok(())
     }
+}
+
+async fn time_restart(node: Node, max_restart_ms: Arc<AtomicU64>) {
+    let start = Instant::now();
+    while node.check_health().await != Health::Ready {
+        tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+    }
+    max_restart_ms.fetch_max(start.elapsed().as_millis() as u64, Ordering::Relaxed);
 }
 
 fn is_stop(action: Action) -> bool {

@@ -75,6 +75,11 @@ fn parse_config<Config: DeserializeOwned>(text: &str, config_file: &Path) -> Res
     let (key_file, network_file) = (take_path("key_file")?, take_path("network_file")?);
     let data_directory = Value::try_from(take_path("data_directory")?)?;
     table.insert("data_directory".into(), data_directory);
+    for value in table.get_mut("extra_data_directories").and_then(Value::as_array_mut).into_iter().flatten() {
+        if let Value::String(path) = value {
+            *value = Value::try_from(config_file.with_file_name(path))?;
+        }
+    }
     Ok((table.try_into()?, key_file, network_file))
 }
 
