@@ -6,7 +6,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
+use bucketlog::cluster::ClusterOptions;
 use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::market::{MarketConfig, Plan};
 use serde_json::Value;
 
 use crate::harness::{Owner, TestCluster, User, generate_bytes, list_files, wait_until};
@@ -174,12 +176,13 @@ fn revoked_device_cannot_decrypt_later_files_in_a_copy_of_the_log() {
 
 #[test]
 fn full_bucket_refuses_a_put_and_can_be_freed() {
-    let cluster = TestCluster::start_minimal();
+    let initial_plan = Plan { quota_bytes: 3 << 20, monthly_write_bytes: 1 << 30 };
+    let market = MarketConfig { initial_plan, ..MarketConfig::for_test_network() };
+    let options = ClusterOptions { provider_count: 3, ledger_node_count: 1, market, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with(options);
     let user = cluster.create_owner().user;
-    user.get_json(&["fund", "--quota", "3MiB"]);
     fs::write(user.get_path("file"), generate_bytes(2 << 20)).unwrap();
     user.get_json(&["put", "file", "first"]);
-    // The providers learn the lower quota from their ledger feeds.
     for length in [200_000, 20_000, 2000, 200] {
         wait_until("the bucket is full", || {
             let output = user.run_command(&["append", "-"], &generate_bytes(length));
