@@ -1,6 +1,7 @@
 //! A simulated network of providers, a ledger and clients, and the operations that tests apply to it.
 
-use bucketlog_proof::{BucketId, Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
+use bucketlog_proof::verdict::Sanction;
+use bucketlog_proof::{BucketId, Entry, EntryKind, Policy, ProviderId, SignedEntry, SigningKey, WriteId, encode};
 use bucketlog_protocol::ShardConfig;
 
 use crate::adversary::{Adversary, Forger};
@@ -25,6 +26,8 @@ pub struct Cluster {
     pub ledger: LedgerNode,
     pub clients: Clients,
     pub adversary: Option<Adversary>,
+    /// The provider and the sanction of each verdict on a detected equivocation.
+    pub(crate) verdicts: Vec<(ProviderId, Sanction)>,
 }
 
 impl Cluster {
@@ -36,7 +39,8 @@ impl Cluster {
         let mut providers: Vec<_> = indexes.map(|index| Provider::new(index, config.clone(), &mut env)).collect();
         providers.iter_mut().for_each(|provider| provider.power_on(&mut ledger, &mut env));
         ledger.create_buckets(&mut env);
-        let mut cluster = Self { env, providers, ledger, clients: Clients::default(), adversary: None };
+        let mut cluster =
+            Self { env, providers, ledger, clients: Clients::default(), adversary: None, verdicts: Vec::new() };
         cluster.run_for(STARTUP_US);
         cluster
     }
@@ -148,7 +152,10 @@ impl Cluster {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Deliver(envelope) => self.deliver_envelope(*envelope),
-            Event::Provider(index, event) => self.handle_provider_event(index, event),
+            Event::Provider(index, event) => {
+                self.handle_provider_event(index, event);
+                self.judge_reports(index);
+            }
             Event::Retry { request_index, attempt } => {
                 self.clients.handle_timeout(request_index, attempt, &mut self.env)
             }

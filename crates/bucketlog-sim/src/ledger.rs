@@ -4,6 +4,9 @@ use bucketlog_ledger::state::{
     AuditAction, AuditCommand, BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS,
     VerifiedBucketRequest, VerifiedRegistration,
 };
+use bucketlog_proof::dispute::DisputeOperation;
+use bucketlog_proof::equivocation::Equivocation;
+use bucketlog_proof::verdict::Verdict;
 use bucketlog_proof::{
     AnchorRecord, BatchPosition, BucketId, Canonical, Digest, MigrationOperation, Operation, ProviderId, Record,
     RoundValue, SigningKey, Transaction,
@@ -148,6 +151,20 @@ impl LedgerNode {
     }
 
     /// Returns `None` if the ledger rejects `command`.
+    /// Returns the verdict that a report of `statements` by provider `reporter` would get, and changes nothing.
+    pub(crate) fn preview_verdict(&self, statements: Equivocation, reporter: usize, env: &Environment) -> Verdict {
+        let operation = Operation::Dispute(DisputeOperation::ReportEquivocation(Box::new(statements)));
+        let transaction = Transaction::sign(operation, &env.topology.provider_keys[reporter], &env.topology.network);
+        let command = Command::verify(&transaction, &env.topology.network, &env.verifier)
+            .expect("the transaction is well formed");
+        let applied = self.state.clone().apply(&command, env.get_unix_ms(0)).expect(STORE_ERROR);
+        let verdict = applied.records.into_iter().find_map(|appended| match appended.record.record {
+            Record::Verdict(verdict) => Some(*verdict),
+            _ => None,
+        });
+        verdict.unwrap_or_else(|| panic!("false blame: the ledger refuses a report: {:?}", applied.result))
+    }
+
     pub(crate) fn apply_command(&mut self, command: &Command, env: &mut Environment) -> Option<Outcome> {
         let applied = self.state.apply(command, env.get_unix_ms(0)).expect(STORE_ERROR);
         for appended in applied.records {

@@ -4,6 +4,7 @@
 //! drives one with random requests and faults; tests script it step by step. A failed check panics.
 
 pub mod adversary;
+mod blame;
 pub mod checker;
 pub mod client;
 mod cluster;

@@ -100,6 +100,7 @@ impl Process {
         }
         if self.update_link(Node::Ledger, can_reach_ledger) {
             self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
+            self.inputs.extend(can_reach_ledger.then(|| Input::LedgerTime { time_ms: env.get_unix_ms(0) }));
         }
         let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
         self.inputs.extend(expired.map(|(_, Fetch { peer, request, .. })| Input::Fetched {

@@ -1,4 +1,4 @@
-//! Compares each verified statement of a peer with those that the current round holds.
+//! Compares each statement of a peer with those that the current round holds.
 
 use bucketlog_proof::equivocation::{ConflictingCheckpoints, ConflictingVotes, Equivocation};
 use bucketlog_proof::{ProviderId, SignedCheckpoint, Statement, StatementSignature};
@@ -26,7 +26,7 @@ impl Bucket {
         }
     }
 
-    /// Reports primary `signer_index` if its verified `statement` conflicts with an earlier one.
+    /// Reports primary `signer_index` if its `statement` conflicts with an earlier one.
     pub(super) fn detect_equivocation(
         &self,
         context: &mut Context<impl Storage>,
@@ -35,9 +35,15 @@ impl Bucket {
         signature: &StatementSignature,
     ) {
         let conflict = self.round.as_ref().and_then(|round| find_conflict(round, signer_index, statement, signature));
-        let Equivocations { unreported, detected } = &mut context.equivocations;
-        unreported
-            .extend(conflict.filter(|statements| detected.insert((statements.provider(), statements.spans_restart()))));
+        let Some(statements) = conflict else { return };
+        let key = (statements.provider(), statements.spans_restart());
+        // A proposer holds votes whose signatures it has not verified.
+        if !context.equivocations.detected.contains(&key)
+            && statements.verify(&context.identity.network, &*context.verifier).is_ok()
+        {
+            context.equivocations.detected.insert(key);
+            context.equivocations.unreported.push(statements);
+        }
     }
 }
 

@@ -176,6 +176,7 @@ impl Bucket {
         if is_vote_for_own {
             // The link authenticates the vote. `get_verified_support` checks its signature before it is passed on.
             check_field("signer", self.get_primary(sender_index), support.signature.signer)?;
+            self.detect_equivocation(context, sender_index, &Statement::Vote(value), &support.signature);
         } else {
             self.verify_peer_statement(context, sender_index, &support.kind.to_statement(value), &support.signature)?;
         }

@@ -36,7 +36,8 @@ pub struct Checker {
     /// The entries that their writers really signed.
     issued_entries: HashMap<EntryHeader, Entry>,
     checked_statements: HashSet<(Signer, Statement)>,
-    first_votes: HashMap<(Signer, BucketId, u64), RoundValue>,
+    /// Each with its boot ID.
+    first_votes: HashMap<(Signer, BucketId, u64), (RoundValue, u32)>,
     /// Incarnations that ran on an old disk without knowing it, and so may vote twice.
     rolled_back_signers: HashSet<Signer>,
 }
@@ -165,8 +166,10 @@ impl Checker {
             Statement::Yield(value) => check_support(value, durable, transcript),
             Statement::Vote(value) => {
                 check_support(value, durable, transcript);
-                let first = *self.first_votes.entry((signer, value.bucket, value.round)).or_insert(value);
-                let is_excused = self.rolled_back_signers.contains(&signer);
+                let (first, boot_id) =
+                    *self.first_votes.entry((signer, value.bucket, value.round)).or_insert((value, position.boot_id));
+                // Anyone who saw two votes of one start could have the signer slashed.
+                let is_excused = self.rolled_back_signers.contains(&signer) && boot_id != position.boot_id;
                 assert!(first == value || is_excused, "double vote: {signer:?} voted for {first:?} and {value:?}");
             }
         }

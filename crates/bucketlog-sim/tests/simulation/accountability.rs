@@ -1,5 +1,6 @@
 //! Receipts and equivocation reports.
 
+use bucketlog_proof::verdict::Sanction;
 use bucketlog_protocol::Message;
 use bucketlog_sim::PROGRESS_TIMEOUT_US;
 use bucketlog_sim::packet::{Node, Packet};
@@ -26,4 +27,54 @@ fn receipt_is_honored_when_its_proposer_loses_the_round_and_restarts() {
     script.check_progress();
     assert_eq!(script.find_candidate(&loser), Some(1));
     script.check_quiescence();
+}
+
+#[test]
+fn two_proposals_for_one_round_convict_their_proposer() {
+    let mut script = Script::start_with_cheat();
+    script.offer_rival(1, &[A]);
+    script.offer_rival(1, &[B]);
+    script.check_progress();
+    let [cheat, honest] = [X, A].map(|index| script.list_sanctions(&script.env.topology.get_provider_id(index)));
+    assert_eq!((cheat.first(), honest.first()), (Some(&Sanction::Eviction), None));
+}
+
+#[test]
+fn two_cosignatures_for_one_round_convict_their_signer() {
+    let mut script = Script::start_with_cheat();
+    let candidate = script.offer_rival(1, &[A]);
+    let checkpoint = script.get_cheat().compute_checkpoint(&candidate);
+    script.get_cheat().send_cosignature(A, checkpoint);
+    script.get_cheat().send_cosignature(A, bucketlog_proof::Checkpoint { size: 2, ..checkpoint });
+    script.run_for(EXCHANGE_US);
+    assert_eq!(script.list_sanctions(&script.env.topology.get_provider_id(X)), [Sanction::Eviction]);
+}
+
+#[test]
+fn second_vote_after_an_undetected_rollback_is_not_slashed() {
+    let mut script = Script::start_honest();
+    script.run_for(2 * SECOND_US);
+    let backup = script.providers[A].create_backup();
+    script.drop_packets(|envelope| is_round_traffic(envelope) && envelope.sender != Node::Provider(A));
+    script.propose_at(A);
+    script.replace_disk(A, backup, false);
+    script.power_on(A);
+    script.run_for(SECOND_US / 2);
+    script.propose_at(A);
+    let sanctions = script.list_sanctions(&script.env.topology.get_provider_id(A));
+    assert!(
+        !sanctions.is_empty() && sanctions.iter().all(|sanction| *sanction == Sanction::Suspension),
+        "{sanctions:?}"
+    );
+}
+
+#[test]
+fn wrong_clock_does_not_backdate_a_receipt() {
+    let mut script = Script::start_honest();
+    let earliest_ms = script.propose_at(B).proposal.time_ms;
+    script.run_for(2 * SECOND_US);
+    script.providers[A].conditions.clock_offset_ms = -3_600_000;
+    script.restart_provider(A);
+    script.run_for(SECOND_US);
+    assert!((earliest_ms + 3_000..earliest_ms + 4_000).contains(&script.propose_at(A).proposal.time_ms));
 }

@@ -1,6 +1,7 @@
 //! `dispute`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Bucket, ReceiptOutcome};
@@ -9,9 +10,13 @@ use bucketlog_proof::file::EvidenceFile;
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, replace_file};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::output::print_diagnostic;
+
+/// How long the primaries get to show that receipts were honored, before the command waits for their deadlines.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Resolves every kept receipt, and writes all evidence against the bucket's primaries to `directory`.
 pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()> {
@@ -19,7 +24,7 @@ pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()>
     let receipts = bucket.list_receipts().await?;
     if !receipts.is_empty() {
         // Only a receipt that this does not release has to wait for its deadline.
-        bucket.release_saved_receipts().await.ok();
+        timeout(RELEASE_TIMEOUT, bucket.release_saved_receipts()).await.ok();
     }
     let open_receipts = bucket.list_receipts().await?;
     if !open_receipts.is_empty() {

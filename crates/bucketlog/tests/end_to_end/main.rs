@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod commands;
 mod deployment;
+mod disputes;
 mod evidence;
 mod faults;
 mod files;

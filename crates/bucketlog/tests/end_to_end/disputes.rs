@@ -1,0 +1,230 @@
+//! Receipt disputes against real processes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog::cluster::{ClusterOptions, Role};
+use bucketlog_client::{Bucket, Client, ClientConfig, MemoryStore, generate_write_id};
+use bucketlog_proof::dispute::{
+    DismissalReason, Dispute, DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION,
+};
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::market::{Plan, Purchase};
+use bucketlog_proof::{Credits, Operation, Primaries, Record, SigningKey, Transaction};
+use bucketlog_rpc::ledger::Outcome;
+use tokio::runtime::Runtime;
+
+use crate::harness::{Owner, TestCluster, wait_until};
+
+const QUOTA_BYTES: usize = 1 << 20;
+
+/// A cluster, an SDK client and one bucket.
+struct Fixture {
+    cluster: TestCluster,
+    client: Client,
+    owner: SigningKey,
+    bucket: Bucket,
+    runtime: Runtime,
+}
+
+impl Fixture {
+    fn start(provider_count: usize) -> Self {
+        let mut options = ClusterOptions { provider_count, ledger_node_count: 1, ..ClusterOptions::default() };
+        options.market.initial_plan.quota_bytes = QUOTA_BYTES as u64;
+        let (cluster, owner) = (TestCluster::start_with(options), SigningKey::generate());
+        let runtime = Runtime::new().unwrap();
+        let (client, bucket) = runtime.block_on(async {
+            let timeout = Duration::from_secs(60);
+            let config = ClientConfig { append_timeout: timeout, read_timeout: timeout, ..ClientConfig::default() };
+            let client =
+                Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap();
+            let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+            (client, bucket)
+        });
+        Self { cluster, client, owner, bucket, runtime }
+    }
+
+    /// Saves entries, and returns `count` receipts.
+    fn collect_honored_receipts(&self, count: usize) -> Vec<Dispute> {
+        self.runtime.block_on(async {
+            let mut disputes = Vec::new();
+            while disputes.len() < count {
+                let blobs = (disputes.len()..count).map(|_| (generate_write_id(), "blob".into())).collect();
+                let mut appends = Vec::new();
+                for entry in self.bucket.sign_blobs(blobs).unwrap() {
+                    appends.push((entry.entry.header.clone(), self.bucket.submit(entry).await.unwrap()));
+                }
+                for (entry, mut pending) in appends {
+                    disputes.extend(pending.wait_for_receipt().await.map(|receipt| Dispute { entry, receipt }));
+                    pending.await.unwrap();
+                }
+            }
+            disputes
+        })
+    }
+
+    /// Returns a receipt for an entry of `writer`'s that only the receipt's signer has. All primaries are down on return.
+    fn collect_isolated_receipt(&self, writer: &SigningKey) -> Dispute {
+        let names = self.bucket.record().primaries.0.map(|primary| primary.to_string());
+        self.runtime.block_on(self.bucket.head()).unwrap();
+        names[1..].iter().for_each(|name| self.cluster.pause_node(name));
+        let dispute = self.runtime.block_on(async {
+            // Dropping this client ends its retries.
+            let client =
+                Client::new(self.client.genesis().clone(), ClientConfig::default(), Arc::new(MemoryStore::default()))
+                    .unwrap();
+            let bucket = client.attach_bucket(self.bucket.record(), writer.clone(), None);
+            let entry = bucket.sign_blob(generate_write_id(), vec![0; 1000].into()).unwrap();
+            let header = entry.entry.header.clone();
+            let receipt = bucket.submit(entry).await.unwrap().wait_for_receipt().await;
+            Dispute { entry: header, receipt: receipt.expect("the running primary acknowledges the entry") }
+        });
+        names.iter().for_each(|name| self.cluster.kill_node(name));
+        dispute
+    }
+
+    fn start_node(&self, name: &str) {
+        self.runtime.block_on(self.cluster.cluster.start_node(name)).unwrap();
+    }
+
+    fn open_disputes(&self, disputes: &[Dispute]) {
+        for batch in disputes.chunks(MAX_DISPUTES_PER_TRANSACTION) {
+            let operation = Operation::Dispute(DisputeOperation::Open(batch.to_vec()));
+            let transaction = Transaction::sign(operation, &SigningKey::generate(), self.client.network_id());
+            let outcome = self.runtime.block_on(self.client.ledger().submit(&transaction));
+            assert_eq!(outcome, Ok(Outcome::Items(vec![Ok(()); batch.len()])));
+        }
+    }
+
+    fn assert_dismissed(&self, disputes: &[Dispute], expected: DismissalReason) {
+        for case in disputes.iter().map(|dispute| dispute.to_promise().id()) {
+            let record = wait_until("the dispute is closed", || {
+                let record = self.runtime.block_on(self.client.ledger().prove_case(case)).unwrap()?.record;
+                (!matches!(record, Record::Dispute(DisputeRecord::Opened(_)))).then_some(record)
+            });
+            assert_eq!(record, Record::Dispute(DisputeRecord::Dismissed { case, reason: expected }));
+        }
+    }
+}
+
+#[test]
+fn lapsed_receipt_becomes_evidence_that_a_stranger_verifies_offline() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    user.append_blob(b"before");
+    assert_eq!(user.get_json(&["dispute"])["evidence"], serde_json::json!([]));
+    primaries[1..].iter().for_each(|name| cluster.pause_node(name));
+    user.assert_failure(&["append", "-", "--timeout", "4s"], b"acknowledged", 4, "not confirmed");
+    assert_eq!(user.get_json(&["receipts", "--timeout", "1s"])["receipts"][0]["provider"], primaries[0].as_str());
+
+    let result = user.get_json(&["dispute", "--evidence-dir", "evidence"]);
+    let [evidence] = &result["evidence"].as_array().unwrap()[..] else { panic!("expected one file: {result}") };
+    assert_eq!(user.get_json(&["receipts"])["receipts"], serde_json::json!([]));
+    cluster.kill_all();
+    let text = std::fs::read_to_string(user.get_path(evidence["file"].as_str().unwrap())).unwrap();
+    let stranger = cluster.create_user();
+    let summary = String::from_utf8(stranger.get_stdout(&["verify", "-"], text.as_bytes())).unwrap();
+    assert!(summary.contains(&format!("Provider {} did not honor a receipt", primaries[0])), "{summary}");
+    assert!(summary.contains("was offline") && summary.contains("charged the provider nothing"), "{summary}");
+    stranger.assert_failure(&["verify", "-"], text.replace("\"peer_offline\"", "null").as_bytes(), 3, "root mismatch");
+}
+
+#[test]
+fn flood_of_disputes_of_honored_receipts_is_answered_even_without_the_accused() {
+    let fixture = Fixture::start(3);
+    let disputes = fixture.collect_honored_receipts(1_000);
+    let (first, second) = disputes.split_at(900);
+    fixture.open_disputes(first);
+    fixture.assert_dismissed(first, DismissalReason::Saved);
+    fixture.cluster.kill_node(&second[0].receipt.proposal.proposer.to_string());
+    fixture.open_disputes(second);
+    fixture.assert_dismissed(second, DismissalReason::Saved);
+}
+
+#[test]
+fn receipt_that_was_honored_during_a_ledger_outage_is_not_blamed() {
+    let fixture = Fixture::start(3);
+    fixture.collect_honored_receipts(1);
+    fixture.cluster.cluster.get_nodes(Role::Ledger).for_each(|node| fixture.cluster.kill_node(&node.name));
+    let disputes = fixture.collect_honored_receipts(1);
+    std::thread::sleep(Duration::from_millis(RECEIPT_DEADLINE_MS + 1_000));
+    fixture.cluster.start_all();
+    fixture.open_disputes(&disputes);
+    fixture.assert_dismissed(&disputes, DismissalReason::Saved);
+}
+
+#[test]
+fn schedule_11_write_loses_against_a_revocation_and_is_disputed() {
+    let fixture = Fixture::start(3);
+    let writer = SigningKey::generate();
+    fixture.runtime.block_on(fixture.bucket.grant_writer(writer.public_key())).unwrap();
+    let disputes = [fixture.collect_isolated_receipt(&writer)];
+    fixture.bucket.record().primaries.0[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
+    fixture.runtime.block_on(fixture.bucket.revoke_key(writer.public_key())).unwrap();
+    fixture.cluster.start_all();
+    fixture.open_disputes(&disputes);
+    fixture.assert_dismissed(&disputes, DismissalReason::Invalid);
+}
+
+#[test]
+fn schedule_11_write_loses_the_last_of_the_quota_and_is_disputed_after_a_purchase() {
+    let fixture = Fixture::start(3);
+    let disputes = [fixture.collect_isolated_receipt(&fixture.owner)];
+    fixture.bucket.record().primaries.0[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
+    fixture.runtime.block_on(fixture.bucket.append(vec![0; QUOTA_BYTES - 1])).unwrap();
+    fixture.cluster.start_all();
+    // The receipt's signer has dropped the entry once it has the winning round.
+    let signer = fixture.bucket.pin_provider(disputes[0].receipt.proposal.proposer).unwrap();
+    fixture.runtime.block_on(signer.read(0)).unwrap();
+    let plan = fixture.client.genesis().market.initial_plan;
+    let purchase = Purchase {
+        buckets: vec![fixture.bucket.id()],
+        min_plan: Plan { quota_bytes: 2 * plan.quota_bytes, ..plan },
+        min_paid_until_ms: 0,
+        max_cost: Credits::from_whole(1000),
+    };
+    fixture.runtime.block_on(fixture.client.fund_buckets(&fixture.owner, &purchase)).unwrap();
+    fixture.open_disputes(&disputes);
+    fixture.assert_dismissed(&disputes, DismissalReason::Invalid);
+}
+
+#[test]
+fn schedule_10_old_receipt_is_disputed_after_its_signer_was_released() {
+    let fixture = Fixture::start(6);
+    let disputes = fixture.collect_honored_receipts(10);
+    let former = fixture.bucket.record().primaries.0;
+    let providers = fixture.runtime.block_on(fixture.client.ledger().list_providers()).unwrap();
+    let others: Vec<_> = providers.iter().map(|record| record.provider).filter(|id| !former.contains(id)).collect();
+    // The new primaries' anchors then all miss the receipts' deadline.
+    std::thread::sleep(Duration::from_millis(RECEIPT_DEADLINE_MS));
+    fixture.runtime.block_on(fixture.bucket.migrate(Primaries(others.try_into().unwrap()), |_| ())).unwrap();
+    wait_until("the former primaries are released", || {
+        let entry = fixture.runtime.block_on(fixture.client.ledger().get_bucket(fixture.bucket.id())).unwrap()?;
+        (entry.migration.retained_count == 0).then_some(())
+    });
+    fixture.open_disputes(&disputes);
+    fixture.assert_dismissed(&disputes, DismissalReason::Saved);
+}
+
+#[test]
+fn restarted_client_disputes_its_lapsed_receipt_without_being_asked() {
+    let fixture = Fixture::start(3);
+    let (owner, store) = (SigningKey::generate(), Arc::new(MemoryStore::default()));
+    let primaries = fixture.bucket.record().primaries;
+    let create_client =
+        || Client::new(fixture.client.genesis().clone(), ClientConfig::default(), store.clone()).unwrap();
+    let file = fixture.runtime.block_on(async {
+        let bucket = create_client().create_bucket(&owner, 0, Some(primaries)).await.unwrap();
+        bucket.append("before").await.unwrap();
+        primaries.0[1..].iter().for_each(|primary| fixture.cluster.pause_node(&primary.to_string()));
+        let entry = bucket.sign_blob(generate_write_id(), "acknowledged".into()).unwrap();
+        assert!(bucket.submit(entry).await.unwrap().wait_for_receipt().await.is_some());
+        drop(bucket);
+
+        let (client, (sender, mut receiver)) = (create_client(), tokio::sync::mpsc::unbounded_channel());
+        client.set_evidence_handler(move |file| sender.send(file).unwrap());
+        let _bucket = client.open_owned_bucket(&owner, 0).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(120), receiver.recv()).await.unwrap().unwrap()
+    });
+    assert_eq!(file.verify(fixture.client.genesis()).unwrap().provider, primaries.0[0]);
+}
