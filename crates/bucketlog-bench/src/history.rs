@@ -20,6 +20,8 @@ pub enum OperationKind {
     ReadFresh,
     /// A move to other primaries. Its checkpoint is the first of their epoch.
     Migrate,
+    /// An audit of the default number of samples at each primary, against a fresh checkpoint.
+    Audit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -37,6 +39,8 @@ pub enum Outcome {
     Failed,
     /// The ledger rejected or aborted the migration.
     Aborted,
+    /// The audit ended with evidence against a primary.
+    Evidence,
 }
 
 /// One operation. Times are microseconds since the start of the load.
@@ -96,11 +100,11 @@ impl Operation {
 
     /// Returns true if `sequence` and `blob_hash` are those of an entry in the log.
     pub fn has_entry(&self) -> bool {
-        self.outcome == Outcome::Ok && self.kind != OperationKind::Migrate
+        self.outcome == Outcome::Ok && !matches!(self.kind, OperationKind::Migrate | OperationKind::Audit)
     }
 
     pub fn has_checkpoint(&self) -> bool {
-        matches!(self.outcome, Outcome::Ok | Outcome::Empty)
+        matches!(self.outcome, Outcome::Ok | Outcome::Empty | Outcome::Evidence)
     }
 
     pub fn has_same_bucket(&self, other: &Self) -> bool {

@@ -28,6 +28,8 @@ pub struct Report {
     pub handoff: Option<crate::scenario::HandoffReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration: Option<crate::migration::MigrationReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detection: Option<crate::faults::detection::DetectionReport>,
     pub timeline: Vec<TimelineEntry>,
 }
 
@@ -102,7 +104,9 @@ impl Latencies {
     pub fn from_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
         let [mut saved, mut submits, mut receipts, mut reads] = [const { Vec::new() }; 4];
         let (mut unsaved_count, mut failed_read_count) = (0, 0);
-        for operation in operations.filter(|operation| operation.kind != OperationKind::Migrate) {
+        for operation in
+            operations.filter(|operation| !matches!(operation.kind, OperationKind::Migrate | OperationKind::Audit))
+        {
             submits.extend(operation.is_append().then_some(u64::from(operation.submit_latency_us)));
             receipts.extend(operation.receipt_latency_us.map(u64::from));
             match (operation.is_append(), operation.has_checkpoint()) {

@@ -146,6 +146,7 @@ async fn run_phases(
         },
         handoff: None,
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
+        detection: injection.detection,
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })

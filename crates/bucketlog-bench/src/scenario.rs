@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bucketlog_provider::DEFAULT_AUDIT_SAMPLES_PER_SECOND;
 use clap::{Args, ValueEnum};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -14,7 +15,8 @@ use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
 use crate::load::workload::{Arrival, Workload, sample_blob_length};
 use crate::migration::{MigrationPlan, MigrationScenario};
-use crate::options::{CommonOptions, parse_bounded};
+use crate::node::discard::Discard;
+use crate::options::{CommonOptions, MAX_DURATION, parse_bounded};
 use crate::plan::{Network, Plan, create_window};
 use crate::report::Latencies;
 use crate::run::RunOutput;
@@ -35,6 +37,10 @@ const FAULT_KIND_COUNT: u64 = 5;
 const FAULTY_PRIMARY_BUCKET_COUNT: f64 = 50_000.0;
 const FAULTY_PRIMARY_PASS_MS: f64 = 20_000.0;
 const SLOW_PRIMARY_DELAY_MS: u64 = 2_000;
+/// How often correct audits may miss dropped blobs for so long that the scenario fails.
+const MAX_MISS_PROBABILITY: f64 = 1e-6;
+/// Covers a pass over the auditors' buckets, their retries, and the challenge's deadline.
+const VERDICT_DELAY_MS: u64 = 120_000;
 
 #[derive(Args, Debug)]
 pub struct ScenarioOptions {
@@ -45,6 +51,9 @@ pub struct ScenarioOptions {
     /// What the faulty primary does
     #[arg(long, value_enum, default_value_t = Misbehavior::Equivocate)]
     behavior: Misbehavior,
+    /// The fraction of its blobs that the faulty primary drops
+    #[arg(long, value_name = "F", default_value_t = 0.1, value_parser = |text: &str| parse_bounded(text, 1.0))]
+    fraction: f64,
     /// Number of providers
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..=60))]
     providers: u16,
@@ -69,6 +78,14 @@ enum Misbehavior {
     Equivocate,
     Slow,
     Withhold,
+    /// Drops `--fraction` of its blobs at random, and keeps their hashes
+    DropBlobs,
+    /// Drops the oldest `--fraction` of each bucket
+    DropOldBlobs,
+    /// Drops blobs, and fetches them from a peer on demand
+    Outsource,
+    /// Drops blobs, and votes but never co-signs
+    SkipCosigning,
 }
 
 #[derive(Debug, Serialize)]
@@ -211,12 +228,16 @@ impl ScenarioOptions {
                 arrivals.push(Arrival { kind, ..build_append(&mut random, time_us, index % bucket_count) });
             }
         }
-        let action = match self.behavior {
-            Misbehavior::Equivocate => Action::Equivocate,
-            Misbehavior::Slow => Action::Delay { delay_ms: SLOW_PRIMARY_DELAY_MS },
-            Misbehavior::Withhold => Action::Withhold,
+        let actions = match self.behavior {
+            Misbehavior::Equivocate => vec![(0, Action::Equivocate)],
+            Misbehavior::Slow => vec![(0, Action::Delay { delay_ms: SLOW_PRIMARY_DELAY_MS })],
+            Misbehavior::Withhold => vec![(0, Action::Withhold)],
+            Misbehavior::DropBlobs | Misbehavior::DropOldBlobs => self.list_discard_actions(pass_ms, None),
+            Misbehavior::Outsource => self.list_discard_actions(pass_ms, Some((pass_ms, Action::Outsource))),
+            Misbehavior::SkipCosigning => self.list_discard_actions(pass_ms, Some((0, Action::SkipCosigning))),
         };
-        let faults = vec![Fault::new(0, action, NodeName::Provider(0))];
+        let faults =
+            actions.into_iter().map(|(time_ms, action)| Fault::new(time_ms, action, NodeName::Provider(0))).collect();
         let place_bucket = |number| {
             let others = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 2);
             (number, [0, others.index(0) as u16 + 1, others.index(1) as u16 + 1])
@@ -224,6 +245,18 @@ impl ScenarioOptions {
         let placement: Placement = (0..bucket_count).map(place_bucket).collect();
         let window = create_window(Duration::from_millis(pass_ms), false);
         Plan { placement, ..self.assemble_plan(window, bucket_count, arrivals, faults) }
+    }
+
+    /// Drops blobs once every bucket has some, and waits for as long as the default audits may take to find that.
+    fn list_discard_actions(&self, time_ms: u64, other_action: Option<(u64, Action)>) -> Vec<(u64, Action)> {
+        let discard = Discard::new(self.fraction, matches!(self.behavior, Misbehavior::DropOldBlobs));
+        let samples_per_second = f64::from(DEFAULT_AUDIT_SAMPLES_PER_SECOND * u32::from(self.providers - 1));
+        let search_ms = -MAX_MISS_PROBABILITY.ln() / (self.fraction * samples_per_second) * 1000.0;
+        let timeout_ms = (search_ms as u64).min(MAX_DURATION.as_millis() as u64) + VERDICT_DELAY_MS;
+        other_action
+            .into_iter()
+            .chain([(time_ms, Action::DropBlobs(discard)), (time_ms, Action::AwaitEviction { timeout_ms })])
+            .collect()
     }
 
     fn assemble_plan(

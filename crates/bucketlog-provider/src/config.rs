@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlobHook, RunError};
 
+/// Each sample is audited at both other primaries of its bucket.
+pub const DEFAULT_AUDIT_SAMPLES_PER_SECOND: u32 = 4;
 const MAX_THREADS: usize = 256;
 const MAX_AUDIT_SAMPLES_PER_SECOND: u32 = 256;
 const MAX_DELAY: Duration = Duration::from_secs(2);
@@ -132,7 +134,7 @@ fn get_default_step_interval() -> Duration {
 }
 
 fn get_default_audit_rate() -> u32 {
-    4
+    DEFAULT_AUDIT_SAMPLES_PER_SECOND
 }
 
 fn get_default_scrub_interval() -> Duration {

@@ -21,7 +21,7 @@ mod shard;
 mod witnesses;
 
 pub use audit::{BlobHook, RepairMode};
-pub use config::ProviderConfig;
+pub use config::{DEFAULT_AUDIT_SAMPLES_PER_SECOND, ProviderConfig};
 pub use error::RunError;
 pub use hook::{HookFactory, ShardHook};
 pub use node::{run_provider, run_provider_until, run_provider_with_hooks};

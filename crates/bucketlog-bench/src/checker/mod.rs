@@ -43,6 +43,8 @@ pub enum ViolationKind {
     Equivocation,
     /// Epochs that do not form one chain, anything signed or saved outside it, or a migration that never ends.
     BrokenMigration,
+    /// A provider that dropped blobs and was not evicted, or whose buckets were not repaired.
+    UndetectedLoss,
     /// A node that exited without a fault that explains it.
     UnexpectedExit,
 }

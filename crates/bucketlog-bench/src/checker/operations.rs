@@ -26,7 +26,7 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
     for operation in operations {
         let Operation { kind, sequence, size, start_us, .. } = operation;
         let is_correct = match operation.outcome {
-            Outcome::Ok if *kind == OperationKind::Migrate => true,
+            Outcome::Ok if !operation.has_entry() => true,
             Outcome::Ok => {
                 sequence < size
                     && saved_hashes.get(sequence).is_none_or(|hash| **hash == operation.blob_hash)
@@ -34,7 +34,7 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
             }
             Outcome::Empty => *size == 0,
             Outcome::Failed => false,
-            Outcome::Unavailable | Outcome::Dropped | Outcome::Aborted => true,
+            Outcome::Unavailable | Outcome::Dropped | Outcome::Aborted | Outcome::Evidence => true,
         };
         if !is_correct {
             let outcome = operation.outcome;
@@ -87,7 +87,7 @@ fn check_read_order(operations: &[Operation], violations: &mut Violations) {
             OperationKind::Append => (ViolationKind::Fork, sequence, bucket_size),
             // A request that is already fulfilled returns the start of an earlier epoch.
             OperationKind::Migrate => continue,
-            OperationKind::ReadFresh => (ViolationKind::StaleRead, size, bucket_size),
+            OperationKind::ReadFresh | OperationKind::Audit => (ViolationKind::StaleRead, size, bucket_size),
             OperationKind::ReadLatest | OperationKind::ReadRandom => {
                 (ViolationKind::StaleRead, size, *device_sizes.get(&device).unwrap_or(&0))
             }

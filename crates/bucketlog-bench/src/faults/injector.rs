@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::task::JoinSet;
 
+use super::detection::{DetectionReport, wait_for_eviction};
 use super::disk::{clear_directory, copy_directory, flip_bits};
 use super::outages::Outages;
 use super::schedule::{Action, Fault, Isolation, NodeName, Target};
@@ -49,6 +50,7 @@ pub struct InjectionResult {
     pub discarded_bytes: u64,
     /// The longest time from a provider's `start` until it was ready, or 0.
     pub max_restart_ms: Arc<AtomicU64>,
+    pub detection: Option<DetectionReport>,
 }
 
 struct NodeCondition {
@@ -58,6 +60,8 @@ struct NodeCondition {
     has_snapshot: bool,
     /// Set by a disk error, after which a node may exit and wait to be started.
     may_exit: bool,
+    /// When the node last began to drop blobs.
+    discard_time: Instant,
 }
 
 impl NodeCondition {
@@ -75,6 +79,7 @@ impl<'a> Injector<'a> {
             is_paused: false,
             has_snapshot: false,
             may_exit: false,
+            discard_time: start,
         };
         Self {
             cluster,
@@ -250,6 +255,8 @@ impl<'a> Injector<'a> {
             Action::Heal => {
                 *state = FaultState {
                     behavior: state.behavior,
+                    discard: state.discard,
+                    is_outsourcing: state.is_outsourcing,
                     clock_offset_ms: state.clock_offset_ms,
                     ..FaultState::HEALTHY
                 };
@@ -258,7 +265,25 @@ impl<'a> Injector<'a> {
             Action::Withhold => state.behavior = Behavior::Withhold,
             Action::Equivocate => state.behavior = Behavior::Equivocate,
             Action::Corrupt => state.behavior = Behavior::Corrupt,
-            Action::Behave => state.behavior = Behavior::Honest,
+            Action::SkipCosigning => state.behavior = Behavior::SkipCosigning,
+            Action::DropBlobs(discard) => (state.discard, condition.discard_time) = (Some(discard), Instant::now()),
+            Action::Outsource => state.is_outsourcing = true,
+            Action::AwaitEviction { timeout_ms } => {
+                match wait_for_eviction(
+                    &self.client,
+                    node.id,
+                    condition.discard_time,
+                    Duration::from_millis(timeout_ms),
+                )
+                .await
+                {
+                    Ok(report) => self.result.detection = Some(report),
+                    Err(error) => {
+                        self.result.violations.add(ViolationKind::UndetectedLoss, format!("{name}: {error:#}"))
+                    }
+                }
+            }
+            Action::Behave => (state.behavior, state.discard, state.is_outsourcing) = (Behavior::Honest, None, false),
         }
         if let (Action::Equivocate, NodeName::Provider(index)) = (action, name) {
             self.result.equivocators.insert(index);

@@ -1,5 +1,6 @@
 //! Fault schedules, and their injection into a cluster of real processes.
 
+pub mod detection;
 pub mod disk;
 pub mod injector;
 pub mod outages;

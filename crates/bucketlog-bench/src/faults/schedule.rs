@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::node::discard::Discard;
 use crate::options::MAX_DURATION;
 use crate::table::{Columns, Row, read_table};
 
@@ -69,6 +70,16 @@ pub enum Action {
     Equivocate,
     /// Flips one bit in each blob that the provider sends to its peers.
     Corrupt,
+    DropBlobs(Discard),
+    /// Tries to fetch each dropped blob from a peer when it is asked for. Without `DropBlobs`, all are dropped.
+    Outsource,
+    /// Votes, but passes on no co-signature.
+    SkipCosigning,
+    /// Delays the rest of the schedule until a challenge has evicted the provider and its buckets are repaired.
+    AwaitEviction {
+        timeout_ms: u64,
+    },
+    /// Ends `Withhold` and the misbehaviors after it. Dropped blobs are back.
     Behave,
 }
 
@@ -125,8 +136,16 @@ fn parse_fault(row: &Row, nodes: &[NodeName]) -> Result<Fault> {
     let node = nodes.iter().find(|node| fault.may_affect(**node));
     let node =
         node.with_context(|| format!("the cluster has no {}; nodes are numbered from 0", row.get_text("target")))?;
-    if let (Action::Withhold | Action::Equivocate | Action::Corrupt | Action::Behave, NodeName::Ledger(_)) =
-        (fault.action, node)
+    if let (
+        Action::Withhold
+        | Action::Equivocate
+        | Action::Corrupt
+        | Action::Behave
+        | Action::DropBlobs(_)
+        | Action::Outsource
+        | Action::SkipCosigning,
+        NodeName::Ledger(_),
+    ) = (fault.action, node)
     {
         bail!("{} applies only to providers, because the ledger is trusted", row.get_text("action"));
     }
@@ -178,11 +197,17 @@ fn parse_action(row: &Row) -> Result<Action> {
         "equivocate" => Action::Equivocate,
         "corrupt" => Action::Corrupt,
         "behave" => Action::Behave,
-        "drop_blobs" | "outsource" => bail!("action {name} needs storage challenges, which this version does not have"),
+        "drop_blobs" | "drop_old_blobs" => {
+            let fraction = row.parse_optional_field("argument")?.unwrap_or(1.0);
+            ensure!((0.0..=1.0).contains(&fraction), "fraction {fraction} of {name} is not between 0 and 1");
+            Action::DropBlobs(Discard::new(fraction, name == "drop_old_blobs"))
+        }
+        "outsource" => Action::Outsource,
+        "skip_cosigning" => Action::SkipCosigning,
         _ => bail!(
             "unknown action {name:?}: expected kill, start, pause, resume, power_loss, wipe_disk, snapshot_disk, \
              restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, heal, clock_offset, \
-             withhold, equivocate, corrupt or behave"
+             withhold, equivocate, corrupt, drop_blobs, drop_old_blobs, outsource, skip_cosigning or behave"
         ),
     })
 }
@@ -232,7 +257,7 @@ mod tests {
             ("1,explode,provider-0", "line 2: unknown action"),
             ("1,delay,provider-0", "line 2: argument is empty"),
             ("1,equivocate,ledger-leader", "line 2: equivocate applies only to providers"),
-            ("1,drop_blobs,provider-0,0.5", "line 2: action drop_blobs needs storage challenges"),
+            ("1,drop_blobs,provider-0,10", "line 2: fraction 10 of drop_blobs is not between 0 and 1"),
             ("2,snapshot_disk,provider-0\n1,restore_disk,provider-0", "restore_disk at 1 ms has no earlier"),
         ] {
             let error = format!("{:#}", parse_schedule(rows).unwrap_err());

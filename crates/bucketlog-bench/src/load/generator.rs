@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{Bucket, Error, LogEntry, generate_write_id};
+use bucketlog_client::{AuditOutcome, AuditScope, Bucket, Error, LogEntry, generate_write_id};
 use bucketlog_proof::{Checkpoint, Deletion};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
@@ -151,6 +151,10 @@ impl Generator {
             }
             return true;
         }
+        if kind == OperationKind::Audit {
+            tokio::spawn(run_audit(bucket, pending));
+            return true;
+        }
         if kind != OperationKind::Append {
             tokio::spawn(run_read(bucket, pending, random.random()));
             return true;
@@ -170,6 +174,22 @@ impl Generator {
         pending.operation.submit_latency_us = pending.get_latency_us();
         bucket.try_submit(entry, pending).is_ok()
     }
+}
+
+async fn run_audit(bucket: Bucket, mut pending: PendingOperation) {
+    let report = match bucket.audit(AuditScope::default()).await {
+        Ok(report) => report,
+        Err(error) => return pending.set_error(&error),
+    };
+    let mut outcome = Outcome::Ok;
+    for audit in report.providers {
+        match audit.outcome {
+            AuditOutcome::Passed => {}
+            AuditOutcome::Failed { .. } => outcome = Outcome::Evidence,
+            AuditOutcome::Inconclusive { reason } => return pending.set_error(&Error::Unavailable { reason }),
+        }
+    }
+    pending.set_success(outcome, report.checkpoint);
 }
 
 async fn run_read(bucket: Bucket, mut pending: PendingOperation, random_value: u64) {

@@ -35,8 +35,8 @@ fn parse_arrival(row: &Row, provider_count: usize) -> Result<(u64, Arrival)> {
         "read_random" => OperationKind::ReadRandom,
         "read_fresh" => OperationKind::ReadFresh,
         "migrate" => OperationKind::Migrate,
-        "audit" => bail!("op audit is not available in this version"),
-        name => bail!("unknown op {name:?}: expected append, read_latest, read_random, read_fresh or migrate"),
+        "audit" => OperationKind::Audit,
+        name => bail!("unknown op {name:?}: expected append, read_latest, read_random, read_fresh, migrate or audit"),
     };
     let blob_length: u32 = if kind == OperationKind::Append { row.parse_field("size")? } else { 0 };
     ensure!(blob_length as usize <= MAX_BLOB_BYTES, "size {blob_length} exceeds the limit of {MAX_BLOB_BYTES}");

@@ -36,6 +36,7 @@ impl ShardHook for FaultHook {
         match get_active_state().behavior {
             Behavior::Honest => {}
             Behavior::Withhold => outputs.retain(|output| !is_withheld(output)),
+            Behavior::SkipCosigning => outputs.retain(|output| !has_cosignature(output)),
             Behavior::Corrupt => outputs.iter_mut().for_each(corrupt_blobs),
             Behavior::Equivocate => self.equivocator.rewrite_outputs(outputs, reader),
         }
@@ -47,6 +48,14 @@ impl ShardHook for FaultHook {
 /// co-signature or proof.
 fn is_withheld(output: &Output) -> bool {
     matches!(output, Output::Send { .. } | Output::Submit(_) | Output::Reply { reply: AppendReply::Saved { .. }, .. })
+}
+
+fn has_cosignature(output: &Output) -> bool {
+    matches!(
+        output,
+        Output::Send { message: Message::Commit(_) | Message::Cosign { .. } | Message::Checkpoint(_), .. }
+            | Output::Reply { reply: AppendReply::Saved { .. }, .. }
+    )
 }
 
 fn corrupt_blobs(output: &mut Output) {

@@ -1,5 +1,6 @@
 //! This executable as a node: the real provider or ledger node, with fault layers around it if the run has faults.
 
+pub mod discard;
 mod equivocation;
 mod hook;
 mod interpose;
@@ -17,6 +18,7 @@ use bucketlog_protocol::Identity;
 use bucketlog_provider::{ShardHook, run_provider_with_hooks};
 use clap::Subcommand;
 
+use self::discard::DiscardHook;
 use self::hook::FaultHook;
 use self::state::{FaultDirectory, FaultSetup};
 use crate::progress::report_progress;
@@ -45,7 +47,8 @@ pub fn run_provider(NodeCommand::Run { config, fault_directory }: NodeCommand) -
     let create_hook = move |identity: &Identity| -> Box<dyn ShardHook> {
         Box::new(exit_on_error(FaultHook::new(identity, provider_index, &statement_directory)))
     };
-    run_provider_node_with(&config, async |config, key, genesis| {
+    run_provider_node_with(&config, async |mut config, key, genesis| {
+        config.blob_hook = Some(Arc::new(DiscardHook::default()));
         Ok(run_provider_with_hooks(config, key, genesis, Arc::new(create_hook)).await?)
     })
 }

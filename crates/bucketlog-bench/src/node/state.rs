@@ -9,6 +9,7 @@ use anyhow::Result;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use super::discard::Discard;
 use super::interpose;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -21,11 +22,14 @@ pub enum Behavior {
     Withhold,
     Equivocate,
     Corrupt,
+    SkipCosigning,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultState {
     pub behavior: Behavior,
+    pub discard: Option<Discard>,
+    pub is_outsourcing: bool,
     pub clock_offset_ms: i64,
     pub delay_ms: u64,
     pub is_inbound_blocked: bool,
@@ -38,6 +42,8 @@ pub struct FaultState {
 impl FaultState {
     pub const HEALTHY: Self = Self {
         behavior: Behavior::Honest,
+        discard: None,
+        is_outsourcing: false,
         clock_offset_ms: 0,
         delay_ms: 0,
         is_inbound_blocked: false,

@@ -100,6 +100,30 @@ fn scenario_faulty_primary_passes_with_a_withholding_provider() {
     assert_eq!(run_faulty_primary("withhold"), 0);
 }
 
+#[test]
+fn schedule_13_primary_that_never_cosigns_and_stores_nothing_is_slashed_and_replaced() {
+    let report =
+        Fixture::new().run_bench("scenario faulty-primary --scale 0.002 --behavior skip-cosigning --fraction 1");
+    assert_eq!(report["detection"]["slashed_credits"], "500");
+}
+
+#[test]
+fn audits_across_a_restart_and_a_disk_loss_produce_no_evidence() {
+    let fixture = Fixture::new();
+    let list_rows = |index: u64| format!("{0},append,{1},0,3000\n{0},audit,{1},0,\n", index * 200_000, index % 4);
+    fixture.write_file("trace.csv", &(0..30).map(list_rows).collect::<String>());
+    fixture.write_file("faults.csv", "1000,kill,provider-0\n1500,start,provider-0\n4000,wipe_disk,provider-0\n");
+    let report =
+        fixture.run_bench("run --providers 3 --ledger-nodes 1 --trace trace.csv --faults faults.csv --history history");
+    let history = std::fs::read_to_string(fixture.get_path("history")).unwrap();
+    let is_passed_audit = |line: &&str| line.contains(r#""op":"audit""#) && line.contains(r#""result":"ok""#);
+    assert_eq!(
+        (history.lines().filter(is_passed_audit).count(), get_count(&report, "evidence_count")),
+        (30, 0),
+        "{history}"
+    );
+}
+
 /// Runs one write at 1 s under a `schedule` beyond the fault model, and requires that the checker reports its loss.
 fn expect_lost_write(schedule: &str) {
     let fixture = Fixture::new();

@@ -69,10 +69,10 @@ fn trace_is_replayed_on_the_given_placement() {
 #[test]
 fn invalid_input_exits_with_a_usage_error_before_any_node_starts() {
     let fixture = Fixture::new();
-    fixture.write_file("trace.csv", "time_us,op,bucket,device,size\n1,append,1,0,5\n\n2,audit,1,0,\n");
+    fixture.write_file("trace.csv", "time_us,op,bucket,device,size\n1,append,1,0,5\n\n2,erase,1,0,\n");
     fixture.write_file("placement.csv", "bucket,providers\n1,0;1;6\n");
     for (arguments, expected) in [
-        ("run --trace trace.csv", "line 4: op audit is not available"),
+        ("run --trace trace.csv", "line 4: unknown op"),
         ("run --placement placement.csv", "line 2: provider 6 does not exist"),
         ("run --faults missing.csv", "cannot read \"missing.csv\""),
         ("run --blob-size 9..1", "expected MIN <= MAX"),

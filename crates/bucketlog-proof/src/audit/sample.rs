@@ -13,6 +13,9 @@ use crate::{
     VerifyError,
 };
 
+/// BLAKE3 hashes 16 chunks at once with SIMD. The encoding of a single chunk does not depend on this size.
+const OUTBOARD_BLOCK_SIZE: BlockSize = BlockSize::from_chunk_log(4);
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChallengeAnswer {
     /// The challenged checkpoint, or a later one of its epoch, which may contain delete entries that it lacks.
@@ -89,7 +92,7 @@ impl Sample {
 impl SampleContent {
     /// Proves the chunk of `blob` that contains `offset`.
     pub fn from_blob(blob: &[u8], offset: u64) -> Self {
-        let (outboard, mut encoded) = (PreOrderMemOutboard::create(blob, BlockSize::ZERO), Vec::new());
+        let (outboard, mut encoded) = (PreOrderMemOutboard::create(blob, OUTBOARD_BLOCK_SIZE), Vec::new());
         encode_ranges(blob, outboard, &select_chunk(offset), &mut encoded).expect("the outboard describes the blob");
         Self::Chunk(encoded)
     }

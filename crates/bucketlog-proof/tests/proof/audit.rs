@@ -105,6 +105,21 @@ fn sample_proves_exactly_the_chunk_of_its_position() {
 }
 
 #[test]
+fn every_chunk_of_a_long_blob_is_provable() {
+    for length in [16 << 10, (16 << 10) + 1, (17 << 10) + 1, 100_000] {
+        let fixture = Fixture::with_entries(|entries| {
+            let EntryHeader { bucket, kind, write_id, writer, .. } = entries[0].header;
+            let blob = (0..length).map(|offset| (offset % 251) as u8).collect();
+            entries[0] = Entry::new(bucket, kind, write_id, writer, blob).unwrap();
+        });
+        for position in (0..length).step_by(1024) {
+            let challenge = challenge_position(&fixture, position);
+            assert_eq!(build_answer(&fixture, &challenge).verify(&challenge, &fixture.network, &DirectVerifier), Ok(1));
+        }
+    }
+}
+
+#[test]
 fn deletion_does_not_excuse_another_entry() {
     let fixture = build_fixture();
     let challenge = challenge_position(&fixture, 3001);
