@@ -98,13 +98,18 @@ pub enum MigrationRecord {
     Confirmed { bucket: BucketId, epoch: u32, provider: ProviderId },
     /// `provider`'s custody of the bucket has ended, for `epoch` and all earlier ones. It may delete its copy.
     Released { bucket: BucketId, epoch: u32, provider: ProviderId },
+    /// The bucket stayed unpaid through its grace period, and has ended for good. Its primaries delete it.
+    Closed { bucket: BucketId },
 }
 
 impl MigrationRecord {
     pub fn bucket(&self) -> BucketId {
         match self {
             Self::Opened { target, .. } | Self::Activated { target, .. } => target.bucket,
-            Self::Aborted { bucket, .. } | Self::Confirmed { bucket, .. } | Self::Released { bucket, .. } => *bucket,
+            Self::Aborted { bucket, .. }
+            | Self::Confirmed { bucket, .. }
+            | Self::Released { bucket, .. }
+            | Self::Closed { bucket } => *bucket,
         }
     }
 }

@@ -6,7 +6,7 @@ use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
     Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
 };
-use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey, Transaction};
+use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey, Transaction};
 
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
 use crate::{Client, Error};
@@ -69,6 +69,18 @@ impl Client {
             budget -= max_cost;
         }
         Ok(())
+    }
+
+    /// Returns the buckets of `provider` that have stayed unpaid through their grace period, for [`MarketAction::Close`].
+    pub async fn list_expired_buckets(&self, provider: ProviderId) -> Result<Vec<BucketId>, Error> {
+        let (mut buckets, mut next_index) = (Vec::new(), Some(0));
+        while let Some(from_index) = next_index {
+            let answer = self.ledger().query_market(&MarketQuery::ExpiredBuckets { provider, from_index }).await?;
+            let MarketAnswer::ExpiredBuckets(page) = answer else { return Err(report_mismatch()) };
+            buckets.extend(page.buckets);
+            next_index = page.next_index;
+        }
+        Ok(buckets)
     }
 
     async fn quote_chunk(&self, sender: PublicKey, purchase: Purchase) -> Result<Credits, Error> {

@@ -136,8 +136,8 @@ fn select_set(candidates: &[Candidate]) -> Result<ProviderSet, Error> {
         candidates.iter().filter(|item| operators.insert(item.listing.record.operator)).collect();
     let selected = distinct.first_chunk::<3>().ok_or_else(|| Error::Unavailable {
         reason: format!(
-            "a bucket needs 3 operators with an active provider that has an offer, a stake and free capacity, but {} \
-             have one",
+            "a bucket needs 3 operators with an active provider that has an offer, a stake and free capacity, and \
+             there are {}; `bucketlog providers` lists them",
             distinct.len()
         ),
     })?;

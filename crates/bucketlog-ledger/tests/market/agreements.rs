@@ -145,3 +145,25 @@ fn a_migration_pays_the_prices_of_its_start_from_the_same_escrow() {
     let earnings = [0, 1, 3].map(|index| harness.get_listing(index).finances.earnings);
     assert_eq!(earnings, [1, 16, 60].map(|day_count| DAILY_RATE * day_count));
 }
+
+#[test]
+fn only_a_primary_closes_a_bucket_and_only_after_the_grace_period() {
+    let mut harness = create_harness();
+    let close_bucket = |harness: &mut Harness, index| {
+        let action = MarketAction::Close { provider: get_provider(index), buckets: vec![get_bucket_id(0); 2] };
+        harness.execute_action(get_operator(index), action).unwrap();
+        harness.get_agreement(0).is_closed
+    };
+    harness.advance_days(INITIAL_DAY_COUNT + 29);
+    assert!(!close_bucket(&mut harness, 0));
+    harness.advance_days(1);
+    assert!(!close_bucket(&mut harness, 3));
+    assert!(close_bucket(&mut harness, 0));
+    assert!(harness.get_listing(1).custody.is_empty());
+
+    let (bucket, primaries) = (get_bucket_id(0), Some(get_primaries([3, 1, 2])));
+    let result = harness.execute_action(PAYER, MarketAction::Purchase(create_purchase(0, 0, 100)));
+    assert_eq!(result, Err(MarketRejection::Closed { bucket }));
+    let result = harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch: 1, primaries });
+    assert!(result.unwrap_err().contains("was deleted"));
+}

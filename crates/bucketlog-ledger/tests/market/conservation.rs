@@ -55,7 +55,8 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
             (operator, MarketAction::PublishOffer { provider, offer })
         }
         65 => (operator, MarketAction::Exit { provider }),
-        66..70 => (operator, MarketAction::Unstake { provider }),
+        66 => (operator, MarketAction::Close { provider, buckets: (0..BUCKET_COUNT).map(get_bucket_id).collect() }),
+        67..70 => (operator, MarketAction::Unstake { provider }),
         _ => {
             let end_day = (harness.time_ms - START_TIME_MS) / DAY_MS + random.random_range(0..60);
             let purchase = create_purchase(bucket_index, random.random_range(0..5), end_day);
@@ -99,18 +100,21 @@ fn check_totals(harness: &Harness) {
     let view = harness.view();
     let period_ms = view.summary.market.config.billing_period_ms.get();
     for listing in view.list_listings().unwrap() {
-        let (mut rate, mut reserved_bytes) = (Credits::ZERO, 0);
+        let (mut rate, mut reserved_bytes, mut bucket_count) = (Credits::ZERO, 0, 0);
         for entry in (0..BUCKET_COUNT).filter_map(|index| view.get_bucket(&get_bucket_id(index)).unwrap()) {
             let agreement = view.get_agreement(&entry.record.bucket).unwrap().unwrap();
             let index = entry.record.primaries.get_index(&listing.id()).ok();
             if let Some(index) = index.filter(|_| agreement.is_paid()) {
                 rate += agreement.prices[index].get_rate(&agreement.plan, period_ms);
             }
+            bucket_count += u64::from(index.is_some() && !agreement.is_closed);
+            assert!(!(agreement.is_closed && agreement.is_kept()));
             let is_joining = entry.migration.target.is_some_and(|target| target.primaries.0.contains(&listing.id()));
-            if (index.is_some() || is_joining) && agreement.time_ms < agreement.kept_until_ms {
+            if (index.is_some() || is_joining) && agreement.is_kept() {
                 reserved_bytes += agreement.plan.quota_bytes;
             }
         }
         assert_eq!((listing.monthly_income, listing.reserved_bytes), (rate * 30, reserved_bytes));
+        assert_eq!(listing.custody.primary_count, bucket_count);
     }
 }

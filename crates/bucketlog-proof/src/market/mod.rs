@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
-pub use self::query::{Account, Agreement, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, TrackRecord};
+pub use self::query::{
+    Account, Agreement, ExpiredBuckets, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, TrackRecord,
+};
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
 pub const GIB: u64 = 1 << 30;
@@ -219,6 +221,11 @@ pub enum MarketAction {
         amount: Credits,
     },
     Purchase(Purchase),
+    /// Ends those of the provider's `buckets` whose grace period is over. All three primaries then delete them.
+    Close {
+        provider: ProviderId,
+        buckets: Vec<BucketId>,
+    },
 }
 
 impl MarketAction {
@@ -229,7 +236,8 @@ impl MarketAction {
             | Self::Exit { provider }
             | Self::Unstake { provider }
             | Self::PublishOffer { provider, .. }
-            | Self::Withdraw { provider, .. } => Some(provider),
+            | Self::Withdraw { provider, .. }
+            | Self::Close { provider, .. } => Some(provider),
         }
     }
 }

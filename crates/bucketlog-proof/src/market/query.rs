@@ -14,6 +14,11 @@ pub enum MarketQuery {
     Listings,
     /// What this account would pay for this purchase now. Its `max_cost` is ignored.
     Cost(PublicKey, Purchase),
+    /// The provider's buckets that it may close. The first page has `from_index` 0.
+    ExpiredBuckets {
+        provider: ProviderId,
+        from_index: u64,
+    },
     /// The ledger time, in which paid terms and the deadlines of receipts count.
     Time,
 }
@@ -26,6 +31,7 @@ pub enum MarketAnswer {
     Listings(Vec<Listing>),
     /// The cost, or the reason for which the ledger would reject the purchase.
     Cost(Result<Credits, String>),
+    ExpiredBuckets(ExpiredBuckets),
     Time(u64),
 }
 
@@ -34,6 +40,13 @@ pub struct Account {
     pub balance: Credits,
     /// The nonce of the account's next market operation.
     pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExpiredBuckets {
+    pub buckets: Vec<BucketId>,
+    /// The `from_index` of the next page, if there is one.
+    pub next_index: Option<u64>,
 }
 
 /// What a bucket has paid for.
@@ -49,6 +62,8 @@ pub struct Agreement {
     pub escrow: Credits,
     /// The ledger time until which the primaries keep the bucket.
     pub kept_until_ms: u64,
+    /// True once a primary has closed the bucket, after `kept_until_ms`. Its data is then gone.
+    pub is_closed: bool,
     /// The ledger time of this answer.
     pub time_ms: u64,
 }
@@ -56,6 +71,11 @@ pub struct Agreement {
 impl Agreement {
     pub fn get_monthly_cost(&self) -> Credits {
         self.prices.iter().map(|prices| prices.get_monthly_cost(&self.plan)).sum()
+    }
+
+    /// Returns true until the grace period has ended.
+    pub fn is_kept(&self) -> bool {
+        self.time_ms < self.kept_until_ms
     }
 
     pub fn is_paid(&self) -> bool {

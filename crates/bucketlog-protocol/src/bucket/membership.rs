@@ -55,9 +55,11 @@ impl Bucket {
             MigrationRecord::Released { epoch, provider, .. }
                 if provider == own_id && epoch >= self.info.record.epoch && self.info.role == Role::Retired =>
             {
-                self.info.policy = Policy::default();
-                (self.end, self.checkpoint) = (LogPosition::default(), Checkpoint::initial(self.id()));
-                return context.storage.delete_log(&self.info);
+                return self.delete_copy(context);
+            }
+            MigrationRecord::Closed { .. } => {
+                self.retire(context, None);
+                return self.delete_copy(context);
             }
             _ => return Ok(()),
         }
@@ -122,6 +124,12 @@ impl Bucket {
         // Subscribers then read again, and learn that the bucket has moved.
         context.outputs.push(Output::Committed { bucket: self.id() });
         self.enter_epoch(context, self.info.record, Role::Retired);
+    }
+
+    fn delete_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.info.policy = Policy::default();
+        (self.end, self.checkpoint) = (LogPosition::default(), Checkpoint::initial(self.id()));
+        context.storage.delete_log(&self.info)
     }
 
     /// Drops all state that belongs to the previous epoch or refers to its primaries by index.

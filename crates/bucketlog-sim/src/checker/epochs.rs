@@ -36,6 +36,7 @@ impl Checker {
                 assert!(!is_member, "lost write: the member {provider:.4} was released");
             }
             MigrationRecord::Confirmed { .. } => {}
+            MigrationRecord::Closed { bucket } => panic!("bucket {bucket} was closed although it is paid"),
         }
     }
 

@@ -7,7 +7,7 @@ use bucketlog_client::{Goal, Migrated};
 use bucketlog_proof::Primaries;
 use serde_json::json;
 
-use super::market::{describe_plan, plan_to_json};
+use super::market::{describe_plan, describe_term, plan_to_json};
 use crate::arguments::MigrateOptions;
 use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_stdout};
@@ -72,6 +72,11 @@ async fn wait_for_migration(
     })?;
     let mut json = serde_json::to_value(&summary)?;
     json["proof"] = path.display().to_string().into();
+    // The new prices change how long the escrow lasts. The migration is complete even if this read fails.
+    if let Ok(agreement) = context.create_transient_client()?.get_agreement(record.bucket).await {
+        let (cost, term) = (agreement.get_monthly_cost().round(), describe_term(&agreement));
+        print_diagnostic(&format!("The bucket now costs {cost} credits per month, and is {term}."));
+    }
     context.print_result(json, &format!("{summary}\nContinuity proof, for `bucketlog verify`: {}", path.display()))
 }
 

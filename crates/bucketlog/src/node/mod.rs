@@ -5,7 +5,7 @@ mod process;
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use bucketlog_ledger::LedgerConfig;
 use bucketlog_proof::{DirectVerifier, Genesis, SignatureVerifier, SigningKey};
 use bucketlog_provider::ProviderConfig;
@@ -43,7 +43,8 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
 ) -> Result<()> {
     prepare_process()?;
     let NodeSetup { config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
-    check_public_address(&config.advertised_address)?;
+    check_public_address(&config.advertised_address)
+        .with_context(|| format!("invalid advertised_address in {}", config_file.display()))?;
     let certificate = config.operator.to_signed_digest(&genesis.network_id(), &key.public_key());
     ensure!(
         DirectVerifier.verify_signature(&certificate).is_ok(),

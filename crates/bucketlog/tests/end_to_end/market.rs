@@ -1,8 +1,10 @@
 //! A network without test credits, on which every step is paid for.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 
-use bucketlog::cluster::ClusterOptions;
+use bucketlog::cluster::{ClusterOptions, Node};
 use bucketlog_proof::Credits;
 use bucketlog_proof::market::{Allocation, MarketConfig, Plan};
 use serde_json::{Value, json};
@@ -73,6 +75,12 @@ impl Market {
         user.get_json(&["init", "--providers", &[0, 1, 2].map(|index| self.get_provider_id(index)).join(",")]);
         user
     }
+}
+
+fn read_metric(node: &Node, name: &str) -> Option<u64> {
+    let (mut stream, mut text) = (TcpStream::connect(node.http_address).ok()?, String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").and_then(|()| stream.read_to_string(&mut text)).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
 
 fn parse_credits(value: &Value) -> Credits {
@@ -190,4 +198,46 @@ fn an_unpaid_bucket_is_read_only_and_exportable_until_it_is_funded() {
 
     user.get_json(&["fund"]);
     wait_until("the bucket is writable", || user.run_command(&["append", "-"], b"paid").status.success().then_some(()));
+}
+
+#[test]
+fn pruning_deletes_only_buckets_past_their_grace_period() {
+    let billing_period_ms = 200.try_into().unwrap();
+    let market =
+        MarketConfig { initial_term_ms: 0, grace_period_ms: 0, billing_period_ms, ..MarketConfig::for_test_network() };
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 3,
+        ledger_node_count: 1,
+        market,
+        ..Default::default()
+    });
+    let market = Market { treasury: cluster.create_user(), cluster };
+    let [abandoned, paid] = [("3s", 50_000), ("30d", 1000)].map(|(term, length)| {
+        let user = market.cluster.create_owner().user;
+        wait_until("the term covers an append", || {
+            user.get_json(&["fund", "--term", term]);
+            user.run_command(&["append", "-"], &vec![7; length]).status.success().then_some(())
+        });
+        user
+    });
+    let bucket = abandoned.get_json(&["status"])["bucket"].take();
+    wait_until("the bucket expires", || {
+        (market.run_operator_command(0, &["prune", "--dry-run"])["buckets"] == json!([bucket])).then_some(())
+    });
+    assert_eq!(abandoned.read_blob(0).len(), 50_000);
+
+    // This primary learns of the closure when it returns.
+    market.cluster.kill_node("provider-2");
+    assert_eq!(market.run_operator_command(0, &["prune"])["buckets"], json!([bucket]));
+    market.cluster.start_all();
+    for index in 0..3 {
+        let node = market.cluster.cluster.get_node(&format!("provider-{index}")).unwrap();
+        wait_until("the primary deletes the bucket", || {
+            read_metric(node, "bucketlog_entries").filter(|count| *count == 1)
+        });
+        assert_eq!(market.run_operator_command(index, &["status"])["bucket_count"], 1);
+    }
+    abandoned.assert_failure(&["status"], b"", 1, "have deleted it");
+    abandoned.assert_failure(&["fund"], b"", 1, "was deleted after its grace period");
+    assert_eq!((paid.read_blob(0), paid.append_blob(b"note")), (vec![7; 1000], 1));
 }

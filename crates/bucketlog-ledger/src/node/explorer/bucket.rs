@@ -108,6 +108,8 @@ fn render_agreement(record: &BucketRecord, agreement: &Agreement) -> Markup {
     let format_minute = |time_ms| format!("{:.16} UTC", format_time(time_ms).replace('T', " "));
     let (state, term) = if agreement.is_paid() {
         ("Paid", format!("Until {}", format_minute(limits.paid_until_ms)))
+    } else if agreement.is_closed {
+        ("Deleted", format!("Its grace period ended at {}", format_minute(*kept_until_ms)))
     } else {
         ("Read-only", format!("Unpaid, and kept until {}", format_minute(*kept_until_ms)))
     };

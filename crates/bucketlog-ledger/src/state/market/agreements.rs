@@ -29,6 +29,7 @@ pub(super) struct AgreementRow {
     prices: [Prices; 3],
     /// The target of the open migration, with its prices when the migration opened.
     target: Option<Box<(Primaries, [Prices; 3])>>,
+    is_closed: bool,
 }
 
 /// The agreements of one `CreateBuckets` command.
@@ -62,6 +63,10 @@ impl AgreementRow {
         let joiners = self.target.iter().flat_map(|target| target.0.0).filter(|member| !primaries.0.contains(member));
         let capacity = Load { rate: Credits::ZERO, reserved_bytes: self.plan.quota_bytes };
         payments.chain(primaries.0.into_iter().chain(joiners).map(move |provider| (provider, kept_period, capacity)))
+    }
+
+    fn check_open(&self, bucket: BucketId) -> Result<(), MarketRejection> {
+        if self.is_closed { Err(MarketRejection::Closed { bucket }) } else { Ok(()) }
     }
 
     fn get_rate(&self, config: &MarketConfig) -> Credits {
@@ -110,7 +115,15 @@ impl<S: Store> Ledger<S> {
         let config = &self.summary.market.config;
         let plan = config.initial_plan;
         let prices = map_primaries(&record.primaries, |provider| self.quote_prices(batch, provider, &plan))?;
-        let mut row = AgreementRow { payer: *payer, plan, write_limit_bytes: 0, end_period: 0, prices, target: None };
+        let mut row = AgreementRow {
+            payer: *payer,
+            plan,
+            write_limit_bytes: 0,
+            end_period: 0,
+            prices,
+            target: None,
+            is_closed: false,
+        };
         // The current period has partly passed.
         row.set_term(&self.summary, plan, count_periods(config, config.initial_term_ms) + 1);
         let (balance, required) = (*balance - batch.cost, row.get_escrow(&self.summary));
@@ -148,6 +161,7 @@ impl<S: Store> Ledger<S> {
         is_price_limited: bool,
     ) -> Result<(), ApplyError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
+        row.check_open(source.bucket)?;
         batch.is_silent = true;
         let get_cost = |prices: &Prices| prices.get_monthly_cost(&row.plan);
         let max_cost = row.prices.iter().map(get_cost).max().unwrap_or_default() * 2;
@@ -193,6 +207,13 @@ impl<S: Store> Ledger<S> {
         self.commit_escrow(batch)
     }
 
+    /// The agreement's grace period has ended, so it has no escrow and is part of no provider's totals.
+    pub(in crate::state) fn close_agreement(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
+        let row = AgreementRow { is_closed: true, ..AGREEMENTS.get_required(&self.store, bucket)? };
+        AGREEMENTS.put(&mut self.store, bucket, &row);
+        Ok(())
+    }
+
     /// Returns the prices at which `provider` takes a further bucket with `plan`.
     fn quote_prices(&self, batch: &mut EscrowBatch, provider: &ProviderId, plan: &Plan) -> Result<Prices, ApplyError> {
         let reject = |reason| MarketRejection::Ineligible { provider: *provider, reason };
@@ -217,6 +238,7 @@ impl<S: Store> View<'_, S> {
             prices: row.prices,
             escrow: row.get_escrow(self.summary),
             kept_until_ms: row.get_kept_period(config).saturating_mul(config.billing_period_ms.get().into()),
+            is_closed: row.is_closed,
             time_ms: self.summary.clock.time_ms,
         }))
     }
@@ -246,6 +268,7 @@ impl<S: Store> View<'_, S> {
         let config = &self.summary.market.config;
         let record = self.get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
         let mut row = AGREEMENTS.get_required(self.store, &bucket)?;
+        row.check_open(bucket)?;
         if ![row.payer, record.owner].contains(sender) {
             return Err(MarketRejection::NotPayer { bucket }.into());
         }

@@ -9,12 +9,14 @@ mod listings;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{
     Account, Ineligibility, MarketAction, MarketAnswer, MarketConfig, MarketOperation, MarketQuery,
 };
 use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey};
+use humantime::format_duration;
 
 pub use self::accounts::Supply;
 pub(super) use self::agreements::InitialPurchase;
@@ -59,16 +61,20 @@ pub enum MarketRejection {
     WrongOperator { provider: ProviderId, operator: PublicKey },
     #[error("provider {provider} cannot take the bucket: {reason}; `bucketlog providers` lists the others")]
     Ineligible { provider: ProviderId, reason: Ineligibility },
-    #[error("price {price} exceeds the network's max_price of {max_price} credits")]
+    #[error("price {price} exceeds the network's max_price of {max_price} credits; choose a lower one")]
     PriceTooHigh { price: Credits, max_price: Credits },
-    #[error("the provider's earnings are {earnings} credits, less than the requested {requested}")]
+    #[error("the provider's earnings are {earnings} credits, less than {requested}; omit the amount to withdraw all")]
     InsufficientEarnings { earnings: Credits, requested: Credits },
     #[error("the stake is locked until the provider has left; start with `bucketlog provider exit`")]
     NotExiting,
     #[error("the provider still holds buckets; keep it running until `bucketlog provider status` shows none")]
     StillHoldsBuckets,
-    #[error("the stake is locked for the rest of the unbonding period; repeat this in {remaining_seconds} s")]
+    #[error("the stake is locked for the rest of the unbonding period; repeat this in {}", format_duration(Duration::from_secs(*remaining_seconds)))]
     Unbonding { remaining_seconds: u64 },
+    #[error(
+        "bucket {bucket} was deleted after its grace period; create another with `bucketlog import` or a new --profile"
+    )]
+    Closed { bucket: BucketId },
     #[error("only the payer and the owner of bucket {bucket} can pay for it")]
     NotPayer { bucket: BucketId },
     #[error("bucket {bucket} would be paid for more than 120 months; choose a shorter term")]
@@ -123,6 +129,7 @@ impl<S: Store> Ledger<S> {
             MarketAction::Unstake { provider } => self.return_stake(sender, provider)?,
             MarketAction::PublishOffer { provider, offer } => self.publish_offer(provider, offer)?,
             MarketAction::Withdraw { provider, amount } => self.withdraw_earnings(sender, provider, *amount)?,
+            MarketAction::Close { provider, buckets } => self.close_buckets(provider, buckets)?,
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
         }
         self.update_account(sender, |account| {
@@ -151,6 +158,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
+            &MarketQuery::ExpiredBuckets { provider, from_index } => {
+                MarketAnswer::ExpiredBuckets(self.list_expired_buckets(provider, from_index)?)
+            }
             MarketQuery::Cost(sender, purchase) => {
                 let result = split_error(self.prepare_purchase(sender, purchase))?;
                 MarketAnswer::Cost(result.map(|batch| batch.cost).map_err(|rejection| rejection.to_string()))

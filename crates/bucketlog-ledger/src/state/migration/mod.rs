@@ -3,6 +3,7 @@
 //! A bucket has one active epoch and at most one open migration. `requests` opens one for an owner and `repair` for a
 //! provider that is leaving. `steps` activates it on the primaries' reports, and `custody` counts each provider's share.
 
+mod closure;
 mod command;
 mod custody;
 mod repair;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bucketlog_proof::market::MAX_TERM_MS;
 use bucketlog_proof::{Credits, ProviderId, PublicKey};
 use bytesize::ByteSize;
@@ -97,10 +97,30 @@ pub enum OperatorCommand {
         #[command(flatten)]
         selector: ProviderSelector,
     },
+    /// Delete, at all three primaries, the provider's buckets that have stayed unpaid through their grace period
+    Prune {
+        /// Count the buckets, and delete none
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        selector: ProviderSelector,
+    },
     /// Leave the network for good. Keep the provider running until its buckets have moved
     Exit(ProviderSelector),
     /// Return the stake to the operator's account, after `exit` and the unbonding period
     Unstake(ProviderSelector),
+}
+
+impl OperatorCommand {
+    pub fn selector(&self) -> &ProviderSelector {
+        match self {
+            Self::Status(selector) | Self::Exit(selector) | Self::Unstake(selector) => selector,
+            Self::Stake { selector, .. }
+            | Self::Offer { selector, .. }
+            | Self::Withdraw { selector, .. }
+            | Self::Prune { selector, .. } => selector,
+        }
+    }
 }
 
 #[derive(Args)]
@@ -140,6 +160,7 @@ pub fn parse_size(text: &str) -> Result<u64> {
 
 /// Returns milliseconds.
 pub fn parse_term(text: &str) -> Result<u64> {
+    ensure!(!text.trim_end().ends_with(['m', 'M']), "the unit `m` is ambiguous; write days, such as 90d, or `months`");
     let term_ms = u64::try_from(humantime::parse_duration(text)?.as_millis()).ok();
     term_ms.filter(|term_ms| *term_ms <= MAX_TERM_MS).ok_or_else(|| anyhow!("expected a duration of at most 3600d"))
 }

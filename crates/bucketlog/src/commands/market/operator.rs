@@ -1,25 +1,24 @@
 //! The commands with which an operator manages a provider's listing.
 
+use std::sync::Arc;
+
 use anyhow::{Context as _, Result};
 use bucketlog::files::load_key;
 use bucketlog::node::NodeSetup;
-use bucketlog_client::Client;
+use bucketlog_client::{Client, MemoryStore};
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{Listing, MarketAction, MarketConfig, Offer, Prices};
-use bucketlog_proof::{Credits, ProviderId, ProviderStatus};
+use bucketlog_proof::{Credits, ProviderId, ProviderStatus, SigningKey};
 use bytesize::ByteSize;
+use serde_json::json;
 
 use super::arguments::{OfferOptions, OperatorCommand, ProviderSelector};
 use super::providers::listing_to_json;
 use crate::context::Context;
 
 pub async fn run_operator_command(context: &Context, command: OperatorCommand) -> Result<()> {
-    use OperatorCommand::{Exit, Offer, Stake, Status, Unstake, Withdraw};
-    let (Status(selector)
-    | Exit(selector)
-    | Unstake(selector)
-    | Stake { selector, .. }
-    | Offer { selector, .. }
-    | Withdraw { selector, .. }) = &command;
+    use OperatorCommand::{Exit, Offer, Prune, Stake, Status, Unstake, Withdraw};
+    let selector = command.selector();
     let (client, provider) = connect_to_ledger(context, selector)?;
     let listing = find_listing(&client, provider).await?;
     let (action, outcome) = match &command {
@@ -33,13 +32,37 @@ pub async fn run_operator_command(context: &Context, command: OperatorCommand) -
             let amount = amount.unwrap_or(listing.finances.earnings);
             (MarketAction::Withdraw { provider, amount }, format!("Withdrew {amount} credits."))
         }
+        &Prune { dry_run, .. } => return prune_buckets(context, &client, selector, provider, dry_run).await,
         Exit(_) => (MarketAction::Exit { provider }, "The provider is leaving the network.".to_owned()),
         Unstake(_) => (MarketAction::Unstake { provider }, "Returned the stake.".to_owned()),
     };
-    let key_file = selector.operator_key.clone().unwrap_or_else(|| selector.config.with_file_name("operator.key"));
-    let key = load_key(&key_file).context("cannot load the operator's key; pass --operator-key FILE")?;
-    client.execute_action(&key, action).await?;
+    client.execute_action(&load_operator_key(selector)?, action).await?;
     print_listing(context, &client, &find_listing(&client, provider).await?, &format!("{outcome}\n\n")).await
+}
+
+async fn prune_buckets(
+    context: &Context,
+    client: &Client,
+    selector: &ProviderSelector,
+    provider: ProviderId,
+    is_dry_run: bool,
+) -> Result<()> {
+    let expired = client.list_expired_buckets(provider).await?;
+    for buckets in expired.chunks(MAX_BUCKETS_PER_TRANSACTION).filter(|_| !is_dry_run) {
+        client
+            .execute_action(&load_operator_key(selector)?, MarketAction::Close { provider, buckets: buckets.to_vec() })
+            .await?;
+    }
+    let outcome = if is_dry_run { "Nothing was deleted." } else { "Their primaries delete them." };
+    context.print_result(
+        json!({ "buckets": expired }),
+        &format!("Buckets past their grace period: {}. {outcome}", expired.len()),
+    )
+}
+
+fn load_operator_key(selector: &ProviderSelector) -> Result<SigningKey> {
+    let key_file = selector.operator_key.clone().unwrap_or_else(|| selector.config.with_file_name("operator.key"));
+    load_key(&key_file).context("cannot load the operator's key; pass --operator-key FILE")
 }
 
 fn connect_to_ledger(context: &Context, selector: &ProviderSelector) -> Result<(Client, ProviderId)> {
@@ -48,10 +71,7 @@ fn connect_to_ledger(context: &Context, selector: &ProviderSelector) -> Result<(
     }
     let setup = NodeSetup::<toml::Table>::load(&selector.config)
         .context("pass --config FILE, or --id ID and --network FILE")?;
-    Ok((
-        context.create_client(setup.genesis, std::sync::Arc::new(bucketlog_client::MemoryStore::default()))?,
-        setup.key.public_key(),
-    ))
+    Ok((context.create_client(setup.genesis, Arc::new(MemoryStore::default()))?, setup.key.public_key()))
 }
 
 async fn find_listing(client: &Client, provider: ProviderId) -> Result<Listing> {

@@ -1,6 +1,6 @@
 //! `status`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::{Agreement, Listing};
 use bucketlog_proof::{Checkpoint, Operation, Transaction};
@@ -17,6 +17,12 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
     let bucket = session.bucket.id();
     let (record, agreement, listings) =
         futures::try_join!(session.bucket.refresh_record(), client.get_agreement(bucket), client.list_listings())?;
+    ensure!(
+        !agreement.is_closed,
+        "bucket {bucket} was unpaid from {}, and its providers have deleted it; restore an archive with `bucketlog import`, \
+         or start again with another --profile",
+        format_time(agreement.limits.paid_until_ms)
+    );
     let head = session.bucket.head().await;
 
     let last_audit = load_last_audit(&session.profile, &session.network, &bucket)?;
@@ -83,7 +89,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
     Ok(())
 }
 
-fn describe_term(agreement: &Agreement) -> String {
+pub fn describe_term(agreement: &Agreement) -> String {
     let [paid_until, kept_until] = [agreement.limits.paid_until_ms, agreement.kept_until_ms].map(format_time);
     if agreement.is_paid() {
         format!("paid until {paid_until}")

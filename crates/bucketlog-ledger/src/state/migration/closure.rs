@@ -1,0 +1,65 @@
+//! Ends a bucket that has stayed unpaid through its grace period, so that its primaries can delete it.
+//!
+//! Only an operator's request closes a bucket. A ledger clock that jumps forward therefore deletes nothing.
+
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::market::ExpiredBuckets;
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, Record};
+
+use crate::state::history::get_record;
+use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError, View};
+
+impl<S: Store> Ledger<S> {
+    /// Closes each of `buckets` that `provider` may close, and skips the others, which may just have been renewed.
+    pub(in crate::state) fn close_buckets(
+        &mut self,
+        provider: &ProviderId,
+        buckets: &[BucketId],
+    ) -> Result<(), ApplyError> {
+        check_limit("bucket count", buckets.len(), MAX_BUCKETS_PER_TRANSACTION).map_err(Rejection::from)?;
+        for &bucket in buckets {
+            let Some(BucketRecord { primaries, .. }) = self.view().find_closable(provider, &bucket)? else { continue };
+            self.close_agreement(&bucket)?;
+            for primary in primaries.0 {
+                self.custody.update_row(&mut self.store, primary, |row| row.counts.primary_count -= 1);
+            }
+            self.append_record(Record::Migration(MigrationRecord::Closed { bucket }), Audience::Primaries(primaries));
+        }
+        Ok(())
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    /// Examines one page of the epochs that name `provider`, from history index `from_index` on.
+    pub(in crate::state) fn list_expired_buckets(
+        &self,
+        provider: ProviderId,
+        from_index: u64,
+    ) -> Result<ExpiredBuckets, StoreError> {
+        let indexes = self.list_memberships(provider, from_index, MAX_BUCKETS_PER_TRANSACTION)?;
+        let mut buckets = Vec::new();
+        for index in &indexes {
+            if let Record::Bucket(record) = get_record(self.store, *index)?.record
+                && self.find_closable(&provider, &record.bucket)? == Some(record)
+            {
+                buckets.push(record.bucket);
+            }
+        }
+        Ok(ExpiredBuckets { buckets, next_index: indexes.get(MAX_BUCKETS_PER_TRANSACTION - 1).map(|index| index + 1) })
+    }
+
+    /// Returns the active epoch of `bucket` if its grace period has ended, `provider` is its primary, and no migration
+    /// is unfinished.
+    fn find_closable(&self, provider: &ProviderId, bucket: &BucketId) -> Result<Option<BucketRecord>, StoreError> {
+        if self.get_agreement(bucket)?.is_none_or(|agreement| agreement.is_closed || agreement.is_kept()) {
+            return Ok(None);
+        }
+        let migration = self.load_migration(bucket)?.filter(|migration| {
+            migration.active.primaries.0.contains(provider)
+                && migration.row.open.is_none()
+                && migration.row.retained.is_empty()
+        });
+        Ok(migration.map(|migration| migration.active))
+    }
+}
