@@ -69,8 +69,7 @@ impl Vault {
         let is_directory = remote.is_root() || items[0].node.is_directory();
         let mut mapping = PathMapping { local: local.into(), remote: remote.clone() };
         if is_directory {
-            fs::create_dir_all(local).with_path(local)?;
-            mapping.local = fs::canonicalize(local).with_path(local)?;
+            mapping = PathMapping::create_directory(local, remote)?;
         } else if local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/") {
             mapping.local.push(remote.name());
         }

@@ -4,14 +4,15 @@ mod scan;
 mod target;
 
 use std::fmt;
-use std::fs::Metadata;
+use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(super) use self::scan::{LocalItem, LocalTree};
 pub(super) use self::target::{Overwrite, PartialFile, create_directory, create_symlink, remove_item, set_attributes};
+use super::error::{FileError, IoContext, Result};
 use super::{Timestamp, VaultPath};
 
 /// The start of the name of a file that is being restored. Scans ignore such files.
@@ -25,6 +26,16 @@ pub(super) struct PathMapping {
 }
 
 impl PathMapping {
+    /// Maps `remote` to the canonical path of `directory`, which is created if it is missing.
+    pub fn create_directory(directory: &Path, remote: &VaultPath) -> Result<Self> {
+        if directory.exists() && !directory.is_dir() {
+            let message = format!("{} is not a directory; name a directory or a new path", directory.display());
+            return Err(FileError::InvalidInput(message));
+        }
+        fs::create_dir_all(directory).with_path(directory)?;
+        Ok(Self { local: fs::canonicalize(directory).with_path(directory)?, remote: remote.clone() })
+    }
+
     /// `path` must be `self.remote` or a descendant.
     pub fn to_local(&self, path: &VaultPath) -> PathBuf {
         if *path == self.remote { self.local.clone() } else { self.local.join(path.strip_ancestor(&self.remote)) }

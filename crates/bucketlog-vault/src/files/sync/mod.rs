@@ -4,7 +4,7 @@
 mod state;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 
 use self::state::{SyncState, SyncedItem, hash_node};
@@ -48,8 +48,7 @@ impl Vault {
         let state_directory = self.0.options.state_directory.clone();
         let state_directory =
             state_directory.ok_or_else(|| FileError::InvalidInput("sync needs a state_directory".into()))?;
-        fs::create_dir_all(directory).with_path(directory)?;
-        let mapping = PathMapping { local: fs::canonicalize(directory).with_path(directory)?, remote: remote.clone() };
+        let mapping = PathMapping::create_directory(directory, remote)?;
         let state_mapping = mapping.clone();
         let mut state = self.run_blocking(move |_| SyncState::load(&state_directory, &state_mapping)).await?;
         self.refresh().await?;
