@@ -38,6 +38,8 @@ mod disputes;
 mod epoch;
 mod error;
 mod failure;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod market;
 mod migration;
 mod open;

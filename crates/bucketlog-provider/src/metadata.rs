@@ -9,7 +9,7 @@ use bucketlog_store::{ScrubCursor, Store};
 pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
 pub(crate) const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
-const PROVIDER_PREFIX: &str = "1/provider/";
+pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
 pub(crate) const LAST_BATCH_PREFIX: &str = "1/last-batch/";
 
 /// Returns the incarnation that this disk registered.

@@ -3,7 +3,7 @@
 mod epochs;
 mod known;
 mod store;
-mod stored;
+pub(crate) mod stored;
 
 use std::sync::atomic::AtomicBool;
 

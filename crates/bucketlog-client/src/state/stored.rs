@@ -71,7 +71,7 @@ impl StoredBucket {
         Ok(state)
     }
 
-    fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
+    pub fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
         match change {
             Change::InsertCheckpoint(checkpoint, prefixes) => {
                 self.known.insert_checkpoint(*checkpoint, prefixes)?;
@@ -244,12 +244,12 @@ async fn run_writer(namespace: Namespace, mut receiver: mpsc::UnboundedReceiver<
 }
 
 /// Returns `BLAKE3(body) || body`, where `body` is the version and the value.
-fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     let body = encode(&(FORMAT_VERSION, value));
     [blake3::hash(&body).as_bytes(), body.as_slice()].concat()
 }
 
-fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, Error> {
+pub(crate) fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, Error> {
     let body = value.split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
     let result = match body.and_then(|(_, body)| body.split_first()) {
         Some((&FORMAT_VERSION, body)) => decode(body).map_err(|error| error.to_string()),
