@@ -12,9 +12,17 @@ pub(crate) struct Peer {
     pub is_active: bool,
     /// True from a late vote until a timely one. Rounds do not wait for a slow peer.
     pub is_slow: bool,
+    /// When the peer last voted or yielded in one of this shard's rounds.
+    pub last_support_us: u64,
+    /// Until this time, the peer is taken to accept no proposal, as with a full disk or a paused process.
+    pub silent_until_us: u64,
 }
 
 impl Peer {
+    pub fn record_support(&mut self, now_us: u64) {
+        (self.is_slow, self.last_support_us, self.silent_until_us) = (false, now_us, 0);
+    }
+
     pub fn is_responsive(&self) -> bool {
         self.is_connected && !self.is_slow
     }

@@ -238,4 +238,10 @@ pub trait Storage: LogReader {
     /// Returns false while the disk is nearly full or far behind. The protocol then takes on no new entries, but
     /// completes the rounds that it has voted in.
     fn has_capacity(&self) -> bool;
+
+    /// Like [`Self::has_capacity`], but with a lower bound on the free space. The protocol uses that margin for
+    /// entries that a primary has already accepted, so that their receipts are honored when all disks fill together.
+    fn has_reserve(&self) -> bool {
+        self.has_capacity()
+    }
 }

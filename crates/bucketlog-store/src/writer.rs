@@ -48,9 +48,12 @@ impl Storage for Store {
     }
 
     fn has_capacity(&self) -> bool {
-        let (shared, journal) = (&*self.shared, &self.shared.journal);
+        self.shared.journal.has_free_space.load(Ordering::Relaxed) && self.has_reserve()
+    }
 
-        journal.has_free_space.load(Ordering::Relaxed)
+    fn has_reserve(&self) -> bool {
+        let (shared, journal) = (&*self.shared, &self.shared.journal);
+        journal.has_reserved_space.load(Ordering::Relaxed)
             && journal.get_unsynced_bytes() <= shared.config.max_unsynced_bytes
             && !journal.is_disk_full.load(Ordering::Relaxed)
             && !shared.is_index_behind()

@@ -119,7 +119,8 @@ impl Bucket {
         if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {
             return Err(if self.is_lagging(context) { Refusal::CatchingUp } else { error.into() });
         }
-        if !self.has_quorum(context) {
+        let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();
+        if !self.has_quorum(context) || self.list_peer_indexes().into_iter().all(is_silent) {
             return Err(Refusal::NoQuorum);
         }
         // A bucket's own queue counts twice, so that one bucket never takes more than half of the space.

@@ -18,6 +18,9 @@ impl Bucket {
         if let Some((peer_index, _)) = late_peer {
             context.peers.get_mut(self.get_primary(peer_index)).is_slow = true;
         }
+        if is_retry_due {
+            self.mark_silent_peers(context, round);
+        }
         let Some(round) = &mut self.round else { return };
         round.needs_ledger |= late_peer.is_some() || is_retry_due;
         if is_retry_due {
@@ -27,6 +30,22 @@ impl Bucket {
             self.repeat_messages(context);
         }
         self.submit_round(context);
+    }
+
+    /// Marks the peers that have supported nothing in any bucket since this primary repeated its unanswered proposal.
+    /// The mark outlasts the next retry, which renews it.
+    fn mark_silent_peers(&self, context: &mut Context<impl Storage>, round: &Round) {
+        let is_unanswered = round.get_own_proposal().is_some() && round.first_vote.is_none() && self.decision.is_none();
+        if !is_unanswered || round.retry_count == 0 {
+            return;
+        }
+        let silent_until_us = context.now_us() + (MAX_BACKOFF_FACTOR + 1) * context.get_retry_interval_us();
+        for index in self.list_peer_indexes() {
+            let peer = context.peers.get_mut(self.get_primary(index));
+            if peer.last_support_us < round.attempt_us {
+                peer.silent_until_us = silent_until_us;
+            }
+        }
     }
 
     pub(super) fn get_round_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {

@@ -104,7 +104,7 @@ impl Bucket {
             && self.decision.is_none()
             && self.round.as_ref().is_none_or(|round| round.ballot == Ballot::Open)
             && self.has_quorum(context)
-            && context.storage.has_capacity()
+            && context.storage.has_reserve()
     }
 
     /// Starts a seal round if one is due, or else a round with the oldest queued entries.

@@ -127,7 +127,7 @@ impl Bucket {
         }
         let Some(round) = self.round.as_ref().filter(|round| round.is_joined()) else {
             let byte_limit = CANDIDATE_BYTES_FACTOR * context.config.max_queued_bytes;
-            return Ok(context.storage.has_capacity() && context.usage.candidate_bytes < byte_limit);
+            return Ok(context.storage.has_reserve() && context.usage.candidate_bytes < byte_limit);
         };
         let held_count = round.candidates.iter().filter(|candidate| candidate.sender_index == sender_index).count();
         check_limit("candidates from one peer", held_count + 1, MAX_CANDIDATES_PER_SENDER)?;
@@ -180,7 +180,7 @@ impl Bucket {
         } else {
             self.verify_peer_statement(context, sender_index, &support.kind.to_statement(value), &support.signature)?;
         }
-        context.peers.get_mut(self.get_primary(sender_index)).is_slow = false;
+        context.peers.get_mut(self.get_primary(sender_index)).record_support(context.now.monotonic_us);
         let Some(round) = &mut self.round else { return Ok(()) };
         let is_yield = support.kind == SupportKind::Yield;
         round.needs_ledger |= is_yield;

@@ -65,6 +65,20 @@ fn full_disks_stop_receipts_until_space_returns() {
 }
 
 #[test]
+fn leader_refuses_writes_while_both_followers_accept_no_proposal() {
+    let mut script = Script::start_honest();
+    [X, B].into_iter().for_each(|index| script.providers[index].disk.0.borrow_mut().is_full = true);
+    script.start_write_at(A, true);
+    script.run_for(10 * SECOND_US);
+    let request_index = script.start_write_at(A, false);
+    script.run_for(10 * SECOND_US);
+    let statistics = script.providers[A].process.as_ref().unwrap().shard.get_statistics();
+    assert_eq!(statistics.queued_entry_count, 1);
+    script.providers[B].disk.0.borrow_mut().is_full = false;
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Saved { sequence: 1 });
+}
+
+#[test]
 fn overload_refuses_writes_and_honors_every_receipt() {
     let mut script = Script::start_with_config(ShardConfig { max_queued_entries: 16, ..ShardConfig::default() });
     for _ in 0..60 {

@@ -37,6 +37,8 @@ pub(crate) struct Journal {
     pub available_bytes: AtomicU64,
     /// True if the last check found enough free space for new entries.
     pub has_free_space: AtomicBool,
+    /// True while at least half of `min_free_bytes` is free.
+    pub has_reserved_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
     pub is_disk_full: AtomicBool,
     identity: EncodedIdentity,
@@ -77,6 +79,7 @@ impl Journal {
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),
+            has_reserved_space: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             identity,
             segments,

@@ -196,6 +196,8 @@ impl<'a> SyncWorker<'a> {
         if has_free_space && spaces[self.directory_index] < min_free_bytes {
             self.segment_bytes = 0;
         }
+        let has_reserved_space = spaces[self.directory_index] >= min_free_bytes / 2 && spaces[0] >= min_free_bytes / 8;
+        journal.has_reserved_space.store(has_free_space || has_reserved_space, Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
         journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
     }

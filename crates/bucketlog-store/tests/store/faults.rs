@@ -139,6 +139,12 @@ fn capacity_follows_the_free_space() {
         store.write_metadata(&[("key", None)]).unwrap();
         !store.has_capacity()
     });
+    assert!(store.has_reserve());
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 2 - 1);
+    wait_until(|| {
+        store.write_metadata(&[("key", None)]).unwrap();
+        !store.has_reserve()
+    });
     bucket.save(&mut store, &[10]);
     store.sync_journal().unwrap();
     disk.lock_faults().available_bytes = None;
