@@ -2,6 +2,7 @@
 
 mod checker;
 mod cluster;
+mod evidence;
 mod faults;
 mod history;
 mod load;

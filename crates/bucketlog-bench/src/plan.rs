@@ -9,6 +9,7 @@ use bucketlog_proof::{Genesis, WindowConfig};
 use rand_distr::Zipf;
 
 use crate::cluster::list_node_names;
+use crate::evidence::abandoned::AbandonedPlan;
 use crate::faults::random::generate_schedule;
 use crate::faults::schedule::{Fault, read_schedule, sort_schedule};
 use crate::load::trace::{Placement, read_placement, read_trace};
@@ -32,6 +33,7 @@ pub struct Plan {
     pub placement: Placement,
     pub workload: Workload,
     pub migrations: MigrationPlan,
+    pub abandoned_writes: Option<AbandonedPlan>,
     /// In order of time.
     pub faults: Vec<Fault>,
     pub warm_up_us: u64,
@@ -82,6 +84,7 @@ impl Plan {
             placement,
             workload,
             migrations,
+            abandoned_writes: None,
             faults,
             warm_up_us,
             start_unix_ms,

@@ -17,9 +17,8 @@ pub struct Report {
     #[serde(flatten)]
     pub rates: Rates,
     pub violation_count: u64,
-    /// This version has no disputes or challenges, so nothing produces evidence.
-    pub evidence_count: u64,
-    pub false_evidence_count: u64,
+    #[serde(flatten)]
+    pub evidence: crate::evidence::EvidenceReport,
     #[serde(flatten)]
     pub checks: CheckSummary,
     #[serde(flatten)]

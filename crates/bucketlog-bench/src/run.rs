@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::checker::statements::SignedStatement;
 use crate::cluster::{TestCluster, get_fault_directory};
+use crate::evidence::EvidenceCollector;
 use crate::faults::injector::{InjectionResult, Injector};
 use crate::history::{Operation, write_history};
 use crate::load::buckets::BucketTable;
@@ -80,6 +81,7 @@ async fn run_phases(
     let client = create_client(genesis, &plan.common)?;
     let providers = retry_for(REGISTRATION_TIMEOUT, || list_providers(&client, cluster)).await?;
     report_progress!("creating {} buckets on {} providers", plan.bucket_numbers.len(), providers.len());
+    let collector = EvidenceCollector::create(&plan, &client, &providers).await?;
     let creation_start = Instant::now();
     let buckets =
         BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
@@ -91,7 +93,7 @@ async fn run_phases(
 
     let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
     let generator = Generator::new(buckets.clone(), plan.workload.clone(), plan.migrations.clone(), start);
-    let (measurement, injection) = run_load(&plan, cluster, &client, &generator).await?;
+    let (measurement, injection) = run_load(&plan, cluster, &client, &generator, &collector).await?;
     let statistics = client.get_statistics();
     generator.recorder.take_operations(&mut operations);
     let operations = Arc::new(operations);
@@ -113,6 +115,7 @@ async fn run_phases(
     };
     let mut checks = verification.check_buckets().await?;
     checks.violations.merge(injection.violations, "");
+    let evidence = collector.judge_evidence(&operations, &mut checks.violations).await?;
 
     let measured = || operations.iter().filter(|operation| operation.start_us >= plan.warm_up_us);
     let migration_times = MigrationTimes::from_operations(&operations);
@@ -131,8 +134,7 @@ async fn run_phases(
         affected: Latencies::from_operations(measured().filter(is_affected)),
         rates: Rates::from_samples(&operations, first, last, cluster.is_some()),
         violation_count: checks.violations.get_total_count(),
-        evidence_count: 0,
-        false_evidence_count: 0,
+        evidence,
         checks,
         details: RunDetails {
             bucket_count: plan.bucket_numbers.len(),
@@ -158,6 +160,7 @@ async fn run_load(
     cluster: Option<&TestCluster>,
     client: &Client,
     generator: &Arc<Generator>,
+    collector: &EvidenceCollector,
 ) -> Result<(Measurement, InjectionResult)> {
     let monitor = Monitor {
         sampler: Sampler::new(cluster.map(|cluster| cluster.cluster.clone()), client.clone()),
@@ -175,9 +178,11 @@ async fn run_load(
     });
     let mut injector =
         cluster.map(|cluster| Injector::new(cluster, client.clone(), generator.recorder.start, plan.common.seed));
-    if let Some(injector) = &mut injector {
-        injector.run_schedule(&plan.faults).await?;
-    }
+    let inject_faults = async {
+        let Some(injector) = &mut injector else { return Ok(()) };
+        injector.run_schedule(&plan.faults).await
+    };
+    tokio::try_join!(inject_faults, collector.run_abandoned_writes(generator.recorder.start))?;
     load.await??;
     let measurement = measurement.await?;
     if let Some(injector) = &mut injector {

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use crate::checker::ViolationKind;
+use crate::evidence::abandoned::AbandonedPlan;
 use crate::faults::schedule::{Action, Fault, Isolation, NodeName, sort_schedule};
 use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
@@ -36,6 +37,8 @@ const FAULT_KIND_COUNT: u64 = 5;
 
 const FAULTY_PRIMARY_BUCKET_COUNT: f64 = 50_000.0;
 const FAULTY_PRIMARY_PASS_MS: f64 = 20_000.0;
+/// Further buckets, each with one write whose client does not retry.
+const ABANDONED_WRITE_COUNT: f64 = 10_000.0;
 const SLOW_PRIMARY_DELAY_MS: u64 = 2_000;
 /// How often correct audits may miss dropped blobs for so long that the scenario fails.
 const MAX_MISS_PROBABILITY: f64 = 1e-6;
@@ -49,7 +52,7 @@ pub struct ScenarioOptions {
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| parse_bounded(text, 10.0))]
     scale: f64,
     /// What the faulty primary does
-    #[arg(long, value_enum, default_value_t = Misbehavior::Equivocate)]
+    #[arg(long, value_enum, default_value_t = Misbehavior::Withhold)]
     behavior: Misbehavior,
     /// The fraction of its blobs that the faulty primary drops
     #[arg(long, value_name = "F", default_value_t = 0.1, value_parser = |text: &str| parse_bounded(text, 1.0))]
@@ -238,13 +241,18 @@ impl ScenarioOptions {
         };
         let faults =
             actions.into_iter().map(|(time_ms, action)| Fault::new(time_ms, action, NodeName::Provider(0))).collect();
-        let place_bucket = |number| {
+        let mut place_bucket = |number| {
             let others = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 2);
             (number, [0, others.index(0) as u16 + 1, others.index(1) as u16 + 1])
         };
-        let placement: Placement = (0..bucket_count).map(place_bucket).collect();
+        let placement: Placement = (0..bucket_count).map(&mut place_bucket).collect();
+        let abandoned_writes =
+            matches!(self.behavior, Misbehavior::Withhold | Misbehavior::Slow).then(|| AbandonedPlan {
+                placement: (0..self.scale_count(ABANDONED_WRITE_COUNT, 30)).map(place_bucket).collect(),
+                duration: Duration::from_millis(pass_ms / 2),
+            });
         let window = create_window(Duration::from_millis(pass_ms), false);
-        Plan { placement, ..self.assemble_plan(window, bucket_count, arrivals, faults) }
+        Plan { placement, abandoned_writes, ..self.assemble_plan(window, bucket_count, arrivals, faults) }
     }
 
     /// Drops blobs once every bucket has some, and waits for as long as the default audits may take to find that.
@@ -272,6 +280,7 @@ impl ScenarioOptions {
             placement: Placement::new(),
             workload: Workload::Trace(arrivals.into()),
             migrations: MigrationPlan::default(),
+            abandoned_writes: None,
             faults,
             warm_up_us: 0,
             start_unix_ms: None,

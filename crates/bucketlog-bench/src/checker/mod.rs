@@ -45,6 +45,8 @@ pub enum ViolationKind {
     BrokenMigration,
     /// A provider that dropped blobs and was not evicted, or whose buckets were not repaired.
     UndetectedLoss,
+    /// A verdict against a provider that did not commit the fault.
+    FalseEvidence,
     /// A node that exited without a fault that explains it.
     UnexpectedExit,
 }

@@ -63,6 +63,7 @@ impl MigrationScenario {
             },
             migrations: MigrationPlan { arrivals, tail_us: Some(MARGIN_US), preload: Some(preload) },
             faults: Vec::new(),
+            abandoned_writes: None,
             warm_up_us: WARM_UP_US,
             start_unix_ms: None,
             common: common.clone(),

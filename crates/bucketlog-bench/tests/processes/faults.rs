@@ -79,25 +79,32 @@ fn scenario_handoff_passes() {
     assert_eq!(report["handoff"]["faulty_boundary_count"], 5);
 }
 
-fn run_faulty_primary(behavior: &str) -> u64 {
+fn run_faulty_primary(behavior: &str) -> serde_json::Value {
     let report = Fixture::new().run_bench(&format!("scenario faulty-primary --scale 0.005 --behavior {behavior}"));
     assert_eq!(report["affected"]["saved_count"], 250 * 6);
-    get_count(&report, "equivocated_bucket_count")
+    assert_eq!(report["false_evidence_count"], 0);
+    assert_eq!(report["verified_evidence_file_count"], report["evidence_count"]);
+    report
 }
 
 #[test]
 fn scenario_faulty_primary_passes_with_equivocation() {
-    assert!(run_faulty_primary("equivocate") > 0);
+    let report = run_faulty_primary("equivocate");
+    assert!(get_count(&report, "equivocated_bucket_count") > 0);
+    assert_eq!([&report["evidence_count"], &report["slashed_provider_count"]], [1, 1]);
 }
 
 #[test]
 fn scenario_faulty_primary_passes_with_a_slow_provider() {
-    assert_eq!(run_faulty_primary("slow"), 0);
+    let report = run_faulty_primary("slow");
+    assert_eq!([&report["equivocated_bucket_count"], &report["evidence_count"]], [0, 0]);
 }
 
 #[test]
 fn scenario_faulty_primary_passes_with_a_withholding_provider() {
-    assert_eq!(run_faulty_primary("withhold"), 0);
+    let report = run_faulty_primary("withhold");
+    assert_eq!([&report["equivocated_bucket_count"], &report["slashed_provider_count"]], [0, 0]);
+    assert!(get_count(&report["abandoned_writes"], "lapsed_count") > 0, "{report}");
 }
 
 #[test]

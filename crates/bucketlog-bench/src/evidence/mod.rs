@@ -1,0 +1,192 @@
+//! Collects the evidence of a run, verifies it as a stranger would, and judges it against the fault schedule.
+
+pub mod abandoned;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bucketlog_client::Client;
+use bucketlog_proof::file::{Evidence, EvidenceFile, verify_file};
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::verdict::{Fault as ProviderFault, Sanction, Verdict};
+use bucketlog_proof::{Credits, Digest, ProviderId, ProviderRecord, Record};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use self::abandoned::{AbandonedReport, AbandonedWrites};
+use crate::checker::{ViolationKind, Violations};
+use crate::faults::schedule::{Action, Fault, NodeName};
+use crate::history::Operation;
+use crate::plan::{Network, Plan};
+
+/// The time after its receipt within which a write that is not saved must have evidence.
+const EVIDENCE_DEADLINE: Duration = Duration::from_secs(45);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default, Serialize)]
+pub struct EvidenceReport {
+    /// The ledger's verdicts during the run.
+    pub evidence_count: u64,
+    /// Verdicts that blame a provider for more than its scheduled faults explain, or that the history contradicts.
+    pub false_evidence_count: u64,
+    /// The evidence files that passed verification with the genesis file alone.
+    pub verified_evidence_file_count: u64,
+    pub slashed_provider_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub abandoned_writes: Option<AbandonedReport>,
+}
+
+/// The evidence of lapsed receipts that clients obtained by themselves.
+#[derive(Clone, Default)]
+struct EvidenceLog(Arc<Mutex<HashMap<Digest, (EvidenceFile, Instant)>>>);
+
+/// Follows the disputes and verdicts of one run.
+pub struct EvidenceCollector {
+    client: Client,
+    log: EvidenceLog,
+    /// The size of the ledger's history before the run.
+    first_index: u64,
+    /// The providers in the order of their indexes, and their faults. `None` if the run does not control them.
+    schedule: Option<(Vec<ProviderId>, Vec<Fault>)>,
+    abandoned_writes: Option<AbandonedWrites>,
+    abandoned_result: Mutex<Option<(AbandonedReport, Violations)>>,
+}
+
+impl EvidenceLog {
+    fn attach_client(&self, client: &Client) {
+        let log = self.clone();
+        client.set_evidence_handler(move |file| {
+            if let Evidence::LapsedReceipt(evidence) = &file.evidence {
+                log.0.lock().entry(evidence.entry.blob_hash).or_insert((file, Instant::now()));
+            }
+        });
+    }
+
+    /// Returns the time at which evidence arrived for the write with `blob_hash`.
+    fn get_arrival_time(&self, blob_hash: &Digest) -> Option<Instant> {
+        self.0.lock().get(blob_hash).map(|(_, time)| *time)
+    }
+}
+
+impl EvidenceCollector {
+    pub async fn create(plan: &Plan, client: &Client, providers: &[ProviderRecord]) -> Result<Self> {
+        let log = EvidenceLog::default();
+        log.attach_client(client);
+        let abandoned_writes = match &plan.abandoned_writes {
+            Some(abandoned) => Some(AbandonedWrites::create(abandoned, client.genesis(), providers, &log).await?),
+            None => None,
+        };
+        let ids = providers.iter().map(|record| record.provider).collect();
+        let schedule = matches!(plan.network, Network::New { .. }).then(|| (ids, plan.faults.clone()));
+        let first_index = client.ledger().get_status().await?.history_size;
+        Ok(Self {
+            client: client.clone(),
+            log,
+            first_index,
+            schedule,
+            abandoned_writes,
+            abandoned_result: Mutex::default(),
+        })
+    }
+
+    /// Runs the plan's abandoned writes, if it has any. The faults must last until this returns.
+    pub async fn run_abandoned_writes(&self, start: Instant) -> Result<()> {
+        if let Some(writes) = &self.abandoned_writes {
+            *self.abandoned_result.lock() = Some(writes.run_writes(start, &self.client).await?);
+        }
+        Ok(())
+    }
+
+    /// Waits for the disputes of the receipts that a fault has left open, and then judges every verdict.
+    pub async fn judge_evidence(
+        &self,
+        operations: &[Operation],
+        violations: &mut Violations,
+    ) -> Result<EvidenceReport> {
+        let has_faults = self.schedule.as_ref().is_some_and(|(_, faults)| !faults.is_empty());
+        let deadline = Instant::now() + EVIDENCE_DEADLINE;
+        while has_faults && self.client.get_statistics().watched_receipt_count > 0 && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let mut report = EvidenceReport::default();
+        if let Some((abandoned, abandoned_violations)) = self.abandoned_result.lock().take() {
+            report.abandoned_writes = Some(abandoned);
+            violations.merge(abandoned_violations, "");
+        }
+        let mut false_reasons = BTreeMap::new();
+        let mut files: Vec<_> = self.log.0.lock().values().map(|(file, _)| file.clone()).collect();
+        let (mut next_index, mut slashed_providers) = (self.first_index, Vec::new());
+        while let records = self.client.ledger().list_verdicts(next_index).await?
+            && let Some(last) = records.last()
+        {
+            next_index = last.index + 1;
+            for item in &records {
+                let Record::Verdict(verdict) = &item.record else { continue };
+                report.evidence_count += 1;
+                false_reasons.extend(self.find_false_blame(verdict).map(|reason| (item.index, reason)));
+                slashed_providers.extend(is_slash(verdict).then_some(verdict.provider));
+                if matches!(verdict.fault, ProviderFault::Equivocation(_)) {
+                    files.extend(self.client.fetch_equivocation_evidence(&verdict.provider).await?);
+                }
+            }
+        }
+        for file in &files {
+            match verify_file(file.to_json().as_bytes(), self.client.genesis()) {
+                Ok(_) => report.verified_evidence_file_count += 1,
+                Err(error) => {
+                    violations.add(ViolationKind::WrongAnswer, format!("an evidence file is invalid: {error}"))
+                }
+            }
+        }
+        false_reasons.extend(self.list_contradicted_lapses(operations));
+        report.false_evidence_count = false_reasons.len() as u64;
+        for (index, reason) in false_reasons {
+            violations.add(ViolationKind::FalseEvidence, format!("verdict {index} {reason}"));
+        }
+        slashed_providers.sort_unstable();
+        slashed_providers.dedup();
+        Ok(EvidenceReport { slashed_provider_count: slashed_providers.len(), ..report })
+    }
+
+    fn find_false_blame(&self, verdict: &Verdict) -> Option<String> {
+        let (providers, faults) = self.schedule.as_ref()?;
+        let node = NodeName::Provider(providers.iter().position(|provider| *provider == verdict.provider)?);
+        let mut actions = faults.iter().filter(|fault| fault.may_affect(node)).map(|fault| fault.action);
+        let is_justified = match &verdict.fault {
+            _ if is_slash(verdict) => actions.any(is_slashable),
+            ProviderFault::LapsedReceipt(lapse) if lapse.exemption.is_some() => !faults.is_empty(),
+            _ => actions.any(|action| !matches!(action, Action::ClockOffset { .. })),
+        };
+        (!is_justified).then(|| format!("blames {node}, whose faults do not explain {verdict:?}"))
+    }
+
+    /// Lists the verdicts on receipts whose writes the history shows saved in time.
+    fn list_contradicted_lapses(&self, operations: &[Operation]) -> Vec<(u64, String)> {
+        let log = self.log.0.lock();
+        let is_timely = |operation: &&Operation| {
+            !log.is_empty()
+                && operation.is_saved()
+                && operation.end_us - operation.start_us < RECEIPT_DEADLINE_MS * 1000
+        };
+        let find_verdict = |operation: &Operation| match &log.get(&Digest(operation.blob_hash))?.0.evidence {
+            Evidence::LapsedReceipt(evidence) => {
+                Some((evidence.verdict.index, "is about a write that was saved in time".into()))
+            }
+            _ => None,
+        };
+        operations.iter().filter(is_timely).filter_map(find_verdict).collect()
+    }
+}
+
+/// Returns true if `action` makes a provider cheat in a way that may cost it its stake.
+fn is_slashable(action: Action) -> bool {
+    matches!(action, Action::Equivocate | Action::DropBlobs(_) | Action::Outsource)
+}
+
+fn is_slash(verdict: &Verdict) -> bool {
+    verdict.sanction == Sanction::Eviction
+        || (verdict.amount > Credits::ZERO && !matches!(verdict.fault, ProviderFault::LapsedReceipt(_)))
+}
