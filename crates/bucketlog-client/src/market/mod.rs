@@ -7,6 +7,7 @@ use bucketlog_proof::market::{
     Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
 };
 use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey, Transaction};
+use bucketlog_rpc::LedgerError;
 
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
 use crate::{Client, Error};
@@ -36,14 +37,24 @@ impl Client {
         }
     }
 
-    /// Executes `action` on the account of `sender`, at most once. An account runs one action at a time.
+    /// Executes `action` on the account of `sender`, at most once. Concurrent actions of one account take turns.
     ///
-    /// After [`Error::Unavailable`] the action may or may not have taken effect. [`Account::nonce`] tells which.
+    /// After [`Error::Unavailable`] the action may or may not have taken effect. After any other error it has not.
     pub async fn execute_action(&self, sender: &SigningKey, action: MarketAction) -> Result<(), Error> {
-        let nonce = self.get_account(sender.public_key()).await?.nonce;
-        let operation = Operation::Market(MarketOperation { nonce, action });
-        self.ledger().submit(&Transaction::sign(operation, sender, self.network_id())).await?;
-        Ok(())
+        let mut nonce = self.get_account(sender.public_key()).await?.nonce;
+        loop {
+            let operation = MarketOperation { nonce, request_id: rand::random(), action: action.clone() };
+            let transaction = Transaction::sign(Operation::Market(operation), sender, self.network_id());
+            let rejection = match self.ledger().submit(&transaction).await {
+                Err(rejection @ LedgerError::Rejected(_)) => rejection,
+                result => return Ok(result.map(drop)?),
+            };
+            // The loop continues only while other actions of the account complete.
+            match self.get_account(sender.public_key()).await {
+                Ok(account) if account.nonce > nonce => nonce = account.nonce,
+                _ => return Err(rejection.into()),
+            }
+        }
     }
 
     /// Returns what `sender` would pay for `purchase` now. It may name any number of buckets.

@@ -31,7 +31,7 @@ pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
 use self::deadlines::DeadlineQueue;
-pub use self::disputes::{DisputeCommand, DisputeRejection};
+pub use self::disputes::{DisputeCommand, DisputeRejection, DisputeRequest, VerifiedAnswer};
 pub use self::history::{AppendedRecord, Audience};
 pub use self::market::{MarketRejection, MarketSummary, Supply};
 use self::migration::CustodyTable;

@@ -93,6 +93,7 @@ pub(crate) enum TableId {
     Expiries = 204,
     Agreements = 205,
     LatestVerdicts = 206,
+    MarketOperations = 207,
 }
 
 /// An integer key whose encoding sorts in numeric order.

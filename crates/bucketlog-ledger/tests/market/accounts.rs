@@ -1,7 +1,7 @@
 //! Transfers, replay protection, stakes and offers.
 
 use bucketlog_ledger::state::{Command, Ledger, MarketRejection, Rejection};
-use bucketlog_proof::market::{MarketAction, MarketConfig, Offer};
+use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Offer};
 use bucketlog_proof::{Credits, ProviderStatus, PublicKey};
 
 use crate::harness::*;
@@ -16,7 +16,10 @@ fn a_transfer_takes_effect_once() {
     assert_eq!(harness.get_balance(recipient), amount);
 
     harness.execute_action(PAYER, MarketAction::Transfer { recipient, amount }).unwrap();
-    assert_eq!(harness.apply_command(&first), Err(MarketRejection::WrongNonce { expected: 2, actual: 0 }.into()));
+    harness.apply_command(&first).expect("a late retry succeeds");
+    let operation = MarketOperation { nonce: 0, request_id: 1, action: MarketAction::Transfer { recipient, amount } };
+    let rival = Command::Market { sender: PAYER, operation };
+    assert_eq!(harness.apply_command(&rival), Err(MarketRejection::WrongNonce { expected: 2, actual: 0 }.into()));
     assert_eq!(
         (harness.get_balance(recipient), harness.get_balance(PAYER)),
         (amount * 2, INITIAL_BALANCE - amount * 2)

@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
+use crate::cases::apply_random_case;
 use crate::harness::*;
 use crate::migration::create_seal;
 
@@ -24,13 +25,53 @@ fn credits_are_conserved() {
             apply_random_step(&mut harness, &mut random);
             check_totals(&harness);
         }
-        harness.advance_days(4000);
-        (0..PROVIDER_COUNT).for_each(|index| harness.publish_offer(index, create_offer(1, 1)).unwrap());
-        let supply = harness.view().get_supply().unwrap();
-        assert_eq!((supply.escrow, supply.held), (Credits::ZERO, Credits::ZERO), "every payment has a recipient");
-        let MarketConfig { allocations, .. } = &*harness.view().summary.market.config;
-        assert!(supply.issued <= allocations.iter().map(|allocation| allocation.credits).sum());
+        check_final_supply(&mut harness);
     }
+}
+
+#[test]
+fn credits_are_conserved_through_disputes_and_challenges() {
+    let mut history = String::new();
+    for seed in 0..SEED_COUNT / 4 {
+        println!("seed {seed}");
+        let (mut harness, mut random) = (Harness::with_offers(), StdRng::seed_from_u64(seed));
+        for _ in 0..STEP_COUNT {
+            apply_random_step(&mut harness, &mut random);
+            if let Some(entry) =
+                harness.view().get_bucket(&get_bucket_id(random.random_range(0..BUCKET_COUNT))).unwrap()
+            {
+                apply_random_case(&mut harness, &mut random, entry.record);
+            }
+            check_totals(&harness);
+        }
+        // Every case reaches its deadline.
+        harness.run_heartbeats(200_000, &[]);
+        check_final_supply(&mut harness);
+        history += &format!("{:?}", harness.view().list_records(0..u64::MAX).unwrap());
+    }
+    for name in [
+        "LapsedReceipt",
+        "Dismissed",
+        "Equivocation",
+        "ChallengePassed",
+        "FailedChallenge",
+        "LossDeclared",
+        "Decision",
+        "Activated",
+        "Closed",
+    ] {
+        assert!(history.contains(name), "no seed produced the record {name}");
+    }
+}
+
+/// Lets all terms end, and settles each provider.
+fn check_final_supply(harness: &mut Harness) {
+    harness.advance_days(4000);
+    (0..PROVIDER_COUNT).for_each(|index| harness.publish_offer(index, create_offer(1, 1)).unwrap());
+    let supply = harness.view().get_supply().unwrap();
+    assert_eq!((supply.escrow, supply.held), (Credits::ZERO, Credits::ZERO), "every payment has a recipient");
+    let MarketConfig { allocations, .. } = &*harness.view().summary.market.config;
+    assert!(supply.issued <= allocations.iter().map(|allocation| allocation.credits).sum());
 }
 
 fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {

@@ -110,7 +110,7 @@ impl Harness {
         let Ok(MarketAnswer::Account(account)) = self.view().answer_market_query(&MarketQuery::Account(sender)) else {
             panic!("the answer is not an account");
         };
-        Command::Market { sender, operation: MarketOperation { nonce: account.nonce, action } }
+        Command::Market { sender, operation: MarketOperation { nonce: account.nonce, request_id: 0, action } }
     }
 
     pub fn execute_action(&mut self, sender: PublicKey, action: MarketAction) -> Result<(), MarketRejection> {

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod agreements;
+mod cases;
 mod conservation;
 mod harness;
 mod migration;

@@ -21,7 +21,7 @@ const NETWORK: NetworkId = NetworkId([1; 32]);
 const POSITION: BatchPosition = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
 
 /// The signatures name `signers`, but are valid only for another key.
-fn label_checkpoint(checkpoint: Checkpoint, signers: [ProviderId; 2]) -> Box<SignedCheckpoint> {
+pub fn label_checkpoint(checkpoint: Checkpoint, signers: [ProviderId; 2]) -> Box<SignedCheckpoint> {
     let (statements, key) = ([Statement::Checkpoint(checkpoint)], SigningKey::from_seed(&[1; 32]));
     let signature = StatementSignature::sign_statements(statements.iter(), &key, &NETWORK, POSITION).remove(0);
     let signatures = signers.map(|signer| StatementSignature { signer, ..signature.clone() });

@@ -189,6 +189,8 @@ pub struct AgreementRecord {
 pub struct MarketOperation {
     /// The number of market operations that the sender has completed. It prevents replay.
     pub nonce: u64,
+    /// A random value. It distinguishes a retry from an equal operation that another process sends at the same time.
+    pub request_id: u64,
     pub action: MarketAction,
 }
 

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::process::Output;
 
 use bucketlog::cluster::{ClusterOptions, Node};
 use bucketlog_proof::Credits;
@@ -240,4 +241,29 @@ fn pruning_deletes_only_buckets_past_their_grace_period() {
     abandoned.assert_failure(&["status"], b"", 1, "have deleted it");
     abandoned.assert_failure(&["fund"], b"", 1, "was deleted after its grace period");
     assert_eq!((paid.read_blob(0), paid.append_blob(b"note")), (vec![7; 1000], 1));
+}
+
+#[test]
+fn each_confirmed_transfer_takes_effect_once_while_ledger_nodes_fail() {
+    const TRANSFER_COUNT: usize = 40;
+    let cluster = TestCluster::start_with(ClusterOptions { provider_count: 3, ..ClusterOptions::default() });
+    let (sender, recipient) = (cluster.create_user(), cluster.create_user());
+    let [sender_before, recipient_before] = [&sender, &recipient].map(|user| user.get_json(&["account"]));
+    let transfer = ["account", "transfer", recipient_before["account"].as_str().unwrap(), "1"];
+    let outputs: Vec<Output> = std::thread::scope(|scope| {
+        // The threads send equal transfers from one account, so they compete for each nonce.
+        let send_transfers = || (0..TRANSFER_COUNT).map(|_| sender.run_command(&transfer, b"")).collect::<Vec<_>>();
+        let threads = [(); 3].map(|()| scope.spawn(send_transfers));
+        for index in (0..5).cycle().take_while(|_| !threads.iter().all(|thread| thread.is_finished())) {
+            cluster.kill_node(&format!("ledger-{index}"));
+            cluster.start_all();
+        }
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let confirmed_count = outputs.iter().filter(|output| output.status.success()).count() as u64;
+    let [sender_after, recipient_after] = [&sender, &recipient].map(|user| user.get_json(&["account"]));
+    let received = parse_credits(&recipient_after["balance"]) - parse_credits(&recipient_before["balance"]);
+    assert_eq!(parse_credits(&sender_before["balance"]) - parse_credits(&sender_after["balance"]), received);
+    assert_eq!(confirmed_count, outputs.len() as u64, "{:?}", outputs.iter().find(|output| !output.status.success()));
+    assert_eq!((received.to_whole(), sender_after["nonce"].as_u64()), (confirmed_count, Some(confirmed_count)));
 }

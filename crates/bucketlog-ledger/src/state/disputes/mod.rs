@@ -8,8 +8,8 @@ mod receipts;
 use bucketlog_proof::dispute::DISPUTE_FEE;
 use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey};
 
-pub use self::command::DisputeCommand;
 use self::command::Request;
+pub use self::command::{DisputeCommand, Request as DisputeRequest, VerifiedAnswer};
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, split_error};
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::MarketConfig;
-use bucketlog_proof::{Credits, Digest, PublicKey};
+use bucketlog_proof::{Credits, PublicKey};
 
 use super::MarketRejection;
 use crate::state::store::{Table, TableId};
@@ -16,8 +16,6 @@ const SUPPLY: Table<(), Supply> = Table::new(TableId::Supply);
 pub(super) struct AccountRow {
     pub balance: Credits,
     pub nonce: u64,
-    /// The digest of the operation with nonce `nonce - 1`.
-    pub last_operation: Option<Digest>,
 }
 
 /// The totals that belong to no account.
@@ -35,7 +33,7 @@ impl AccountRow {
     fn new(config: &MarketConfig, key: &PublicKey) -> Self {
         let allocations = config.allocations.iter().filter(|allocation| allocation.account == *key);
         let balance = config.test_credits + allocations.map(|allocation| allocation.credits).sum();
-        Self { balance, nonce: 0, last_operation: None }
+        Self { balance, nonce: 0 }
     }
 }
 

@@ -15,7 +15,7 @@ use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{
     Account, Ineligibility, MarketAction, MarketAnswer, MarketConfig, MarketOperation, MarketQuery,
 };
-use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey};
+use bucketlog_proof::{BucketId, Credits, Digest, ProviderId, PublicKey};
 use humantime::format_duration;
 
 pub use self::accounts::Supply;
@@ -24,6 +24,8 @@ use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
 
 const CONFIG: Table<(), MarketConfig> = Table::new(TableId::MarketConfig);
+/// The digest of each completed operation, by account and nonce.
+const OPERATIONS: Table<(PublicKey, u64), Digest> = Table::new(TableId::MarketOperations);
 
 /// The market's parameters. They come from the Raft log, so nodes agree on them even if their genesis files differ.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ pub enum MarketRejection {
          `bucketlog account transfer`"
     )]
     InsufficientBalance { account: PublicKey, balance: Credits, required: Credits },
-    #[error("nonce {actual} is not the account's next nonce, {expected}; check the account before you repeat this")]
+    #[error("nonce {actual} is not the account's next nonce, {expected}; nothing was done, so repeat the operation")]
     WrongNonce { expected: u64, actual: u64 },
     #[error("provider {provider} belongs to operator {operator}; use that operator's key")]
     WrongOperator { provider: ProviderId, operator: PublicKey },
@@ -105,7 +107,7 @@ impl<S: Store> Ledger<S> {
         Outcome::Applied
     }
 
-    /// Executes `operation` once. A repeat of the sender's latest operation succeeds without effect.
+    /// Executes `operation` once. A repeat succeeds without effect, so a wrong nonce means that it never took effect.
     pub(super) fn execute_market_operation(
         &mut self,
         sender: &PublicKey,
@@ -113,7 +115,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Outcome, ApplyError> {
         let digest = hash_tagged("bucketlog/market-operation/1", operation);
         let account = self.view().load_account(sender)?;
-        if account.last_operation == Some(digest) {
+        if OPERATIONS.get(&self.store, &(*sender, operation.nonce))? == Some(digest) {
             return Ok(Outcome::Applied);
         }
         if operation.nonce != account.nonce {
@@ -132,10 +134,8 @@ impl<S: Store> Ledger<S> {
             MarketAction::Close { provider, buckets } => self.close_buckets(provider, buckets)?,
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
         }
-        self.update_account(sender, |account| {
-            account.nonce += 1;
-            account.last_operation = Some(digest);
-        })?;
+        self.update_account(sender, |account| account.nonce += 1)?;
+        OPERATIONS.put(&mut self.store, &(*sender, operation.nonce), &digest);
         Ok(Outcome::Applied)
     }
 
