@@ -14,3 +14,4 @@ mod malformed;
 mod market;
 mod migration;
 mod migration_sdk;
+mod repair;
