@@ -43,7 +43,7 @@ pub struct BucketInfo {
     /// The paid limits in the ledger's latest agreement record. There are none before the first.
     pub limits: Option<Limits>,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
-    /// The bucket needs recovery while this is below the current incarnation.
+    /// The bucket needs recovery while this is below the current incarnation. It is `u32::MAX` unless the role is active.
     pub incarnation: u32,
 }
 
@@ -58,6 +58,12 @@ impl BucketInfo {
             limits: None,
             incarnation,
         }
+    }
+
+    /// Gives the provider `role` in `record`. Its incarnations before `incarnation` cannot have voted in that epoch.
+    pub(crate) fn set_role(&mut self, record: BucketRecord, role: Role, incarnation: u32) {
+        self.incarnation = if matches!(role, Role::Active { .. }) { incarnation } else { u32::MAX };
+        (self.record, self.role) = (record, role);
     }
 
     /// Returns the target of the open migration.

@@ -164,6 +164,7 @@ impl Provider {
                 ledger.post_heartbeat(env.topology.get_provider_id(self.index), process.get_position(), env);
                 let image = &self.disk.0.borrow().current;
                 let is_current = process.shard.get_statistics().lagging_bucket_count == 0
+                    && image.buckets.values().all(|stored| stored.state.info.incarnation >= image.incarnation)
                     && image.feed_cursor == ledger.get_history_size();
                 ledger.answer_challenges(env.topology.get_provider_id(self.index), image, is_current, env);
             }

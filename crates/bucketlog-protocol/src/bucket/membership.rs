@@ -99,8 +99,6 @@ impl Bucket {
         let own_id = context.identity.key.public_key();
         let is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
         self.enter_epoch(context, record, Role::Active { successor: None, may_seal: false, is_confirmed });
-        // Incarnations that ended before this record never voted in the new epoch.
-        self.info.incarnation = context.get_feed_incarnation();
         // The role and its target are one update, so that a restart never votes on the previous epoch's log.
         self.target = Some(Box::new(first_checkpoint.clone()));
         self.write_change(context, Change::INFO_AND_PENDING)?;
@@ -135,7 +133,7 @@ impl Bucket {
     /// Drops all state that belongs to the previous epoch or refers to its primaries by index.
     fn enter_epoch(&mut self, context: &Context<impl Storage>, record: BucketRecord, role: Role) {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
-        (self.info.record, self.info.role) = (record, role);
+        self.info.set_role(record, role, context.get_feed_incarnation());
         if let Some(proposal) = self.round.as_ref().and_then(|round| round.get_own_proposal()) {
             self.lost_proposal = Some(proposal.staged);
         }

@@ -28,7 +28,8 @@ impl Change<'_> {
 impl Bucket {
     /// Stores a bucket that the ledger's feed announced.
     pub fn create(context: &mut Context<impl Storage>, record: BucketRecord, role: Role) -> Result<Self, StorageError> {
-        let info = BucketInfo { role, ..BucketInfo::new(record, context.get_feed_incarnation()) };
+        let mut info = BucketInfo::new(record, 0);
+        info.set_role(record, role, context.get_feed_incarnation());
         let checkpoint = Checkpoint::initial(record.bucket);
         let bucket =
             Self::restore(context, BucketState { info, end: LogPosition::default(), checkpoint, pending: None })?;
