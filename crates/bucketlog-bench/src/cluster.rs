@@ -55,7 +55,7 @@ impl TestCluster {
         let share = (cpus.len() / provider_count).max(1);
         let mut provider_settings = toml::Table::from_iter([("threads".into(), (share as i64).into())]);
         provider_settings.extend(options.provider_setting.iter().flat_map(Clone::clone));
-        let cluster_options = ClusterOptions {
+        let mut cluster_options = ClusterOptions {
             provider_count,
             ledger_node_count: options.ledger_nodes.into(),
             window,
@@ -63,6 +63,9 @@ impl TestCluster {
             ledger_settings: options.ledger_setting.iter().flat_map(Clone::clone).collect(),
             ..ClusterOptions::default()
         };
+        if let Some(delay) = options.repair_delay {
+            cluster_options.market.repair_delay_ms = delay.as_millis() as u64;
+        }
         let mut cluster = Cluster::open_or_create(directory.path(), &cluster_options)?;
         let node_names = list_node_names(provider_count, options);
         let has_faults = !faults.is_empty();

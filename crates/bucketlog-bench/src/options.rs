@@ -58,6 +58,9 @@ pub struct CommonOptions {
     /// Time after which a client gives up an operation
     #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = parse_positive_duration)]
     pub timeout: Duration,
+    /// Time offline after which the ledger moves a provider's buckets [default: 5m, and 10s in scenario repair]
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    pub repair_delay: Option<Duration>,
     /// End the load when the cluster occupies this much disk, such as 20GB [default: 70% of the free space]
     #[arg(long, value_name = "SIZE")]
     pub max_disk: Option<bytesize::ByteSize>,

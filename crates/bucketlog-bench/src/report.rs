@@ -29,6 +29,8 @@ pub struct Report {
     pub migration: Option<crate::migration::MigrationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detection: Option<crate::faults::detection::DetectionReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repair: Option<crate::migration::RepairReport>,
     pub timeline: Vec<TimelineEntry>,
 }
 

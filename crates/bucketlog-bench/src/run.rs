@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bucketlog::cluster::Role;
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::{Genesis, ProviderRecord, ProviderStatus, WindowConfig};
+use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -19,7 +20,7 @@ use crate::history::{Operation, write_history};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
 use crate::load::workload::Workload;
-use crate::migration::{MigrationReport, MigrationTimes};
+use crate::migration::{MigrationReport, MigrationTimes, watch_repair};
 use crate::monitor::{Measurement, Monitor};
 use crate::node::tap::read_statements;
 use crate::options::{CommonOptions, MAX_IN_FLIGHT_COUNT};
@@ -82,6 +83,7 @@ async fn run_phases(
     let providers = retry_for(REGISTRATION_TIMEOUT, || list_providers(&client, cluster)).await?;
     report_progress!("creating {} buckets on {} providers", plan.bucket_numbers.len(), providers.len());
     let collector = EvidenceCollector::create(&plan, &client, &providers).await?;
+    let first_provider = providers.first().map(|record| record.provider);
     let creation_start = Instant::now();
     let buckets =
         BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
@@ -93,7 +95,11 @@ async fn run_phases(
 
     let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
     let generator = Generator::new(buckets.clone(), plan.workload.clone(), plan.migrations.clone(), start);
+    let repair = first_provider.zip(plan.migrations.destruction_us).map(|(provider, destruction_us)| {
+        tokio::spawn(watch_repair(client.clone(), generator.clone(), provider, destruction_us))
+    });
     let (measurement, injection) = run_load(&plan, cluster, &client, &generator, &collector).await?;
+    let repair = OptionFuture::from(repair).await.transpose()?.transpose()?;
     let statistics = client.get_statistics();
     generator.recorder.take_operations(&mut operations);
     let operations = Arc::new(operations);
@@ -149,6 +155,7 @@ async fn run_phases(
         handoff: None,
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,
+        repair,
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })

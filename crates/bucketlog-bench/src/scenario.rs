@@ -45,6 +45,13 @@ const MAX_MISS_PROBABILITY: f64 = 1e-6;
 /// Covers a pass over the auditors' buckets, their retries, and the challenge's deadline.
 const VERDICT_DELAY_MS: u64 = 120_000;
 
+const REPAIR_BUCKET_COUNT: f64 = 50_000.0;
+/// Each bucket gets one write per pass, and the provider is destroyed after the first.
+const REPAIR_PASS_MS: f64 = 20_000.0;
+/// The run fails if the repair has not finished after this many passes.
+const MAX_REPAIR_PASS_COUNT: u64 = 40;
+const REPAIR_DELAY: Duration = Duration::from_secs(10);
+
 #[derive(Args, Debug)]
 pub struct ScenarioOptions {
     name: ScenarioName,
@@ -74,6 +81,8 @@ enum ScenarioName {
     Migration,
     /// One misbehaving primary across 50,000 buckets
     FaultyPrimary,
+    /// A provider with 50,000 buckets is destroyed, and the ledger replaces it while writes continue
+    Repair,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -111,6 +120,7 @@ impl ScenarioOptions {
         let mut plan = match self.name {
             ScenarioName::Handoff => self.build_handoff_plan(),
             ScenarioName::FaultyPrimary => self.build_faulty_primary_plan(),
+            ScenarioName::Repair => self.build_repair_plan()?,
             ScenarioName::Migration => self.migration.build_plan(self.scale, self.providers.into(), &self.common)?,
         };
         sort_schedule(&mut plan.faults)?;
@@ -241,14 +251,10 @@ impl ScenarioOptions {
         };
         let faults =
             actions.into_iter().map(|(time_ms, action)| Fault::new(time_ms, action, NodeName::Provider(0))).collect();
-        let mut place_bucket = |number| {
-            let others = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 2);
-            (number, [0, others.index(0) as u16 + 1, others.index(1) as u16 + 1])
-        };
-        let placement: Placement = (0..bucket_count).map(&mut place_bucket).collect();
+        let placement = self.place_on_first_provider(bucket_count, &mut random);
         let abandoned_writes =
             matches!(self.behavior, Misbehavior::Withhold | Misbehavior::Slow).then(|| AbandonedPlan {
-                placement: (0..self.scale_count(ABANDONED_WRITE_COUNT, 30)).map(place_bucket).collect(),
+                placement: self.place_on_first_provider(self.scale_count(ABANDONED_WRITE_COUNT, 30), &mut random),
                 duration: Duration::from_millis(pass_ms / 2),
             });
         let window = create_window(Duration::from_millis(pass_ms), false);
@@ -265,6 +271,31 @@ impl ScenarioOptions {
             .into_iter()
             .chain([(time_ms, Action::DropBlobs(discard)), (time_ms, Action::AwaitEviction { timeout_ms })])
             .collect()
+    }
+
+    fn build_repair_plan(&self) -> Result<Plan> {
+        ensure!(self.providers >= 4, "scenario repair needs --providers 4 or more, not {}", self.providers);
+        let (bucket_count, pass_ms) =
+            (self.scale_count(REPAIR_BUCKET_COUNT, 1), self.scale_count(REPAIR_PASS_MS, 4_000));
+        let mut random = SmallRng::seed_from_u64(self.common.seed);
+        let build_arrival =
+            |index| build_append(&mut random, index * pass_ms * 1000 / bucket_count, index % bucket_count);
+        let arrivals = (0..MAX_REPAIR_PASS_COUNT * bucket_count).map(build_arrival).collect();
+        let faults = [Action::Kill, Action::WipeDisk].map(|action| Fault::new(pass_ms, action, NodeName::Provider(0)));
+        let mut plan = self.assemble_plan(Default::default(), bucket_count, arrivals, faults.into());
+        plan.placement = self.place_on_first_provider(bucket_count, &mut random);
+        plan.migrations.destruction_us = Some(pass_ms * 1000);
+        plan.common.repair_delay.get_or_insert(REPAIR_DELAY);
+        Ok(plan)
+    }
+
+    /// Places each bucket on provider 0 and two random others.
+    fn place_on_first_provider(&self, bucket_count: u64, random: &mut SmallRng) -> Placement {
+        let place_bucket = |number| {
+            let others = rand::seq::index::sample(random, usize::from(self.providers) - 1, 2);
+            (number, [0, others.index(0) as u16 + 1, others.index(1) as u16 + 1])
+        };
+        (0..bucket_count).map(place_bucket).collect()
     }
 
     fn assemble_plan(

@@ -3,6 +3,7 @@
 mod devices;
 mod epochs;
 mod preload;
+mod repair;
 mod report;
 mod scenario;
 
@@ -15,6 +16,7 @@ use rand::seq::SliceRandom;
 pub use self::devices::MovedBuckets;
 pub use self::epochs::{fetch_epochs, wait_until_settled};
 pub use self::preload::Preload;
+pub use self::repair::{RepairReport, watch_repair};
 pub use self::report::{MigrationReport, MigrationTimes};
 pub use self::scenario::MigrationScenario;
 use crate::history::{OperationKind, Outcome};
@@ -29,6 +31,8 @@ pub struct MigrationPlan {
     /// If set, the load ends this long after the last of `arrivals` has ended.
     pub tail_us: Option<u64>,
     pub preload: Option<Preload>,
+    /// The time at which provider 0 is destroyed. The load then ends with its repair.
+    pub destruction_us: Option<u64>,
 }
 
 impl MigrationPlan {

@@ -61,7 +61,12 @@ impl MigrationScenario {
                 mix,
                 duration_us: MAX_DURATION.as_micros() as u64,
             },
-            migrations: MigrationPlan { arrivals, tail_us: Some(MARGIN_US), preload: Some(preload) },
+            migrations: MigrationPlan {
+                arrivals,
+                tail_us: Some(MARGIN_US),
+                preload: Some(preload),
+                destruction_us: None,
+            },
             faults: Vec::new(),
             abandoned_writes: None,
             warm_up_us: WARM_UP_US,
