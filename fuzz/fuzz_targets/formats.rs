@@ -64,6 +64,10 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
             Some(())
         }
         10 => Deletion::from_blob(bytes).ok().map(|deletion| assert_eq!(deletion.to_blob(), bytes)),
+        11 => {
+            let (challenge, answer): (_, audit::ChallengeAnswer) = decode_canonical(bytes)?;
+            answer.verify(&challenge, &NETWORK, &AcceptingVerifier).ok().map(drop)
+        }
         _ => None,
     }
 }

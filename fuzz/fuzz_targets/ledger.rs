@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use arbitrary::Arbitrary;
 use bucketlog_fuzz::{Edit, NETWORK, OWNER, POSITION, PROVIDERS, RECORD, decode_canonical, edit_value, sign_statement};
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore};
+use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest, Loss};
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::transaction::{OperatorCertificate, Registration};
 use bucketlog_proof::*;
@@ -38,9 +39,11 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
     let sign_twice = |statement| [0, 1].map(|index| sign_statement(statement, &PROVIDERS[index], POSITION));
     let value = RoundValue { bucket: RECORD.bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) };
     let supports = sign_twice(Statement::Vote(value)).map(|signature| Support { kind: SupportKind::Vote, signature });
-    let checkpoint = Checkpoint { round: 1, size: 1, ..Checkpoint::initial(RECORD.bucket) };
+    let checkpoint = Checkpoint { round: 1, size: 1, byte_count: 9, ..Checkpoint::initial(RECORD.bucket) };
     let signatures = sign_twice(Statement::Checkpoint(checkpoint));
     let provider = RECORD.primaries.0[0];
+    let (signed, bytes) = (SignedCheckpoint { checkpoint, signatures }, ByteRange::from_checkpoint(&checkpoint));
+    let challenge = ChallengeRequest { provider, checkpoint: signed.clone(), bytes, sample_count: 1, nonce: 0 };
     let operations = [
         register(0, 1, None),
         register(1, 1, None),
@@ -56,7 +59,10 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
                 root: value.proposal,
             }),
         ),
-        (0, Operation::PostCheckpoint(SignedCheckpoint { checkpoint, signatures }.into())),
+        (0, Operation::PostCheckpoint(signed.into())),
+        (1, Operation::Audit(AuditOperation::OpenChallenges(vec![challenge]))),
+        (0, Operation::Audit(AuditOperation::DeclareLoss(Loss { bucket: RECORD.bucket, bytes }))),
+        (0, Operation::Audit(AuditOperation::DeclareLag)),
         register(0, 2, Some(0)),
     ];
     let add_command = |(sender, operation): (usize, Operation)| {

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::audit::AuditOperation;
 use bucketlog_proof::{CachingVerifier, MigrationOperation, NetworkId, Operation, Transaction};
 use bucketlog_rpc::LedgerError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -94,6 +95,7 @@ impl Admission {
                 (&self.bulk_queue, requests.len())
             }
             Operation::Migration(MigrationOperation::Report(steps)) => (&self.regular_queue, steps.len().max(1)),
+            Operation::Audit(AuditOperation::OpenChallenges(requests)) => (&self.regular_queue, requests.len().max(1)),
             _ => (&self.regular_queue, 1),
         };
         let items = acquire_permits(&queue.items, item_count, "transactions")?;

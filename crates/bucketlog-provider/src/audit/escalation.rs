@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, RecoveryKind};
+use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest};
 use bucketlog_proof::{ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::storage::BucketState;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::auditor::{AuditFailure, PreparedAudit};
+use super::gate::{get_entry_age, is_recoverable};
 use super::submit_audit;
 use crate::session::Session;
 
@@ -51,18 +52,18 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
     for _ in 0..RETRY_COUNT {
         sleep(RETRY_DELAY).await;
         let status = session.node.ledger.with_timeout(RETRY_DELAY).get_audit_status(peer, Some(bucket)).await.ok()?;
-        let has_lost_disk = status.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
-        if status.silence_ms > MAX_SILENCE_MS || status.is_joining || has_lost_disk {
+        if status.silence_ms > MAX_SILENCE_MS || status.is_joining {
             return None;
         }
-        failure.entries.retain(|(_, bytes)| !status.losses.iter().any(|loss| loss.contains(bytes.start)));
         let prepare = move |session: &Session, state: BucketState| {
-            let sequences = failure.entries.into_iter().map(|(sequence, _)| sequence);
-            PreparedAudit::new(
-                session,
-                &state,
-                sequences.filter(|sequence| *sequence < state.checkpoint.size).collect(),
-            )
+            let mut sequences = Vec::new();
+            for (sequence, bytes) in failure.entries {
+                let is_explained = sequence >= state.checkpoint.size
+                    || status.losses.iter().any(|loss| loss.contains(bytes.start))
+                    || is_recoverable(status.recovery, get_entry_age(session, &bucket, sequence)?);
+                sequences.extend((!is_explained).then_some(sequence));
+            }
+            PreparedAudit::new(session, &state, sequences)
         };
         let prepared = session.reader.background_threads.read_with_repair(session, bucket, prepare).await.ok()?;
         failure = prepared.audit_peer(session, peer).await?;

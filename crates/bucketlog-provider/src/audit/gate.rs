@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use bucketlog_proof::audit::RecoveryKind;
 use bucketlog_proof::{BucketId, ProviderId};
-use bucketlog_protocol::Storage;
 use bucketlog_protocol::api::FetchRequest;
 use bucketlog_protocol::storage::BucketState;
-use bucketlog_rpc::ledger::AuditStatus;
+use bucketlog_protocol::{Storage, StorageError};
+use bucketlog_rpc::ledger::{AuditStatus, Recovery};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -79,8 +79,7 @@ pub(crate) async fn limit_fetch(
         if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {
             return Ok(None);
         }
-        let Some(stored) = session.store.find_earliest_checkpoint(&bucket, first_sequence)? else { return Ok(None) };
-        let age = session.audits.gate.get_min_age(stored.journal_position());
+        let age = get_entry_age(session, &bucket, first_sequence)?;
         if age <= RECENT_AGE {
             return Ok(None);
         }
@@ -101,6 +100,19 @@ pub(crate) async fn limit_fetch(
         session.audits.counters.refused_fetches.add(1);
     }
     Ok(count.min(max_count))
+}
+
+/// Returns a lower bound of the time since this provider stored the entry. Blocks.
+pub(super) fn get_entry_age(session: &Session, bucket: &BucketId, sequence: u64) -> Result<Duration, StorageError> {
+    let stored = session.store.find_earliest_checkpoint(bucket, sequence)?;
+    Ok(stored.map_or(Duration::ZERO, |stored| session.audits.gate.get_min_age(stored.journal_position())))
+}
+
+/// Returns true if a provider in `recovery` may lack an entry of `age`.
+pub(super) fn is_recoverable(recovery: Option<Recovery>, age: Duration) -> bool {
+    recovery.is_some_and(|recovery| {
+        recovery.kind == RecoveryKind::DiskLoss || age <= RECENT_AGE + Duration::from_millis(recovery.age_ms)
+    })
 }
 
 impl Gate {
@@ -134,11 +146,8 @@ impl CachedStatus {
     fn get_end_offset(&self, entry: OldEntry) -> Option<u64> {
         // Without the ledger a peer cannot declare a loss, and its recovery matters more than the restriction.
         let status = self.status.as_ref()?;
-        let is_recovering = status.recovery.is_some_and(|recovery| {
-            recovery.kind == RecoveryKind::DiskLoss || entry.age <= RECENT_AGE + Duration::from_millis(recovery.age_ms)
-        });
         let is_same_bucket = self.bucket == entry.bucket;
-        if is_recovering || (is_same_bucket && status.is_joining) {
+        if is_recoverable(status.recovery, entry.age) || (is_same_bucket && status.is_joining) {
             return None;
         }
         let losses = status.losses.iter().filter(|loss| is_same_bucket && loss.contains(entry.byte_offset));

@@ -41,11 +41,13 @@ pub(crate) async fn answer_peer_audit(
     check_limit("sequence count", audit.sequences.len(), MAX_SAMPLE_COUNT.into())
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
     let (bucket, threads) = (audit.bucket, &session.reader.peer_threads);
-    let authorize = move |_: &Session, state: BucketState| Ok(state.info.record.primaries.0.contains(&caller));
-    if !threads.read_bucket(session, bucket, authorize).await? {
+    let state = threads.read_bucket(session, bucket, |_, state| Ok(state)).await?;
+    if !state.info.record.primaries.0.contains(&caller) {
         return Err(Refusal::Unauthorized);
     }
-    let min_round = audit.min_round;
+    // A primary that is behind answers for the entries that it has, without catching up first.
+    let is_stored = audit.sequences.iter().all(|sequence| *sequence < state.checkpoint.size);
+    let min_round = if is_stored { 0 } else { audit.min_round };
     let read = move |session: &Session, BucketState { checkpoint, .. }| {
         let hash_entry = |&sequence: &u64| {
             if sequence >= checkpoint.size {

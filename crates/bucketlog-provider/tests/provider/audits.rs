@@ -204,6 +204,28 @@ async fn peer_audit_makes_an_honest_primary_repair_and_is_not_escalated() {
 }
 
 #[tokio::test]
+#[ignore = "takes 7 minutes at the ledger's rate limit"]
+async fn schedule_12_primary_answers_100_000_open_challenges_while_it_saves_writes() {
+    let cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    bucket.append_blob(&client, vec![1; 100_000]).await;
+    let (template, start_time) = (build_request(&cluster, &bucket, 0).await, std::time::Instant::now());
+    let mut last_case = None;
+    for first_nonce in (0..100_000).step_by(250) {
+        let build = |nonce| ChallengeRequest { nonce, sample_count: 1, ..template.clone() };
+        last_case = open_challenges(&cluster, (first_nonce..first_nonce + 250).map(build).collect()).await.pop();
+    }
+    println!("opened after {:?}", start_time.elapsed());
+    while cluster.ledger.get_audit_status(template.provider, None).await.unwrap().queued_count > 0 {
+        bucket.append_blob(&client, "during the flood").await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    wait_until_passed(&cluster, last_case.unwrap()).await;
+    println!("answered after {:?}", start_time.elapsed());
+    assert_eq!(cluster.ledger.list_verdicts(0).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn schedule_14_cheat_that_fetches_on_demand_is_refused_and_evicted_by_its_peers() {
     let (cluster, _, cheat) = start_with_cheat(RepairMode::FetchOnly, 4).await;
     assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);

@@ -182,7 +182,7 @@ impl<S: Store> Ledger<S> {
         previous: Option<Liveness>,
     ) -> Result<(), StoreError> {
         let Some((previous, current)) = previous.zip(self.get_liveness(command)) else { return Ok(()) };
-        if current.heartbeat_time_ms > previous.heartbeat_time_ms + HEARTBEAT_TIMEOUT_MS {
+        if current.heartbeat_time_ms - previous.heartbeat_time_ms > HEARTBEAT_TIMEOUT_MS {
             self.record_return(&current.provider, previous.heartbeat_time_ms)?;
         }
         if current.incarnation > previous.incarnation {
