@@ -96,6 +96,9 @@ impl Admission {
             }
             Operation::Migration(MigrationOperation::Report(steps)) => (&self.regular_queue, steps.len().max(1)),
             Operation::Audit(AuditOperation::OpenChallenges(requests)) => (&self.regular_queue, requests.len().max(1)),
+            Operation::Market(operation) if operation.action.buckets().len() > MAX_REGULAR_CREATION_COUNT => {
+                (&self.bulk_queue, operation.action.buckets().len())
+            }
             _ => (&self.regular_queue, 1),
         };
         let items = acquire_permits(&queue.items, item_count, "transactions")?;

@@ -5,7 +5,7 @@ use bucketlog_proof::{
     BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
 };
 
-use super::market::InitialPurchase;
+use super::market::{InitialPurchase, encode_agreement_key};
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
@@ -160,7 +160,12 @@ pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
         Command::SubmitRounds { submissions, .. } => {
             submissions.iter().map(|submission| BUCKETS.encode_key(&submission.value.bucket)).collect()
         }
-        Command::Migration(command) => command.list_buckets().iter().map(|bucket| BUCKETS.encode_key(bucket)).collect(),
+        Command::Migration(command) => list_keys_with_agreements(&command.list_buckets()),
+        Command::Market { operation, .. } => list_keys_with_agreements(operation.action.buckets()),
         _ => Vec::new(),
     }
+}
+
+fn list_keys_with_agreements(buckets: &[BucketId]) -> Vec<Vec<u8>> {
+    buckets.iter().flat_map(|bucket| [BUCKETS.encode_key(bucket), encode_agreement_key(bucket)]).collect()
 }

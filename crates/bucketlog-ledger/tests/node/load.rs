@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use bucketlog_ledger::LedgerConfig;
 use bucketlog_ledger::state::Outcome;
-use bucketlog_proof::{BucketRequest, Digest, Operation, Record, SigningKey, Transaction};
+use bucketlog_proof::market::{MONTH_MS, MarketAction, MarketOperation, MarketQuery, Plan, Purchase};
+use bucketlog_proof::{BucketRequest, Credits, Digest, Operation, Record, SigningKey, Transaction};
 use bucketlog_rpc::{LedgerClient, TlsIdentity};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -43,6 +44,11 @@ async fn measure_full_size() {
     let records = read_feed(&cluster.client, cluster.parties.get_provider(0).public_key(), size);
     let records = measure_phase(&cluster, "one provider's whole feed", records).await;
     assert!(records.len() >= (3 * BUCKET_COUNT / PROVIDER_COUNT) as usize);
+
+    measure_phase(&cluster, "renewal of 600,000 buckets", renew_buckets(&cluster)).await;
+    let start = Instant::now();
+    cluster.client.query_market(&MarketQuery::Listings).await.unwrap();
+    println!("settlement of all providers: {:.1?}", start.elapsed());
 
     for (round, rate, batch_size) in [(1, 200, 1), (2, 2000, 1), (3, 20_000, 10), (4, 50_000, 50)] {
         let name = format!("{rate} decisions/s in batches of {batch_size}");
@@ -97,6 +103,18 @@ async fn create_buckets(cluster: &Cluster) {
         assert!(matches!(outcome, Outcome::Buckets(results) if results.iter().all(Result::is_ok)));
     };
     stream::iter((0..BUCKET_COUNT).step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
+}
+
+async fn renew_buckets(cluster: &Cluster) {
+    let parties = &cluster.parties;
+    let min_paid_until_ms = cluster.read_metric(0, "time_ms").await.unwrap() + 2 * MONTH_MS;
+    for (nonce, first_index) in (0..).zip((0..KNOWN_BUCKET_COUNT).step_by(CREATION_BATCH as usize)) {
+        let buckets = (first_index..first_index + CREATION_BATCH).map(|index| parties.get_bucket_id(index)).collect();
+        let purchase = Purchase { buckets, min_plan: Plan::default(), min_paid_until_ms, max_cost: Credits(u128::MAX) };
+        let operation =
+            Operation::Market(MarketOperation { nonce, request_id: 0, action: MarketAction::Purchase(purchase) });
+        cluster.client.submit(&Transaction::sign(operation, &parties.owner, &parties.network)).await.unwrap();
+    }
 }
 
 fn sign_creation(parties: &Parties, first_index: u32) -> Transaction {

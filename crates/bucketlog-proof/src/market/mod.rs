@@ -231,6 +231,13 @@ pub enum MarketAction {
 }
 
 impl MarketAction {
+    pub fn buckets(&self) -> &[BucketId] {
+        match self {
+            Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
+            _ => &[],
+        }
+    }
+
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
             Self::Transfer { .. } | Self::Purchase(_) => None,

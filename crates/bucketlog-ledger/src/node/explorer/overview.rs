@@ -51,7 +51,7 @@ fn render_overview(view: &View<'_, impl Store>) -> Result<Markup, StoreError> {
     Ok(html! {
         dl.statistics {
             (render_statistic("Checkpoints per second", rate.map_or("–".to_owned(), format_count), "Each saves one or more writes"))
-            (render_statistic("Providers online", html! { (serving_count) " of " (listings.len()) }, html! { (format_count(stake.to_whole())) " credits staked" }))
+            (render_statistic("Providers in service", html! { (serving_count) " of " (listings.len()) }, html! { (format_count(stake.to_whole())) " credits staked" }))
             (render_statistic("Buckets", format_count(bucket_count), "Three primaries each"))
             (render_statistic("Ledger records", format_count(size), html! { (format_count(view.summary.decision_count)) " rounds decided by the ledger" }))
         }

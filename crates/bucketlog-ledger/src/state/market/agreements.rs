@@ -266,7 +266,7 @@ impl<S: Store> View<'_, S> {
         purchase: &Purchase,
     ) -> Result<(), ApplyError> {
         let config = &self.summary.market.config;
-        let record = self.get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
         let mut row = AGREEMENTS.get_required(self.store, &bucket)?;
         row.check_open(bucket)?;
         if ![row.payer, record.owner].contains(sender) {
@@ -307,6 +307,10 @@ impl<S: Store> View<'_, S> {
         let escrow = batch.remove_agreement(self, &record.primaries, &row)?;
         Ok((batch, row, escrow))
     }
+}
+
+pub(in crate::state) fn encode_agreement_key(bucket: &BucketId) -> Vec<u8> {
+    AGREEMENTS.encode_key(bucket)
 }
 
 fn count_periods(config: &MarketConfig, duration_ms: u64) -> u64 {

@@ -19,7 +19,7 @@ use bucketlog_proof::{BucketId, Credits, Digest, ProviderId, PublicKey};
 use humantime::format_duration;
 
 pub use self::accounts::Supply;
-pub(super) use self::agreements::InitialPurchase;
+pub(super) use self::agreements::{InitialPurchase, encode_agreement_key};
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
 
