@@ -52,7 +52,7 @@ impl StoreConfig {
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,
             zero_fill_bytes: 1 << 20,
-            memtable_bytes: 16 << 20,
+            memtable_bytes: 12 << 20,
             replay_bytes: 192 << 20,
             file_layer: Arc::new(DiskLayer),
         }

@@ -12,7 +12,7 @@ use super::{Key, Table, decode_row};
 use crate::journal::frame::Location;
 
 /// A value's offset and length in the arena.
-type Span = (usize, u32);
+type Span = (u32, u32);
 
 /// The memtable that takes new rows, and the one that is being flushed.
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Memtable {
     pub fn insert_row(&mut self, key: Key, value: &impl BorshSerialize) -> &[u8] {
         let offset = self.arena.len();
         value.serialize(&mut self.arena).expect("writing to memory cannot fail");
-        self.tables[key.get_table_index()].insert(key, (offset, (self.arena.len() - offset) as u32));
+        self.tables[key.get_table_index()].insert(key, (offset as u32, (self.arena.len() - offset) as u32));
         &self.arena[offset..]
     }
 
@@ -91,6 +91,6 @@ impl Memtable {
     }
 
     fn get_span(&self, (offset, length): Span) -> &[u8] {
-        &self.arena[offset..][..length as usize]
+        &self.arena[offset as usize..][..length as usize]
     }
 }

@@ -15,8 +15,8 @@ use super::{Key, Memtable, Table};
 use crate::progress::is_data_unreadable;
 
 /// The number of flushed memtables that are merged into the next level at once.
-const LEVEL_0_RUN_COUNT: u8 = 6;
-const TABLE_BYTES: u64 = 32 << 20;
+const LEVEL_0_RUN_COUNT: u8 = 16;
+const TABLE_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Tree {
     tree: AnyTree,
@@ -88,7 +88,7 @@ impl Tree {
 
     /// Returns true if compaction is so far behind that reads have become slow.
     pub fn is_compaction_behind(&self) -> bool {
-        self.tree.l0_run_count() > 4 * usize::from(LEVEL_0_RUN_COUNT)
+        self.tree.l0_run_count() > 3 * usize::from(LEVEL_0_RUN_COUNT)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {

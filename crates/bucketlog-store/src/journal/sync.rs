@@ -26,6 +26,8 @@ const MIN_ZERO_FILL_BYTES: u64 = 64 << 10;
 /// replaces whole segments, so a small journal needs small ones.
 const SEGMENT_FRACTION: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 16 << 20;
+/// Starting a segment syncs its directory, so below the configured limit a segment lasts at least this long.
+const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct SyncWorker<'a> {
     journal: &'a Journal,
@@ -34,6 +36,7 @@ pub(crate) struct SyncWorker<'a> {
     file_length: u64,
     /// The length at which the current segment ends.
     segment_bytes: u64,
+    segment_start_time: Instant,
     /// The disk of the current segment, and the disk with the most free space.
     directory_index: usize,
     emptiest_directory_index: usize,
@@ -56,6 +59,7 @@ impl<'a> SyncWorker<'a> {
             file: None,
             file_length: 0,
             segment_bytes: config.segment_bytes,
+            segment_start_time: Instant::now(),
             directory_index: 0,
             emptiest_directory_index: 0,
             spare_buffer: AlignedBuffer::default(),
@@ -106,7 +110,7 @@ impl<'a> SyncWorker<'a> {
         queue.open_batch.append_commit(journal.seed);
         let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
         let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
-        if has_records && (mem::take(&mut queue.is_segment_ending) || start - segment_start >= self.segment_bytes) {
+        if has_records && (mem::take(&mut queue.is_segment_ending) || self.is_segment_full(start - segment_start)) {
             journal.segments.add_segment(start, 0);
             next_batch.segment_start = start;
             next_batch.append_record(journal.seed, RecordKind::Identity, &journal.identity);
@@ -117,10 +121,15 @@ impl<'a> SyncWorker<'a> {
         Some(batch)
     }
 
+    fn is_segment_full(&self, length: u64) -> bool {
+        length >= self.config.segment_bytes
+            || (length >= self.segment_bytes && self.segment_start_time.elapsed() >= MIN_SEGMENT_DURATION)
+    }
+
     fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
         let journal = self.journal;
         if batch.start == batch.segment_start {
-            (self.file, self.file_length) = (None, 0);
+            (self.file, self.file_length, self.segment_start_time) = (None, 0, Instant::now());
             self.directory_index = self.emptiest_directory_index;
             journal.segments.add_segment(batch.segment_start, self.directory_index);
             let share_bytes = journal.segments.count_bytes(batch.start) / SEGMENT_FRACTION;
@@ -194,7 +203,7 @@ impl<'a> SyncWorker<'a> {
         // The first disk also holds the index, which grows after that disk has stopped taking segments.
         let has_free_space = spaces[self.emptiest_directory_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
         if has_free_space && spaces[self.directory_index] < min_free_bytes {
-            self.segment_bytes = 0;
+            journal.queue.lock().is_segment_ending = true;
         }
         let has_reserved_space = spaces[self.directory_index] >= min_free_bytes / 2 && spaces[0] >= min_free_bytes / 8;
         journal.has_reserved_space.store(has_free_space || has_reserved_space, Ordering::Relaxed);
