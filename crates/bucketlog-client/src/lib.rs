@@ -49,7 +49,7 @@ mod read;
 mod state;
 
 pub use append::{AppendObserver, PendingAppend, Saved};
-pub use archive::{Archive, CopyProgress, ExportOptions, Imported};
+pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_protocol::api::Refusal;

@@ -113,6 +113,9 @@ pub enum Command {
     Import {
         /// The archive; a profile without keys reads its recovery phrase from stdin
         file: PathBuf,
+        /// Fail if making the archive fit the new bucket's plan costs more
+        #[arg(long, value_name = "CREDITS")]
+        max_cost: Option<bucketlog_proof::Credits>,
         /// The new bucket's three primaries [default: active providers of three operators]
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries)]
         providers: Option<Primaries>,

@@ -27,7 +27,7 @@ pub struct MigrationReport {
     pub moved_bytes_per_second: f64,
     /// The slowest write to a bucket from its first migration's request on.
     pub max_write_pause_ms: f64,
-    /// The p99 of all writes before the first request.
+    /// The p99 of all writes from the middle of the warm-up until the first request.
     pub before_p99_ms: f64,
     /// The p99 of the writes during `total_seconds` to buckets that had no migration by then.
     pub other_buckets_p99_ms: f64,
@@ -52,7 +52,7 @@ impl MigrationTimes {
 }
 
 impl MigrationReport {
-    /// Returns `None` for a run without migrations. Writes before `warm_up_us` do not count.
+    /// Returns `None` for a run without migrations.
     pub fn from_operations(operations: &[Operation], samples: &[Sample], warm_up_us: u64) -> Option<Self> {
         let start_us = list_migrations(operations).map(|operation| operation.start_us).min()?;
         let end_us = list_migrations(operations).map(|operation| operation.end_us).max()?;
@@ -85,7 +85,7 @@ impl MigrationReport {
             moved_bytes,
             moved_bytes_per_second: moved_bytes as f64 / total_seconds,
             max_write_pause_ms: measure_writes(warm_up_us..u64::MAX, true).saved_max_ms,
-            before_p99_ms: measure_writes(warm_up_us..start_us, false).saved_p99_ms,
+            before_p99_ms: measure_writes(warm_up_us / 2..start_us, false).saved_p99_ms,
             other_buckets_p99_ms: measure_writes(start_us..end_us, false).saved_p99_ms,
             before_provider_rss_bytes: list_memory(0..start_us).next_back().unwrap_or(0),
             max_provider_rss_bytes: list_memory(start_us..end_us + 1_000_000).max().unwrap_or(0),

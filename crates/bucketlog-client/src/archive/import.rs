@@ -1,7 +1,8 @@
 //! Copies an archive into a new bucket, with every entry at its original sequence number.
 
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
-use bucketlog_proof::{BucketId, Checkpoint, Entry, Primaries, PublicKey, SignedEntry, SigningKey, WriteId};
+use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
+use bucketlog_proof::{BucketId, Checkpoint, Credits, Entry, Primaries, PublicKey, SignedEntry, SigningKey, WriteId};
 use futures::TryStreamExt;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -13,6 +14,15 @@ use crate::{Bucket, Client, EntryStream, Error, ErrorKind, LogEntry};
 const WRITE_ID_TAG: [u8; 4] = *b"impt";
 const REMAINING_COUNT_BYTES: usize = 6;
 
+/// The options of [`Client::import_archive`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImportOptions {
+    /// The new bucket's primaries. The default is [`Client::select_primaries`].
+    pub primaries: Option<Primaries>,
+    /// The most that the owner pays to make the archive fit, if a new bucket's initial plan is too small.
+    pub max_cost: Option<Credits>,
+}
+
 /// The result of [`Client::import_archive`].
 #[derive(Clone, Debug)]
 pub struct Imported {
@@ -22,6 +32,8 @@ pub struct Imported {
     pub bucket_index: u32,
     /// The number of entries that an earlier attempt had copied.
     pub resumed_count: u64,
+    /// What the owner paid, beyond the bucket's creation, to make the archive fit.
+    pub cost: Credits,
 }
 
 impl Client {
@@ -34,22 +46,19 @@ impl Client {
         &self,
         archive: &Archive,
         owner: &SigningKey,
-        primaries: Option<Primaries>,
+        options: ImportOptions,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
-        let imported = self.select_destination(archive, owner, primaries).await?;
+        let mut imported = self.select_destination(archive, owner, options.primaries).await?;
+        let total_byte_count = archive.summary().stored_byte_count;
+        imported.cost = self.buy_capacity(imported.bucket.id(), owner, total_byte_count, options.max_cost).await?;
         let (bucket, source) = (&imported.bucket, archive.checkpoint());
         let mut size = imported.resumed_count;
         let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
         let mut signing = spawn_signing(archive.read_range(size..));
         while size < source.size {
             let byte_count = bucket.get_known_checkpoint().byte_count;
-            report_progress(CopyProgress {
-                size,
-                byte_count,
-                total_size: source.size,
-                total_byte_count: source.byte_count,
-            });
+            report_progress(CopyProgress { size, byte_count, total_size: source.size, total_byte_count });
             let (group, remaining) = signing.await.map_err(|_| Error::from_shutdown())??;
             signing = spawn_signing(remaining);
             for saved in bucket.submit_batch(group).await? {
@@ -82,6 +91,35 @@ impl Client {
         Ok((bucket_count > 0).then_some(0))
     }
 
+    /// Pays for `byte_count` bytes for a month, unless the bucket's limits already admit them. Returns the cost.
+    async fn buy_capacity(
+        &self,
+        bucket: BucketId,
+        owner: &SigningKey,
+        byte_count: u64,
+        max_cost: Option<Credits>,
+    ) -> Result<Credits, Error> {
+        let Agreement { limits, time_ms, .. } = self.get_agreement(bucket).await?;
+        if byte_count <= limits.quota_bytes.min(limits.write_limit_bytes) && time_ms < limits.paid_until_ms {
+            return Ok(Credits::ZERO);
+        }
+        // The import itself uses half of the month's writes.
+        let min_plan = Plan { quota_bytes: byte_count, monthly_write_bytes: byte_count.saturating_mul(2) };
+        let purchase = Purchase {
+            buckets: vec![bucket],
+            min_plan,
+            min_paid_until_ms: time_ms + MONTH_MS,
+            max_cost: Credits::ZERO,
+        };
+        let cost = self.quote_purchase(owner.public_key(), &purchase).await?;
+        let max_cost = max_cost.unwrap_or(cost + cost / 50);
+        if cost > max_cost {
+            let reason = format!("a month of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}");
+            return Err(Error::InvalidInput(reason));
+        }
+        self.fund_buckets(owner, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
+    }
+
     /// Returns the first bucket index that `owner` has not used.
     async fn count_buckets(&self, owner: &PublicKey) -> Result<u32, Error> {
         let mut bucket_count = 0;
@@ -106,7 +144,9 @@ impl Client {
             let is_member = |provider: &PublicKey| bucket.record().primaries.0.contains(provider);
             if !is_source && primaries.as_ref().is_none_or(|primaries| primaries.0.iter().all(is_member)) {
                 match count_imported_entries(&bucket, archive).await {
-                    Ok(Some(resumed_count)) => return Ok(Imported { bucket, bucket_index, resumed_count }),
+                    Ok(Some(resumed_count)) => {
+                        return Ok(Imported { bucket, bucket_index, resumed_count, cost: Credits::ZERO });
+                    }
                     // The bucket may be the one that is lost.
                     Err(error) if error.kind() != ErrorKind::Unavailable => return Err(error),
                     Ok(None) | Err(_) => {}
@@ -114,7 +154,7 @@ impl Client {
             }
         }
         let bucket = self.create_bucket(owner, bucket_count, primaries).await?;
-        Ok(Imported { bucket, bucket_index: bucket_count, resumed_count: 0 })
+        Ok(Imported { bucket, bucket_index: bucket_count, resumed_count: 0, cost: Credits::ZERO })
     }
 }
 

@@ -11,7 +11,7 @@ use std::path::Path;
 use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
-pub use self::import::Imported;
+pub use self::import::{ImportOptions, Imported};
 pub use self::reader::Archive;
 use crate::Error;
 

@@ -3,8 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Archive, Error, ExportOptions};
-use bucketlog_proof::Primaries;
+use bucketlog_client::{Archive, Error, ExportOptions, ImportOptions};
 use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use serde_json::json;
@@ -35,7 +34,7 @@ pub async fn export_bucket(context: &Context, path: &Path, allows_missing_tail: 
 }
 
 /// The profile switches to the new bucket only once it is complete.
-pub async fn import_archive(context: &Context, path: &Path, primaries: Option<Primaries>) -> Result<()> {
+pub async fn import_archive(context: &Context, path: &Path, options: ImportOptions) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let ArchiveSession { archive, phrase, .. } = open_archive(context, path)?;
     let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
@@ -47,7 +46,7 @@ pub async fn import_archive(context: &Context, path: &Path, primaries: Option<Pr
     profile.save_phrase(&phrase)?;
     let bar = create_byte_bar("importing", None);
     let result = client
-        .import_archive(&archive, keys.signing_key(), primaries, |progress| set_copy_progress(&bar, progress))
+        .import_archive(&archive, keys.signing_key(), options, |progress| set_copy_progress(&bar, progress))
         .await;
     drop(bar);
     let imported = result.with_context(|| format!("the import of {} is not complete", path.display()))?;
@@ -61,6 +60,8 @@ pub async fn import_archive(context: &Context, path: &Path, primaries: Option<Pr
     json["bucket_index"] = imported.bucket_index.into();
     (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
+    json["cost"] = json!(imported.cost);
+    let text = format!("{text}\nPaid for a larger plan: {} credits", imported.cost);
     let advice = "This profile now uses the new bucket. Other devices switch with `bucketlog init --recover`.";
     context.print_result(json, &format!("{summary}\nImported {} entries.\n{text}\n{advice}", summary.checkpoint.size))
 }

@@ -20,6 +20,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
+use bucketlog_client::ImportOptions;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -58,7 +59,9 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Export { file, allow_missing } => {
             block_on_threads(archive::export_bucket(context, &file, allow_missing))
         }
-        Command::Import { file, providers } => block_on_threads(archive::import_archive(context, &file, providers)),
+        Command::Import { file, providers, max_cost } => {
+            block_on_threads(archive::import_archive(context, &file, ImportOptions { primaries: providers, max_cost }))
+        }
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),

@@ -2,7 +2,15 @@
 
 use std::fs;
 
+use bucketlog::cluster::{ClusterOptions, Signal};
+use bucketlog_client::{Archive, CopyProgress, EntryStream, ExportOptions, ImportOptions, LogEntry};
+use bucketlog_proof::market::{MarketConfig, Plan, Purchase};
+use bucketlog_proof::{Credits, EntryKind, SigningKey};
+use futures::TryStreamExt;
+
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_until};
+use crate::migration::list_other_providers;
+use crate::migration_sdk::create_client;
 
 const SHORT_TIMEOUT: [&str; 2] = ["--timeout", "3s"];
 
@@ -107,11 +115,71 @@ fn last_primary_restores_into_a_new_bucket_and_the_missing_entries_are_named() {
         (&3.into(), &1.into(), &false.into())
     );
 
-    let providers = user.get_json(&["providers"]);
-    let ids = providers["providers"].as_array().unwrap().iter().map(|provider| provider["id"].as_str().unwrap());
-    let destination: Vec<_> = ids.filter(|id| ![&survivor, &first, &second].iter().any(|old| old == id)).collect();
+    let destination = list_other_providers(&user, &[survivor, first, second]);
     assert_eq!(user.get_json(&["import", "rest", "--providers", &destination.join(",")])["bucket_index"], 1);
     assert_eq!(user.append_blob(b"next"), 3);
     let device = cluster.recover_user(&phrase);
     assert_eq!((device.read_blob(2), device.read_blob(3)), (blobs[2].clone(), b"next".to_vec()));
+}
+
+/// Returns each entry's kind and blob, and whether it is deleted.
+async fn collect_entries(entries: EntryStream) -> Vec<(EntryKind, Vec<u8>, bool)> {
+    let describe = |entry: LogEntry| (entry.header.kind, entry.blob.to_vec(), entry.deleted_by.is_some());
+    entries.map_ok(describe).try_collect().await.unwrap()
+}
+
+#[test]
+fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
+    let initial_plan = Plan { quota_bytes: 1 << 20, monthly_write_bytes: 1 << 20 };
+    // Each period's price is rounded up, so short periods would make both plans cost the same.
+    let billing_period_ms = 86_400_000.try_into().unwrap();
+    let market = MarketConfig { initial_plan, billing_period_ms, ..MarketConfig::for_test_network() };
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 3,
+        ledger_node_count: 1,
+        market,
+        ..Default::default()
+    });
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("archive");
+    block_on(async {
+        let (owner, client) = (SigningKey::generate(), create_client(&cluster));
+        let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+        let min_plan = Plan { quota_bytes: 1 << 30, monthly_write_bytes: 1 << 30 };
+        let max_cost = Credits::from_whole(1000);
+        let purchase = Purchase { buckets: vec![bucket.id()], min_plan, min_paid_until_ms: 0, max_cost };
+        client.fund_buckets(&owner, &purchase).await.unwrap();
+        bucket.append_batch((0..20_000).map(|_| generate_bytes(500).into()).collect()).await.unwrap();
+        bucket.grant_reader(SigningKey::generate().public_key()).await.unwrap();
+        bucket.delete([3..5000, 6000..6001]).await.unwrap();
+
+        // The export has chosen its checkpoint when it first reports progress.
+        let mut late_range = Some(19_000..19_500);
+        let delete_once = |_| {
+            let Some(range) = late_range.take() else { return };
+            let delete = async { create_client(&cluster).open_owned_bucket(&owner, 0).await?.delete([range]).await };
+            std::thread::scope(|scope| scope.spawn(|| block_on(delete)).join().unwrap().unwrap());
+            cluster.pause_node("provider-0");
+        };
+        let summary = bucket.export_archive(&path, ExportOptions::default(), delete_once).await.unwrap();
+        assert_eq!((summary.checkpoint, summary.deleted_count), (bucket.head().await.unwrap().checkpoint, 5498));
+        cluster.cluster.signal_node("provider-0", Signal::CONT).unwrap();
+        let archive = Archive::open(&path).unwrap();
+        let expected = collect_entries(bucket.read_range(..)).await;
+        assert!(collect_entries(archive.read_range(..)).await == expected);
+
+        let options = ImportOptions { primaries: Some(bucket.record().primaries), max_cost: Some(Credits::ZERO) };
+        let error = client.import_archive(&archive, &owner, options, |_| ()).await.unwrap_err();
+        assert!(error.to_string().contains("above the maximum"), "{error}");
+        assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(0)));
+        let crash_once = |progress: CopyProgress| {
+            if progress.size == 8192 {
+                cluster.cluster.signal_node("provider-1", Signal::KILL).unwrap();
+            }
+        };
+        let options = ImportOptions { max_cost: None, ..options };
+        let imported = client.import_archive(&archive, &owner, options, crash_once).await.unwrap();
+        assert!(imported.cost > Credits::ZERO && collect_entries(imported.bucket.read_range(..)).await == expected);
+        assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
+    });
 }

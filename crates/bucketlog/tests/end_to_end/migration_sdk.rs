@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::harness::{LONG_TIMEOUT, TestCluster, block_on};
 
-fn create_client(cluster: &TestCluster) -> Client {
+pub fn create_client(cluster: &TestCluster) -> Client {
     let config = ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
     Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap()
 }

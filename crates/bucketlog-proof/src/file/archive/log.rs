@@ -13,13 +13,20 @@ pub struct ArchivedLog {
     bucket: BucketId,
     end: LogPosition,
     deleted_count: u64,
+    stored_byte_count: u64,
     /// The entries without a blob that no delete entry covers yet.
     uncovered: RoaringTreemap,
 }
 
 impl ArchivedLog {
     pub(super) fn new(bucket: BucketId) -> Self {
-        Self { bucket, end: LogPosition::default(), deleted_count: 0, uncovered: RoaringTreemap::new() }
+        Self {
+            bucket,
+            end: LogPosition::default(),
+            deleted_count: 0,
+            stored_byte_count: 0,
+            uncovered: RoaringTreemap::new(),
+        }
     }
 
     pub fn bucket(&self) -> BucketId {
@@ -37,6 +44,11 @@ impl ArchivedLog {
 
     pub fn deleted_count(&self) -> u64 {
         self.deleted_count
+    }
+
+    /// Returns the total length of the blobs that are not omitted.
+    pub fn stored_byte_count(&self) -> u64 {
+        self.stored_byte_count
     }
 
     /// Returns the first entry whose blob is omitted although no entry so far deletes it.
@@ -62,6 +74,8 @@ impl ArchivedLog {
         if deleted_by.is_some() {
             self.uncovered.insert(*sequence);
             self.deleted_count += 1;
+        } else {
+            self.stored_byte_count += u64::from(header.blob_length);
         }
         self.end.append_entry(self.bucket, header.id(), header.blob_length, |_, _| ());
         Ok(())

@@ -59,6 +59,7 @@ impl ArchiveTrailer {
             owner: record.owner,
             checkpoint,
             deleted_count: log.deleted_count(),
+            stored_byte_count: log.stored_byte_count(),
             exporter: *exporter,
             time_ms: claims.time_ms,
             is_fresh: claims.is_fresh,
@@ -77,6 +78,8 @@ pub struct ArchiveSummary {
     pub checkpoint: Checkpoint,
     /// The number of entries whose blobs a later entry deletes, and which the archive omits.
     pub deleted_count: u64,
+    /// The total length of the blobs that the archive holds.
+    pub stored_byte_count: u64,
     /// The key that states `time_ms`, `is_fresh` and `missing_count`.
     pub exporter: PublicKey,
     pub time_ms: u64,
