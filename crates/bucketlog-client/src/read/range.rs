@@ -72,7 +72,7 @@ struct RangeReader {
 }
 
 impl RangeReader {
-    async fn start(bucket: Bucket, start: u64, end: Option<u64>) -> Result<Self, Error> {
+    async fn start(mut bucket: Bucket, start: u64, end: Option<u64>) -> Result<Self, Error> {
         let end = match end {
             None => bucket.head().await?.checkpoint.size,
             Some(end) if end > start => bucket.confirm_entry(end - 1).await.map(|()| end)?,
@@ -82,6 +82,8 @@ impl RangeReader {
         // Half of a provider's limit at the average blob length, so that most pages arrive complete.
         let average_blob_length = known.byte_count.checked_div(known.size).unwrap_or(0).max(1);
         let page_length = (MAX_RANGE_BYTES as u64 / 2 / average_blob_length).clamp(1, MAX_RANGE_ENTRIES);
+        // Concurrent ranges of one page each, as a file restore requests, also spread over the primaries.
+        bucket.read_rotation = (start % u64::from(ROTATION_PERIOD)) as u8;
         Ok(Self { bucket, unrequested: start..end, page_length, depth: INITIAL_PIPELINE_DEPTH, pages: VecDeque::new() })
     }
 
