@@ -156,7 +156,7 @@ pub fn compute_root(leaf_hash: Digest, index: u64, size: u64, path: &[Digest]) -
     if index >= size {
         return Err(VerifyError::IndexOutOfRange { index, size });
     }
-    Ok(fold_path(leaf_hash, 0, index, size, path)?.1)
+    fold_path(leaf_hash, 0, index, size, path, |_| ())
 }
 
 /// Checks that `leaf_hash` is leaf `index` of the tree with `size` and `root`.
@@ -185,8 +185,10 @@ pub fn verify_consistency(
     }
     let (last_peak, siblings) =
         if old_size.is_power_of_two() { (old_root, path) } else { path.split_first().ok_or(length_error)? };
-    let (computed_old_root, computed_root) =
-        fold_path(*last_peak, old_size.trailing_zeros(), old_size - 1, size, siblings)?;
+    let mut computed_old_root = *last_peak;
+    let extend_old_root = |sibling: &Digest| computed_old_root = hash_node(sibling, &computed_old_root);
+    let computed_root =
+        fold_path(*last_peak, old_size.trailing_zeros(), old_size - 1, size, siblings, extend_old_root)?;
     check_root(old_root, computed_old_root)?;
     check_root(root, computed_root)
 }
@@ -209,28 +211,28 @@ pub fn check_root(expected: &Digest, computed: Digest) -> Result<(), VerifyError
 }
 
 /// Hashes from the subtree at `level` that contains leaf `index` up to the root.
-/// Returns the root of the tree that ends with that subtree, and the root of the whole tree.
+/// The left siblings, which `visit_left_sibling` receives, are the peaks of the tree that ends with that subtree.
 fn fold_path(
     start: Digest,
     level: u32,
     index: u64,
     size: u64,
     path: &[Digest],
-) -> Result<(Digest, Digest), VerifyError> {
+    mut visit_left_sibling: impl FnMut(&Digest),
+) -> Result<Digest, VerifyError> {
     if list_siblings(level, index, size).count() != path.len() {
         return Err(VerifyError::PathLength { actual: path.len() });
     }
-    let (mut prefix_root, mut root) = (start, start);
+    let mut root = start;
     for (range, sibling) in list_siblings(level, index, size).zip(path) {
         if range.start > index {
             root = hash_node(&root, sibling);
         } else {
-            let is_same = prefix_root == root;
             root = hash_node(sibling, &root);
-            prefix_root = if is_same { root } else { hash_node(sibling, &prefix_root) };
+            visit_left_sibling(sibling);
         }
     }
-    Ok((prefix_root, root))
+    Ok(root)
 }
 
 /// Lists the leaf ranges of the siblings on the way from leaf `index` to the root, from `first_level` up.

@@ -6,31 +6,36 @@ use bucketlog_protocol::Message;
 /// The signature is not verified here. The peer verifies it, so a false one only hides the peer's own rollback.
 pub(crate) struct LastBatch {
     batch: Option<SignedBatch>,
+    /// A statement of a later batch. Hashing its path is put off until the batch is needed.
+    latest: Option<(Statement, StatementSignature)>,
     is_saved: bool,
 }
 
 impl LastBatch {
     pub fn new(batch: Option<SignedBatch>) -> Self {
-        Self { batch, is_saved: true }
+        Self { batch, latest: None, is_saved: true }
     }
 
-    pub fn get_batch(&self) -> Option<SignedBatch> {
+    pub fn get_batch(&mut self) -> Option<SignedBatch> {
+        let latest = self.latest.take().and_then(|(statement, signature)| signature.to_signed_batch(&statement).ok());
+        self.batch = latest.or(self.batch);
         self.batch
     }
 
     /// Returns the batch if it has changed since the previous call.
     pub fn take_unsaved(&mut self) -> Option<SignedBatch> {
-        self.batch.filter(|_| !std::mem::replace(&mut self.is_saved, true))
+        self.get_batch().filter(|_| !std::mem::replace(&mut self.is_saved, true))
     }
 
     /// Keeps the batch of `message` if `sender` signed it at a later position.
     pub fn observe_message(&mut self, sender: &ProviderId, message: &Message) {
         let Some(signature) = get_signature(message).filter(|signature| signature.signer == *sender) else { return };
         let get_order = |position: &BatchPosition| (position.incarnation, position.journal_sequence);
-        if self.batch.is_none_or(|batch| get_order(&batch.position) < get_order(&signature.position))
-            && let Some(Ok(batch)) = build_statement(message).map(|statement| signature.to_signed_batch(&statement))
+        let known = self.latest.as_ref().map(|(_, known)| known.position).or(self.batch.map(|batch| batch.position));
+        if known.is_none_or(|position| get_order(&position) < get_order(&signature.position))
+            && let Some(statement) = build_statement(message)
         {
-            *self = Self { batch: Some(batch), is_saved: false };
+            (self.latest, self.is_saved) = (Some((statement, signature.clone())), false);
         }
     }
 }
