@@ -57,7 +57,11 @@ impl Job {
 
     /// Stores a verified receipt, one per proposer and epoch, and then shows the first one to the observer.
     pub fn accept_receipt(self: &Arc<Self>, receipt: Receipt, shared: &Arc<Shared>) {
-        let Proposal { epoch, proposer, .. } = receipt.proposal;
+        let kept = KeptReceipt::new(self.entry.entry.header.clone(), receipt);
+        if kept.is_backdated() {
+            return;
+        }
+        let Proposal { epoch, proposer, .. } = kept.receipt.proposal;
         let Ok(Ok(index)) = self.bucket.get_primaries(epoch).map(|primaries| primaries.get_index(&proposer)) else {
             return;
         };
@@ -72,7 +76,6 @@ impl Job {
         {
             return;
         }
-        let kept = KeptReceipt::new(self.entry.entry.header.clone(), receipt);
         if self.bucket.is_stored {
             self.store_receipt(kept.clone(), is_first, shared);
         } else if is_first {

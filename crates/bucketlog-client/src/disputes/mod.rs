@@ -99,7 +99,7 @@ impl Bucket {
         // Another device or an earlier process may have opened it, and a second dispute would cost the fee.
         let mut proof = ledger.prove_case(case).await?;
         if proof.is_none() {
-            if kept.get_age_ms() > DISPUTE_WINDOW_MS {
+            if get_unix_ms().saturating_sub(kept.received_ms.min(kept.receipt.proposal.time_ms)) > DISPUTE_WINDOW_MS {
                 return Ok(ReceiptOutcome::Expired);
             }
             self.client.submit_dispute_operation(DisputeOperation::Open(vec![dispute]), &self.key).await?;
@@ -170,6 +170,12 @@ impl KeptReceipt {
     /// Returns the time since the client received it.
     fn get_age_ms(&self) -> u64 {
         get_unix_ms().saturating_sub(self.received_ms)
+    }
+
+    /// Returns true if half of the dispute window had passed when the receipt arrived. It then counts as no receipt,
+    /// or a provider could date its receipts so that they can never be disputed.
+    pub(crate) fn is_backdated(&self) -> bool {
+        self.received_ms.saturating_sub(self.receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2
     }
 
     pub(crate) fn is_overdue(&self) -> bool {

@@ -4,7 +4,8 @@ use bucketlog_ledger::state::Ledger;
 use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::verdict::{Exemption, Sanction};
-use bucketlog_proof::{Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction};
+use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
+use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction};
 
 use crate::harness::{ACCUSED, Harness};
 
@@ -113,6 +114,30 @@ fn schedule_11_owner_races_a_write_against_a_revocation_and_disputes_the_loser()
     harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
     assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Invalid));
     assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+}
+
+#[test]
+fn schedule_11_owner_races_for_the_last_of_the_quota_and_raises_it_before_the_dispute() {
+    let mut harness = Harness::new();
+    let (bucket, plan) = (harness.parties.get_bucket_id(0), MarketConfig::for_test_network().initial_plan);
+    let (entry, dispute) = harness.acknowledge_entry();
+    let checkpoint = harness.save_entry(&harness.create_entry()).checkpoint.checkpoint;
+    let purchase = Purchase {
+        buckets: vec![bucket],
+        min_plan: Plan { quota_bytes: 2 * plan.quota_bytes, ..plan },
+        min_paid_until_ms: 0,
+        max_cost: Credits::from_whole(1000),
+    };
+    let operation = Operation::Market(MarketOperation { nonce: 0, action: MarketAction::Purchase(purchase) });
+    harness.execute_transaction(&Transaction::sign(operation, &harness.parties.owner, &harness.parties.network));
+    harness.run_ticks(3_600_000);
+    harness.open_dispute(&dispute).unwrap();
+    let max_live_bytes = plan.quota_bytes - u64::from(entry.header.blob_length);
+    for (round, live_byte_count, expected) in [(0, u64::MAX, false), (1, max_live_bytes, false), (1, max_live_bytes + 1, true)] {
+        let signed = harness.sign_checkpoint(Checkpoint { round, live_byte_count, ..checkpoint }, [1, 2]);
+        assert_eq!(harness.answer_dispute(ACCUSED, &dispute, &signed, Defense::OverLimit).is_ok(), expected);
+    }
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Invalid));
 }
 
 #[test]

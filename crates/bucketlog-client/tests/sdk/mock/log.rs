@@ -36,7 +36,7 @@ pub fn sign_receipt(header: &EntryHeader, key: &SigningKey, network: &NetworkId)
         parent: Digest([0; 32]),
         entry_count: 1,
         entries_root: tree.root(),
-        time_ms: 0,
+        time_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
     };
     let signature = sign_statement(Statement::Vote(proposal.to_value()), key, network);
     Receipt { proposal, signature, inclusion: tree.prove_inclusion(0) }

@@ -1,0 +1,59 @@
+# Receipt disputes
+
+## Problem
+
+A receipt that is not checkpointed within 30 s must yield evidence, and no honest provider may be blamed. Absence from a log
+cannot be proven with a Merkle path, so the evidence has to be a ledger verdict on a dispute that nobody answered. The hard
+parts were which clock counts, who can answer, and how an owner could make a receipt impossible to honor.
+
+## Which clock starts the 30 s
+
+| Option | Result |
+|---|---|
+| The receipt's time, by the provider's own clock | Rejected on paper. A clock that is 60 s slow makes every honored receipt look late. |
+| The dispute's ledger time | Needs no clock, but a write that is saved after 35 s yields no evidence unless every receipt is disputed at once. |
+| The journal position in the receipt, compared with anchors | Rejected on paper. A cheat gains time by posting stale positions. |
+| **The receipt's time, by the provider's estimate of the ledger's clock, capped at the dispute's time** | Chosen. |
+
+The estimate is one ledger query per 10 s, carried forward on the monotonic clock. A reading can only be late, so the shard keeps
+the highest estimate and lets each reading lower it by at most 5 ms. Taking the latest reading would backdate receipts after a
+pause, because the first answer that a resumed process reads is as old as the pause.
+
+Ledger outages are stored as (end, length) rows, so the uptime between any two ledger times is one short scan.
+
+## Who answers
+
+At first only the accused answered. Then a restart of 10 s would turn any honored receipt of the last 24 hours into a verdict.
+The dispute now goes to all three primaries, and the other two answer after 2 s.
+
+A released provider has deleted the log, and its successors anchored their copy later than the deadline. Keeping the log for the
+dispute window would delay the freeing of disk space by a day. So after a migration or a declared disk loss, inclusion alone
+dismisses a dispute. The cost is that a late save followed by a migration yields no evidence.
+
+## Invalid entries
+
+A revocation is proven by a checkpoint of the receipt's round or a later one whose last entry is the policy. A policy is always
+last in its round, so no proof of absence of later policies is needed, and an owner who restores the writer changes nothing.
+
+For the quota, three designs needed a proof that no later delete entry exists, or a second primary's attestation. They became
+unnecessary when checkpoints gained `live_byte_count`. The ledger keeps a bucket's former limits, because an owner could otherwise
+raise the quota after the race and then dispute the loser.
+
+## Equivocation across a restart
+
+The simulator has disk rollbacks that no honest node can detect, after which an honest provider votes twice in one incarnation.
+Slashing for every such pair would slash it. The two votes have different boot IDs, so that case earns only a suspension. A cheat can
+forge boot IDs and get the same. That was accepted, because a double vote cannot fork a bucket, and conflicting co-signatures are
+always slashed.
+
+## Suspending a leader whose receipts never lapse
+
+Clients retry within 200 ms, so a withholding leader's receipts are honored by the other primaries and yield no verdict. Reports of
+absence by providers would need a new message and could be provoked by a client's false takeover flag. The ledger already sees who
+is missing from each round that it decides, so it counts that. It writes the provider's row at most about 20 times per 5 s.
+
+## A receipt whose proposer loses the round and restarts
+
+The losing entries were queued only in memory. The bucket's pending state now keeps the ID of the lost proposal's staged entries
+until each is saved or invalid. A round that is not lost writes nothing more; a lost one writes one more small record.
+
