@@ -1,4 +1,4 @@
-//! An edited proof or receipt file must be invalid, or hold the same JSON value as the original.
+//! An edited proof, receipt or evidence file must be invalid, or hold the same JSON value as the original.
 
 #![no_main]
 
@@ -9,10 +9,12 @@ use serde_json::Value;
 const GENESIS: &str = include_str!("../../crates/bucketlog-proof/tests/data/network.json");
 const PROOF: &str = include_str!("../../crates/bucketlog-proof/tests/data/proof.json");
 const RECEIPT: &str = include_str!("../../crates/bucketlog-proof/tests/data/receipt.json");
+const LAPSE: &str = include_str!("../../crates/bucketlog-proof/tests/data/lapsed-receipt.json");
+const FORK: &str = include_str!("../../crates/bucketlog-proof/tests/data/conflicting-checkpoints.json");
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
-    let (is_proof, edits) = input;
-    let original = if is_proof { PROOF } else { RECEIPT };
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
+    let (file_index, edits) = input;
+    let original = [PROOF, RECEIPT, LAPSE, FORK][usize::from(file_index) % 4];
     let mut bytes = original.as_bytes().to_vec();
     apply_edits(&mut bytes, &edits);
     match verify_file(&bytes, &serde_json::from_str(GENESIS).unwrap()) {

@@ -68,6 +68,8 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
             let (challenge, answer): (_, audit::ChallengeAnswer) = decode_canonical(bytes)?;
             answer.verify(&challenge, &NETWORK, &AcceptingVerifier).ok().map(drop)
         }
+        12 => decode_canonical::<dispute::DisputeAnswer>(bytes)?.verify(&NETWORK, &AcceptingVerifier).ok().map(drop),
+        13 => decode_canonical::<equivocation::Equivocation>(bytes)?.verify(&NETWORK, &AcceptingVerifier).ok(),
         _ => None,
     }
 }

@@ -8,6 +8,8 @@ use arbitrary::Arbitrary;
 use bucketlog_fuzz::{Edit, NETWORK, OWNER, POSITION, PROVIDERS, RECORD, decode_canonical, edit_value, sign_statement};
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore};
 use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest, Loss};
+use bucketlog_proof::dispute::{Defense, Dispute, DisputeAnswer, DisputeOperation};
+use bucketlog_proof::equivocation::{ConflictingVotes, Equivocation};
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::transaction::{OperatorCertificate, Registration};
 use bucketlog_proof::*;
@@ -44,6 +46,7 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
     let provider = RECORD.primaries.0[0];
     let (signed, bytes) = (SignedCheckpoint { checkpoint, signatures }, ByteRange::from_checkpoint(&checkpoint));
     let challenge = ChallengeRequest { provider, checkpoint: signed.clone(), bytes, sample_count: 1, nonce: 0 };
+    let (dispute, answer, equivocation) = build_dispute_operations();
     let operations = [
         register(0, 1, None),
         register(1, 1, None),
@@ -64,6 +67,9 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
         (0, Operation::Audit(AuditOperation::DeclareLoss(Loss { bucket: RECORD.bucket, bytes }))),
         (0, Operation::Audit(AuditOperation::DeclareLag)),
         register(0, 2, Some(0)),
+        (1, Operation::Dispute(dispute)),
+        (0, Operation::Dispute(answer)),
+        (1, Operation::Dispute(equivocation)),
     ];
     let add_command = |(sender, operation): (usize, Operation)| {
         (
@@ -94,6 +100,41 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(Input, u64)>| {
     view.get_bucket(&RECORD.bucket).unwrap().unwrap();
     view.read_feed(&RECORD.primaries.0[0], 0, 1000).unwrap();
 });
+
+/// Returns a dispute, an answer to it, and an equivocation report.
+fn build_dispute_operations() -> (DisputeOperation, DisputeOperation, DisputeOperation) {
+    let entry =
+        Entry::new(RECORD.bucket, EntryKind::Blob, WriteId([0; 16]), RECORD.owner, "blob".into()).unwrap().header;
+    let (tree, initial) = (entry::build_entry_tree([entry.id()].into_iter()), Checkpoint::initial(RECORD.bucket));
+    let proposal = Proposal {
+        bucket: RECORD.bucket,
+        epoch: 0,
+        round: 1,
+        proposer: RECORD.primaries.0[0],
+        parent: initial.digest(),
+        entry_count: 1,
+        entries_root: tree.root(),
+        time_ms: 0,
+    };
+    let values = [proposal, Proposal { time_ms: 1, ..proposal }].map(|proposal| proposal.to_value());
+    let signatures = values.map(|value| sign_statement(Statement::Vote(value), &PROVIDERS[0], POSITION));
+    let proof = EntryProof { sequence: 0, byte_offset: 0, path: Vec::new() };
+    let checkpoint = Checkpoint { round: 1, size: 1, root: proof.to_leaf(&entry).hash(), ..initial };
+    let cosign = |index: usize| sign_statement(Statement::Checkpoint(checkpoint), &PROVIDERS[index], POSITION);
+    let receipt = Receipt { proposal, signature: signatures[0].clone(), inclusion: tree.prove_inclusion(0) };
+    let dispute = Dispute { entry, receipt };
+    let answer = DisputeAnswer {
+        promise: dispute.to_promise(),
+        checkpoint: SignedCheckpoint { checkpoint, signatures: [0, 1].map(cosign) },
+        defense: Defense::Saved { proof, anchor: None },
+    };
+    let statements = Equivocation::Votes(ConflictingVotes { values, signatures });
+    (
+        DisputeOperation::Open(vec![dispute]),
+        DisputeOperation::Answer(vec![answer]),
+        DisputeOperation::ReportEquivocation(Box::new(statements)),
+    )
+}
 
 fn build_command(input: Input) -> Option<Command> {
     let get_template = |template: u8| &TEMPLATES[usize::from(template) % TEMPLATES.len()];

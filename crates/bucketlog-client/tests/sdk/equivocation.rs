@@ -37,7 +37,8 @@ async fn receipts_of_two_proposals_for_one_round_convict_their_signer() {
     let mut evidence = collect_evidence(&bucket);
     let mut signers = Vec::new();
     for index in 0..2 {
-        let mut pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(index)).unwrap()).await.unwrap();
+        let mut pending =
+            bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(index)).unwrap()).await.unwrap();
         signers.push(pending.wait_for_receipt().await.unwrap().proposal.proposer);
     }
     let summary = evidence.try_recv().unwrap().verify(&world.genesis).unwrap();

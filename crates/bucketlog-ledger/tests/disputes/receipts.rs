@@ -3,8 +3,8 @@
 use bucketlog_ledger::state::Ledger;
 use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
+use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction};
 
 use crate::harness::{ACCUSED, Harness};
@@ -128,12 +128,18 @@ fn schedule_11_owner_races_for_the_last_of_the_quota_and_raises_it_before_the_di
         min_paid_until_ms: 0,
         max_cost: Credits::from_whole(1000),
     };
-    let operation = Operation::Market(MarketOperation { nonce: 0, action: MarketAction::Purchase(purchase) });
+    let operation = Operation::Market(MarketOperation {
+        nonce: 0,
+        request_id: Default::default(),
+        action: MarketAction::Purchase(purchase),
+    });
     harness.execute_transaction(&Transaction::sign(operation, &harness.parties.owner, &harness.parties.network));
     harness.run_ticks(3_600_000);
     harness.open_dispute(&dispute).unwrap();
     let max_live_bytes = plan.quota_bytes - u64::from(entry.header.blob_length);
-    for (round, live_byte_count, expected) in [(0, u64::MAX, false), (1, max_live_bytes, false), (1, max_live_bytes + 1, true)] {
+    for (round, live_byte_count, expected) in
+        [(0, u64::MAX, false), (1, max_live_bytes, false), (1, max_live_bytes + 1, true)]
+    {
         let signed = harness.sign_checkpoint(Checkpoint { round, live_byte_count, ..checkpoint }, [1, 2]);
         assert_eq!(harness.answer_dispute(ACCUSED, &dispute, &signed, Defense::OverLimit).is_ok(), expected);
     }
