@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod audits;
 mod commands;
 mod deployment;
 mod disputes;

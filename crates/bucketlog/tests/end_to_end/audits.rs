@@ -1,0 +1,80 @@
+//! `audit`, auditors, and the evidence of a failed audit.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Owner, TestCluster, generate_bytes, list_files, wait_until};
+
+fn list_results(summary: &Value, key: &str) -> Vec<Value> {
+    summary["providers"].as_array().unwrap().iter().map(|provider| provider[key].clone()).collect()
+}
+
+#[test]
+fn owner_and_auditor_audit_and_the_auditor_cannot_decrypt_or_write() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    assert_eq!(user.get_json(&["status"])["last_audit"], Value::Null);
+    assert_eq!(list_results(&user.get_json(&["audit"]), "passed"), [true; 3]);
+    for length in [0, 5000, 300_000] {
+        user.append_blob(&generate_bytes(length));
+    }
+    let summary = user.get_json(&["audit"]);
+    assert_eq!(list_results(&summary, "id"), primaries);
+    assert_eq!(list_results(&summary, "verified_count"), [512; 3]);
+    assert_eq!(user.get_json(&["status"])["last_audit"], summary);
+
+    let auditor = cluster.create_user();
+    let (key, bucket) = (auditor.get_json(&["key"])["key"].clone(), summary["bucket"].as_str().unwrap());
+    auditor.assert_failure(&["audit", "--bucket", bucket], b"", 1, "not authorized");
+    let grant = user.get_json(&["grant", key.as_str().unwrap(), "--auditor"]);
+    assert_eq!(grant, json!({ "sequence": 3, "bucket": bucket }));
+    assert_eq!(list_results(&auditor.get_json(&["audit", "--bucket", bucket, "--full"]), "verified_count"), [4; 3]);
+    assert_eq!(user.get_json(&["grants"])["writers"], json!([]));
+    auditor.assert_failure(&["read", "1"], b"", 1, "has no bucket");
+}
+
+#[test]
+fn full_audit_makes_a_primary_repair_a_damaged_blob() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let plaintext = generate_bytes(1 << 20);
+    user.append_blob(&plaintext);
+    user.get_json(&["audit"]);
+    let node = cluster.cluster.get_node(&primaries[0]).unwrap();
+    // The blob is most of the journal, so it contains this offset.
+    let is_long = |path: &_| fs::metadata(path).unwrap().len() > 1 << 20;
+    let segment = wait_until("the blob is on disk", || {
+        list_files(&node.data_directory().join("journal")).into_iter().find(is_long)
+    });
+    assert_ne!(fs::read(&segment).unwrap()[600_000..600_064], [0; 64]);
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], 600_000).unwrap();
+
+    assert_eq!(list_results(&user.get_json(&["audit", "--full"]), "passed"), [true; 3]);
+    primaries[1..].iter().for_each(|name| cluster.kill_node(name));
+    assert_eq!(user.get_stdout(&["read", "0", "--provider", &primaries[0]], b""), plaintext);
+}
+
+#[test]
+fn audit_of_a_killed_primary_yields_evidence_that_a_stranger_verifies() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    user.append_blob(b"note");
+    cluster.kill_node(&primaries[1]);
+    let directory = user.get_path("evidence");
+    let output = user.run_command(&["audit", "--json", "--evidence-dir", directory.to_str().unwrap()], b"");
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert_eq!(list_results(&serde_json::from_slice(&output.stdout).unwrap(), "passed"), [true, false, true]);
+
+    cluster.start_all();
+    wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
+    assert_eq!(list_results(&user.get_json(&["status"]), "status"), ["active"; 3]);
+
+    cluster.kill_all();
+    let [path] = &list_files(&directory)[..] else { panic!("expected one evidence file") };
+    let stranger = cluster.create_user();
+    let text = String::from_utf8(stranger.get_stdout(&["verify", path.to_str().unwrap()], b"")).unwrap();
+    assert!(text.contains(&format!("Provider {} failed a storage challenge", primaries[1])), "{text}");
+    assert!(text.contains("was offline") && text.contains("charged the provider nothing"), "{text}");
+}
