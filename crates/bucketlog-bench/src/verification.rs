@@ -105,20 +105,24 @@ impl Verification {
     async fn check_bucket(&self, operations: &[Operation], is_read_back: bool, progress: &Mutex<Progress>) {
         let bucket_index = operations[0].bucket_index;
         let bucket = self.buckets.attach_bucket(bucket_index, None);
-        let mut violations = Violations::default();
-        let epochs = self.list_epochs(&bucket, operations, is_read_back).await.unwrap_or_else(|error| {
-            violations.add(ViolationKind::BrokenMigration, format!("{error:#}"));
-            Vec::new()
-        });
-        let first_indexes = self.buckets.get_provider_indexes(bucket_index);
-        let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
-        let is_read_back = !epochs.is_empty() && (is_read_back || epochs.len() > 1);
         let key = truncate_hash(&bucket.id().0);
         let statements = &self.statements[self.statements.partition_point(|statement| statement.bucket < key)..];
         let (cheating, honest): (Vec<SignedStatement>, Vec<SignedStatement>) = statements
             .iter()
             .take_while(|statement| statement.bucket == key)
             .partition(|statement| self.equivocators.contains(&statement.provider_index.into()));
+        // A repair moves a bucket without any client noticing.
+        let may_have_moved = honest.iter().any(|statement| statement.epoch > 0)
+            || operations.iter().any(|operation| operation.epoch > 0 || operation.kind == OperationKind::Migrate);
+        let mut violations = Violations::default();
+        let epochs =
+            self.list_epochs(&bucket, bucket_index, is_read_back || may_have_moved).await.unwrap_or_else(|error| {
+                violations.add(ViolationKind::BrokenMigration, format!("{error:#}"));
+                Vec::new()
+            });
+        let first_indexes = self.buckets.get_provider_indexes(bucket_index);
+        let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
+        let is_read_back = !epochs.is_empty() && (is_read_back || epochs.len() > 1);
 
         check_operations(operations, &mut violations);
         check_statements(&honest, &mut violations);
@@ -162,12 +166,10 @@ impl Verification {
             .merge(violations, format_args!("bucket {number} ({:?}) on {provider_indexes:?}: ", bucket.id()));
     }
 
-    /// Asks the ledger unless nothing suggests a migration and the bucket is not read back.
-    async fn list_epochs(&self, bucket: &Bucket, operations: &[Operation], is_read_back: bool) -> Result<Vec<Epoch>> {
-        if !is_read_back
-            && operations.iter().all(|operation| operation.epoch == 0 && operation.kind != OperationKind::Migrate)
-        {
-            let provider_indexes = self.buckets.get_provider_indexes(operations[0].bucket_index);
+    /// Without `should_ask_ledger`, assumes that the bucket is still in its first epoch.
+    async fn list_epochs(&self, bucket: &Bucket, bucket_index: u32, should_ask_ledger: bool) -> Result<Vec<Epoch>> {
+        if !should_ask_ledger {
+            let provider_indexes = self.buckets.get_provider_indexes(bucket_index);
             return Ok(vec![Epoch { number: 0, provider_indexes, first: None, seal: None }]);
         }
         wait_until_settled(self.buckets.client(), bucket.id(), self.catch_up_timeout).await?;
