@@ -62,7 +62,13 @@ impl Client {
                 None => self.select_primaries().await?,
             };
             let request = BucketRequest::sign(owner, self.network_id(), bucket_index, primaries);
-            self.create_buckets(owner, vec![request]).await?.into_iter().try_for_each(|result| result.map(drop))?;
+            let rejection = self.create_buckets(owner, vec![request]).await?.into_iter().find_map(Result::err);
+            // Another device may have created the bucket meanwhile, with its own selection of primaries.
+            if let Some(rejection) = rejection
+                && self.ledger().get_bucket(id).await?.is_none()
+            {
+                return Err(rejection);
+            }
         }
         let bucket = self.open_bucket(id, owner).await?;
         let existing = bucket.record().primaries.0;
