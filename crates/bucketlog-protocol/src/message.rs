@@ -30,7 +30,8 @@ pub enum Message {
     Report(Report),
     /// The ledger decided a value that the sender lacks. The answer is `Propose`, or `Checkpoint` after the round.
     Request(RoundValue),
-    /// The sender, a joining primary of `epoch`, has copied the log up to a recent checkpoint.
+    /// The sender, a joining primary of `epoch`, has copied the log up to a recent checkpoint. From an active
+    /// primary, it means that all joining ones have told it so.
     Ready { bucket: BucketId, epoch: u32 },
     /// The sender cannot reach the ledger, and asks to be the only proposer of `round`.
     Reserve { bucket: BucketId, round: u64, nonce: u64 },

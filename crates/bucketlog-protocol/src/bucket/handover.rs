@@ -1,15 +1,18 @@
 //! Hands a bucket from one epoch to the next.
 //!
 //! 1. Each joining primary copies the log, and then tells the active primaries that it is ready.
-//! 2. When all are ready, the active primaries decide a seal round.
+//! 2. When two active primaries have heard from all of them, they decide a seal round.
 //! 3. The next epoch's primaries copy the tail and co-sign the seal's successor.
 //! 4. The ledger activates the epoch on two of those signatures, or opens a later one on the old primaries.
 
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::{Checkpoint, MigrationStep, ProviderId, SignedCheckpoint, Statement, StatementSignature};
+use bucketlog_proof::{
+    BucketRecord, Checkpoint, MigrationStep, ProviderId, SignedCheckpoint, Statement, StatementSignature,
+};
 
 use super::Bucket;
 use crate::context::{Context, HandlerError};
+use crate::message::Offer;
 use crate::storage::Role;
 use crate::{Message, Output, Storage, StorageError};
 
@@ -18,7 +21,9 @@ use crate::{Message, Output, Storage, StorageError};
 pub(super) struct Handover {
     /// Whether each next primary has sent `Ready`.
     is_ready: [bool; 3],
-    /// Since when all next primaries are ready, and the round at that time.
+    /// True once another active primary has heard from all joining ones.
+    is_peer_ready: bool,
+    /// Since when the seal is due, and the round at that time.
     all_ready: Option<(u64, u64)>,
     /// The time of the next retry, once the epoch is sealed.
     retry_us: Option<u64>,
@@ -28,10 +33,13 @@ pub(super) struct Handover {
 }
 
 impl Bucket {
-    /// Tells the active primaries that this joining one has reached their checkpoint.
+    /// Tells the active primaries that this joining one has reached their checkpoint, or that this active one has
+    /// heard so from all.
     pub(super) fn send_ready(&self, context: &mut Context<impl Storage>) {
-        for peer in self.get_source().primaries.0 {
-            context.send_message(peer, Message::Ready { bucket: self.id(), epoch: self.info.record.epoch }, true);
+        let Some(&BucketRecord { bucket, epoch, .. }) = self.info.get_successor() else { return };
+        let own_id = context.identity.key.public_key();
+        for peer in self.get_source().primaries.0.into_iter().filter(|peer| *peer != own_id) {
+            context.send_message(peer, Message::Ready { bucket, epoch }, true);
         }
     }
 
@@ -45,17 +53,43 @@ impl Bucket {
         else {
             return Ok(());
         };
-        let sender_index = successor.primaries.get_index(sender)?;
-        let handover = self.handover.get_or_insert_default();
-        handover.is_ready[sender_index] = true;
-        let mut members = successor.primaries.0.iter().zip(handover.is_ready);
+        let is_from_peer = self.info.record.primaries.0.contains(sender);
+        if is_from_peer {
+            self.handover.get_or_insert_default().is_peer_ready = true;
+        } else {
+            let sender_index = successor.primaries.get_index(sender)?;
+            self.handover.get_or_insert_default().is_ready[sender_index] = true;
+        }
         // Writes wait from the seal until the ledger activates the next epoch.
-        if context.is_ledger_connected
-            && members.all(|(next, is_ready)| is_ready || self.info.record.primaries.0.contains(next))
-        {
+        if !self.are_joiners_ready() || !context.is_ledger_connected {
+            return Ok(());
+        }
+        if !is_from_peer {
+            self.send_ready(context);
+        }
+        // A joining cheat could tell one primary alone, whose seal the others would refuse in every round.
+        if let Some(handover) = self.handover.as_mut().filter(|handover| handover.is_peer_ready) {
             handover.all_ready.get_or_insert((context.now_us(), self.checkpoint.round));
         }
         Ok(())
+    }
+
+    /// Returns true unless a joining primary of an open migration has yet to send `Ready`.
+    fn are_joiners_ready(&self) -> bool {
+        let is_ready = self.handover.as_ref().map_or([false; 3], |handover| handover.is_ready);
+        let mut members = self.info.get_successor().into_iter().flat_map(|next| next.primaries.0).zip(is_ready);
+        members.all(|(next, is_ready)| is_ready || self.info.record.primaries.0.contains(&next))
+    }
+
+    /// Returns true if `offer` seals before the copies are ready, and no honest peer is known to support it.
+    ///
+    /// Such a seal would time out, so a cheat could otherwise abort every migration of a large bucket.
+    pub(super) fn is_premature_seal(&self, offer: &Offer) -> bool {
+        if !offer.proposal.is_seal() || offer.third_vote.is_some() || self.are_joiners_ready() {
+            return false;
+        }
+        let value = offer.proposal.to_value();
+        self.decision != Some(value) && self.round.as_ref().is_none_or(|round| round.find_candidate(&value).is_none())
     }
 
     /// Returns the time and round since which this primary should have a seal round decided.

@@ -1,5 +1,7 @@
 //! Decides a round: handles offers, votes, the proposer's commit, ledger decisions and co-signatures.
 
+use std::cmp::Ordering;
+
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{Checkpoint, ProviderId, RoundValue, Statement, StatementSignature, Support, SupportKind};
 
@@ -32,7 +34,7 @@ impl Bucket {
         if value.round < self.get_next_round() {
             return Ok(self.send_checkpoint(context, self.get_peer_index(sender)?)?);
         }
-        if value.round > self.get_next_round() || !self.can_join_round(context) {
+        if self.is_early_offer(context, &offer) {
             // The sender may have seen the next epoch's activation first.
             if !self.info.get_successor().is_some_and(|successor| successor.primaries.0.contains(sender)) {
                 self.get_peer_index(sender)?;
@@ -134,6 +136,15 @@ impl Bucket {
         Ok(true)
     }
 
+    /// Returns true if `offer` is for a round that has not ended, and that this primary cannot take up yet.
+    fn is_early_offer(&self, context: &Context<impl Storage>, offer: &Offer) -> bool {
+        match offer.proposal.round.cmp(&self.get_next_round()) {
+            Ordering::Less => false,
+            Ordering::Equal => !self.can_join_round(context) || self.is_premature_seal(offer),
+            Ordering::Greater => true,
+        }
+    }
+
     /// Keeps `offer` until this primary can join its round, unless too many bytes wait so. Its sender repeats it.
     fn hold_early_offer(&mut self, context: &Context<impl Storage>, sender: ProviderId, offer: Offer) {
         // A busy bucket's next offer often precedes this primary's co-signature. A cheat must not crowd that one out.
@@ -147,10 +158,8 @@ impl Bucket {
 
     /// Handles the offers that were held back, once their round is this primary's next.
     pub(super) fn handle_early_offers(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        while let Some(position) = self.early_offers.iter().position(|(_, offer)| {
-            offer.proposal.round < self.get_next_round()
-                || (offer.proposal.round == self.get_next_round() && self.can_join_round(context))
-        }) {
+        while let Some(position) = self.early_offers.iter().position(|(_, offer)| !self.is_early_offer(context, offer))
+        {
             let (sender, offer) = self.early_offers.remove(position);
             let result = self.handle_offer(context, &sender, offer);
             context.discard_invalid(result)?;

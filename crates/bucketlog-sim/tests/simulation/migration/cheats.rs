@@ -1,6 +1,7 @@
 //! Migrations with a cheating provider, and the schedules that broke earlier designs.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use bucketlog_proof::{Statement, SupportKind};
 use bucketlog_protocol::Message;
@@ -56,6 +57,44 @@ fn seal_without_a_migration_gets_no_vote() {
     [A, B].into_iter().for_each(|peer| script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote));
     script.run_for(EXCHANGE_US);
     assert!(!script.submit_as_cheat(&candidate));
+    script.check_writes();
+}
+
+#[test]
+fn old_primary_that_seals_during_the_copy_cannot_abort_the_migration() {
+    let mut script = start_with_silent_cheat();
+    script.drop_packets(|envelope| {
+        envelope.recipient >= Node::Provider(C) && matches!(envelope.packet, Packet::FetchReply { .. })
+    });
+    let (bucket, epoch) = (script.bucket, script.start_migration([C, D, E]));
+    for _ in 0..10 {
+        script.run_for(SECOND_US / 2);
+        let candidate = script.get_cheat().create_candidate(Vec::new());
+        for peer in [A, B] {
+            script.get_cheat().send_message(peer, Message::Ready { bucket, epoch });
+            script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote);
+        }
+        script.run_for(EXCHANGE_US);
+        assert!(!script.submit_as_cheat(&candidate));
+        script.run_with_writes(SECOND_US / 2);
+    }
+    script.heal_network();
+    script.wait_for_members([C, D, E]);
+    assert_eq!(script.get_abort_reason(), None);
+    script.check_writes();
+}
+
+#[test]
+fn destination_that_tells_only_one_primary_that_it_is_ready_causes_no_seal() {
+    let mut script = start_with_silent_cheat();
+    script.migrate_to([A, B, C]);
+    let (bucket, epoch) = (script.bucket, script.start_migration([X, A, B]));
+    for _ in 0..10 {
+        script.get_cheat().send_message(A, Message::Ready { bucket, epoch });
+        script.run_with_writes(SECOND_US);
+    }
+    let candidates = &script.env.transcript.get_traffic(&bucket).candidates;
+    assert!(!candidates.iter().any(|candidate| candidate.proposal.epoch == 1 && candidate.proposal.is_seal()));
     script.check_writes();
 }
 
@@ -141,9 +180,16 @@ fn activation_just_after_the_timeout_is_refused() {
 #[test]
 fn empty_proposal_is_a_seal_for_every_primary() {
     let mut script = start_with_silent_cheat();
-    script.cut_power(D);
+    // `A` and `B` hear that the copies are ready, but not from each other, so neither proposes a seal itself.
+    let ready_nodes = Rc::new(RefCell::new(BTreeSet::new()));
+    let filter_nodes = ready_nodes.clone();
+    script.drop_packets(move |envelope| {
+        let is_dropped = is_between_honest(envelope) && matches!(envelope.packet, Packet::Peer(Message::Ready { .. }));
+        filter_nodes.borrow_mut().extend(is_dropped.then_some(envelope.sender));
+        is_dropped
+    });
     script.start_migration([C, D, E]);
-    script.run_for(EXCHANGE_US);
+    assert!(script.run_until(PROGRESS_TIMEOUT_US, |_| ready_nodes.borrow().len() == 2));
     let candidate = script.get_cheat().create_candidate(Vec::new());
     [A, B].into_iter().for_each(|peer| script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote));
     script.run_for(EXCHANGE_US);
