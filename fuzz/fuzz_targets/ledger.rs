@@ -1,4 +1,5 @@
-//! Applies edited transactions and Raft log commands. Every record must be provable, also after reopening.
+//! Applies edited transactions and Raft log commands. Every record must be provable, also after reopening, and
+//! credits must be conserved.
 
 #![no_main]
 
@@ -10,6 +11,7 @@ use bucketlog_ledger::state::{Command, Ledger, MemoryStore};
 use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest, Loss};
 use bucketlog_proof::dispute::{Defense, Dispute, DisputeAnswer, DisputeOperation};
 use bucketlog_proof::equivocation::{ConflictingVotes, Equivocation};
+use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Offer, Plan, Prices, Purchase};
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::transaction::{OperatorCertificate, Registration};
 use bucketlog_proof::*;
@@ -47,6 +49,11 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
     let (signed, bytes) = (SignedCheckpoint { checkpoint, signatures }, ByteRange::from_checkpoint(&checkpoint));
     let challenge = ChallengeRequest { provider, checkpoint: signed.clone(), bytes, sample_count: 1, nonce: 0 };
     let (dispute, answer, equivocation) = build_dispute_operations();
+    let build_market = |action| (0, Operation::Market(MarketOperation { nonce: 0, request_id: 0, action }));
+    let (buckets, amount) = (vec![RECORD.bucket], Credits::from_whole(1000));
+    let purchase =
+        Purchase { buckets: buckets.clone(), min_plan: Plan::default(), min_paid_until_ms: 1 << 32, max_cost: amount };
+    let offer = Offer { prices: Prices::default(), capacity_bytes: 1 << 40, region: "eu".into() };
     let operations = [
         register(0, 1, None),
         register(1, 1, None),
@@ -67,6 +74,12 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
         (0, Operation::Audit(AuditOperation::DeclareLoss(Loss { bucket: RECORD.bucket, bytes }))),
         (0, Operation::Audit(AuditOperation::DeclareLag)),
         register(0, 2, Some(0)),
+        build_market(MarketAction::Transfer { recipient: RECORD.owner, amount }),
+        build_market(MarketAction::PublishOffer { provider, offer }),
+        build_market(MarketAction::Purchase(purchase)),
+        build_market(MarketAction::Withdraw { provider, amount: None }),
+        build_market(MarketAction::Exit { provider }),
+        build_market(MarketAction::Close { provider, buckets }),
         (1, Operation::Dispute(dispute)),
         (0, Operation::Dispute(answer)),
         (1, Operation::Dispute(equivocation)),
@@ -83,6 +96,7 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<(Input, u64)>| {
     let mut ledger = Ledger::open(MemoryStore::default()).unwrap();
+    ledger.apply(&Command::ConfigureMarket(MarketConfig::for_test_network().into()), 0).unwrap().result.unwrap();
     for (_, _, command) in &TEMPLATES[..4] {
         ledger.apply(command, 0).unwrap().result.unwrap();
     }
@@ -92,6 +106,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(Input, u64)>| {
     let reopened = Ledger::open(ledger.view().store.clone()).unwrap();
     let view = reopened.view();
     assert_eq!(view.summary, ledger.view().summary);
+    assert_eq!(view.count_credits().unwrap(), view.get_supply().unwrap().issued);
+    view.list_listings().unwrap();
     let head = view.summary.get_head();
     for index in 0..head.size {
         let (stored, path) = view.prove_record(index).unwrap().unwrap();

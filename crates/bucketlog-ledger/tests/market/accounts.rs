@@ -51,7 +51,7 @@ fn only_the_operator_controls_a_provider() {
     let (provider, amount) = (get_provider(0), Credits::ZERO);
     for action in [
         MarketAction::Stake { provider, amount },
-        MarketAction::Withdraw { provider, amount },
+        MarketAction::Withdraw { provider, amount: None },
         MarketAction::PublishOffer { provider, offer: create_offer(1, 1) },
         MarketAction::Exit { provider },
         MarketAction::Unstake { provider },

@@ -27,9 +27,9 @@ fn escrow_pays_the_primaries_until_the_term_ends() {
     harness.advance_days(25);
     let (provider, amount) = (get_provider(0), DAILY_RATE * INITIAL_DAY_COUNT);
     let result =
-        harness.execute_action(get_operator(0), MarketAction::Withdraw { provider, amount: amount + Credits(1) });
+        harness.execute_action(get_operator(0), MarketAction::Withdraw { provider, amount: Some(amount + Credits(1)) });
     assert!(matches!(result, Err(MarketRejection::InsufficientEarnings { .. })));
-    harness.execute_action(get_operator(0), MarketAction::Withdraw { provider, amount }).unwrap();
+    harness.execute_action(get_operator(0), MarketAction::Withdraw { provider, amount: None }).unwrap();
     assert_eq!(harness.get_balance(get_operator(0)), INITIAL_BALANCE - MIN_STAKE + amount);
     assert!(!harness.get_agreement(0).is_paid());
 }

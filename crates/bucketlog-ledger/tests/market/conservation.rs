@@ -90,7 +90,9 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
         }
         30..40 => (sender, MarketAction::Transfer { recipient, amount }),
         40..45 => (operator, MarketAction::Stake { provider, amount }),
-        45..55 => (operator, MarketAction::Withdraw { provider, amount }),
+        45..55 => {
+            (operator, MarketAction::Withdraw { provider, amount: Some(amount).filter(|amount| amount.0 % 4 > 0) })
+        }
         55..65 => {
             let offer = create_offer(random.random_range(0..50), random.random_range(0..40));
             (operator, MarketAction::PublishOffer { provider, offer })

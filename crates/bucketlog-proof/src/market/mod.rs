@@ -220,7 +220,8 @@ pub enum MarketAction {
     /// Moves earnings to the operator's balance.
     Withdraw {
         provider: ProviderId,
-        amount: Credits,
+        /// `None` is all earnings, which fees can lower at any moment.
+        amount: Option<Credits>,
     },
     Purchase(Purchase),
     /// Ends those of the provider's `buckets` whose grace period is over. All three primaries then delete them.

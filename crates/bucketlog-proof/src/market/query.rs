@@ -108,6 +108,7 @@ pub struct Finances {
     pub unpaid_fees: Credits,
     pub total_earned: Credits,
     pub total_fees: Credits,
+    pub total_withdrawn: Credits,
     pub total_slashed: Credits,
 }
 

@@ -159,13 +159,17 @@ impl<S: Store> Ledger<S> {
         &mut self,
         operator: &PublicKey,
         provider: &ProviderId,
-        amount: Credits,
+        amount: Option<Credits>,
     ) -> Result<(), ApplyError> {
         let earnings = self.view().get_finances(provider)?.earnings;
+        let amount = amount.unwrap_or(earnings);
         if amount > earnings {
             return Err(MarketRejection::InsufficientEarnings { earnings, requested: amount }.into());
         }
-        self.update_listing(provider, |row| row.finances.earnings -= amount)?;
+        self.update_listing(provider, |row| {
+            row.finances.earnings -= amount;
+            row.finances.total_withdrawn += amount;
+        })?;
         Ok(self.update_account(operator, |account| account.balance += amount)?)
     }
 

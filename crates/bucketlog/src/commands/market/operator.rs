@@ -21,23 +21,25 @@ pub async fn run_operator_command(context: &Context, command: OperatorCommand) -
     let selector = command.selector();
     let (client, provider) = connect_to_ledger(context, selector)?;
     let listing = find_listing(&client, provider).await?;
-    let (action, outcome) = match &command {
+    let (action, mut outcome) = match &command {
         Status(_) => return print_listing(context, &client, &listing, "").await,
         &Stake { amount, .. } => (MarketAction::Stake { provider, amount }, format!("Staked {amount} credits.")),
         Offer { options, .. } => {
-            let offer = build_offer(options, listing.offer)?;
+            let offer = build_offer(options, listing.offer.as_ref())?;
             (MarketAction::PublishOffer { provider, offer }, "Published the offer.".to_owned())
         }
-        Withdraw { amount, .. } => {
-            let amount = amount.unwrap_or(listing.finances.earnings);
-            (MarketAction::Withdraw { provider, amount }, format!("Withdrew {amount} credits."))
-        }
+        &Withdraw { amount, .. } => (MarketAction::Withdraw { provider, amount }, "Withdrew".to_owned()),
         &Prune { dry_run, .. } => return prune_buckets(context, &client, selector, provider, dry_run).await,
         Exit(_) => (MarketAction::Exit { provider }, "The provider is leaving the network.".to_owned()),
         Unstake(_) => (MarketAction::Unstake { provider }, "Returned the stake.".to_owned()),
     };
     client.execute_action(&load_operator_key(selector)?, action).await?;
-    print_listing(context, &client, &find_listing(&client, provider).await?, &format!("{outcome}\n\n")).await
+    let updated = find_listing(&client, provider).await?;
+    if let Withdraw { .. } = command {
+        outcome +=
+            &format!(" {} credits.", updated.finances.total_withdrawn.saturating_sub(listing.finances.total_withdrawn));
+    }
+    print_listing(context, &client, &updated, &format!("{outcome}\n\n")).await
 }
 
 async fn prune_buckets(
@@ -81,9 +83,8 @@ async fn find_listing(client: &Client, provider: ProviderId) -> Result<Listing> 
     })
 }
 
-fn build_offer(options: &OfferOptions, previous: Option<Offer>) -> Result<Offer> {
+fn build_offer(options: &OfferOptions, previous: Option<&Offer>) -> Result<Offer> {
     let build = || {
-        let previous = previous.as_ref();
         let storage_price = options.storage_price.or(previous.map(|offer| offer.prices.storage_price))?;
         let write_price = options.write_price.or(previous.map(|offer| offer.prices.write_price))?;
         let capacity_bytes = options.capacity.or(previous.map(|offer| offer.capacity_bytes))?;
