@@ -1,12 +1,13 @@
 //! Moving a bucket to other primaries. The providers do the work, so the owner may go offline after its request.
 
+use std::fmt;
 use std::time::Duration;
 
 use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
 use bucketlog_proof::migration::{
     AbortReason, MAX_MIGRATIONS_PER_TRANSACTION, MigrationOperation, MigrationRecord, MigrationRequest,
 };
-use bucketlog_proof::{BucketRecord, Operation, Primaries, ProviderId, Record, SigningKey, Transaction};
+use bucketlog_proof::{BucketRecord, Checkpoint, Operation, Primaries, ProviderId, Record, SigningKey, Transaction};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::ledger::{BucketEntry, Outcome};
 use futures::future::join_all;
@@ -199,32 +200,25 @@ impl Bucket {
     ) -> Result<BucketEntry, Error> {
         let stall_timeout = self.shared().config.migration_timeout;
         let (mut deadline, mut interval) = (Instant::now() + stall_timeout, MIN_POLL_INTERVAL);
-        // Entries that are written during the wait do not count as progress, or a stalled migration would never end it.
-        let (mut total, mut highest_sizes) = (None, [0; 3]);
+        let mut lags = CopyLags::default();
         loop {
             let state = match self.shared().fetch_bucket_entry(&self.state).await {
                 Ok(entry) => match entry.migration.target.filter(|target| target.epoch == epoch) {
                     None => return Ok(entry),
                     Some(_) if interval < MAX_POLL_INTERVAL => String::new(),
                     Some(target) => {
-                        if total.is_none() {
-                            total = self.read_any_head().await.ok().map(|head| head.checkpoint);
-                        }
-                        let (total_size, total_byte_count) =
-                            total.map_or((0, 0), |total| (total.size, total.byte_count));
-                        let copies =
-                            join_all(target.primaries.0.map(|provider| self.fetch_copied_counts(provider))).await;
-                        for ((size, _), highest_size) in
-                            copies.iter().map(|copy| copy.unwrap_or_default()).zip(&mut highest_sizes)
-                        {
-                            if size.min(total_size) > *highest_size {
-                                (*highest_size, deadline) = (size.min(total_size), Instant::now() + stall_timeout);
-                            }
+                        let copies = join_all(target.primaries.0.map(|provider| self.fetch_copied_counts(provider)));
+                        // Without an answer, the known checkpoint is the best estimate of the total.
+                        let (copies, _) = tokio::join!(copies, timeout(PROGRESS_TIMEOUT, self.read_any_head()));
+                        let Checkpoint { size: total_size, byte_count: total_byte_count, .. } =
+                            self.get_known_checkpoint();
+                        if lags.record_sizes(total_size, copies.iter().map(|copy| copy.map(|(size, _)| size))) {
+                            deadline = Instant::now() + stall_timeout;
                         }
                         let (size, byte_count) = copies.into_iter().flatten().min().unwrap_or_default();
                         let (size, byte_count) = (size.min(total_size), byte_count.min(total_byte_count));
                         report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
-                        format!(" (its primaries have {highest_sizes:?} of {total_size} entries)")
+                        format!(" ({lags})")
                     }
                 },
                 Err(error) if error.kind() == ErrorKind::Unavailable => format!(" ({error})"),
@@ -249,5 +243,43 @@ impl Bucket {
             Err(Failure::Refused(Refusal::Copying { size, byte_count })) => Some((size, byte_count)),
             Err(_) => None,
         }
+    }
+}
+
+/// The fewest entries that each new primary has lacked so far, or `None` if it has never said.
+///
+/// Only a new minimum is progress. A copied size alone is not: a primary that follows the tail of a busy bucket would
+/// hide another that never starts.
+#[derive(Default)]
+struct CopyLags([Option<u64>; 3]);
+
+impl CopyLags {
+    /// Returns true if a primary is closer to `total_size` than ever before.
+    fn record_sizes(&mut self, total_size: u64, sizes: impl Iterator<Item = Option<u64>>) -> bool {
+        let previous = self.0;
+        for (min_lag, size) in self.0.iter_mut().zip(sizes) {
+            *min_lag = size.map(|size| total_size.saturating_sub(size)).into_iter().chain(*min_lag).min();
+        }
+        self.0 != previous
+    }
+}
+
+impl fmt::Display for CopyLags {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let lags = self.0.map(|lag| lag.map_or("no answer".to_owned(), |lag| lag.to_string()));
+        write!(formatter, "entries that its primaries lack: {}", lags.join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn catching_up_with_a_growing_log_is_progress_and_following_it_is_not() {
+        let mut lags = CopyLags::default();
+        let mut record = |total_size, size| lags.record_sizes(total_size, [Some(size), None, None].into_iter());
+        assert!(record(100, 0) && record(130, 100) && record(140, 130) && record(150, 150));
+        assert!(!record(160, 160) && !record(170, 165));
     }
 }

@@ -1,0 +1,71 @@
+# The export archive and import
+
+## Problem
+
+An owner must be able to leave with a 300 GB bucket, check the copy offline, and read it with nothing but the recovery
+phrase. The known failure is an export that silently omits data. A damaged archive must name the damaged entry.
+
+## Format
+
+| Option | Result |
+|---|---|
+| One inclusion proof per entry | Not built. At 5 million entries a path has 23 hashes, 736 bytes, which is more than a small blob. |
+| One consistency proof per page | Not built. It proves a truncated archive's prefix, but pages come from different checkpoints of a live bucket, each needs its epoch's ledger record, and success would no longer mean "complete". |
+| Entries only, and one checkpoint in a trailer | Chosen. The verifier recomputes the root, so the whole log is its own proof, at 135 bytes per entry. |
+
+A root mismatch does not say where the damage is. So each frame has a CRC-32 and a sequence number, and the blob has its
+BLAKE3 hash already. The tests flip every bit, cut at every length, and drop, repeat and swap every entry of a sample
+archive, and require the right entry and offset each time. A forger who repairs the checksums is caught only at the trailer.
+
+The checkpoint was first meant to be in the header. That fails with deletion: a blob can be deleted after the export has
+chosen its checkpoint, and the delete entry is then outside it. With a trailer, the export just continues to a later
+checkpoint. It also lets a resumed export keep its old prefix.
+
+A verifier must know that each omitted blob is deleted by a later entry. A map from delete entries to the runs that they
+must cover needs an estimated 40 bytes per run, 200 MB for 5 million scattered deletions. A compressed bitmap of uncovered
+entries needs at most 2 bytes each, at the price that `deleted_by` is only a hint.
+
+The archive embeds the genesis file, and the exporter signs the trailer. Without that signature, reading offline would need
+a trusted genesis file besides the phrase, and anyone could change `is_fresh`.
+
+## Import
+
+Ciphertext was bound to its bucket ID, and a restore needs a new ID.
+
+| Option | Result |
+|---|---|
+| Decrypt and encrypt again | Not built. It changes blob hashes, which file metadata may name, and the SDK has no keys. |
+| Bind all of an owner's buckets to the ID of index 0 | Chosen. Import copies bytes. A blob can now be replayed between one owner's buckets, but only by a writer. |
+
+File metadata names entries by sequence number, so import keeps them, with an empty blob for each deleted entry. The protocol
+has no way to ask for a position: a receipt promises inclusion only. Import therefore sends one round's worth at a time and
+checks every sequence number. In the test that kills a primary during an import, the order held. A reordering would cost a
+restart in a new bucket.
+
+Write IDs encode the archive's root and the number of remaining entries. That makes a repeated import idempotent, and lets
+`init --recover` skip an unfinished one without a marker entry, which would have shifted the size.
+
+The first version could not import more than a new bucket's initial quota, 1 GiB outside test networks. No test noticed,
+because test networks start with 100 GiB. Import now buys a plan that fits.
+
+## Speed
+
+1,500 blobs of 1 MiB, 3 providers and the client on one shared 32-core machine with a load average of 12, release build:
+
+| Command | Time | Rate | Peak memory |
+|---|---|---|---|
+| `export`, 3 runs | 1.40, 0.96, 1.02 s | 1.1 to 1.6 GB/s | 73 MB |
+| `dd conv=fsync` of the same size, alternately | 6.3, 5.9, 2.0 s | 0.25 to 0.8 GB/s | |
+| `verify` | 0.45 s | 3.5 GB/s, from the page cache | 18 MB |
+| `read --archive` | 0.02 s | | 18 MB |
+| `import`, which writes 3 copies to that disk | 10.6 s | 0.15 GB/s | 99 MB |
+
+Export is as fast as the disk. Pages are verified in parallel and spread over the primaries, and a sync starts in the
+background every 32 MiB. These were not measured separately. The number of pages in flight adapts from 2 to 12, because 12
+pages of 1 MiB would pass the 10 s read timeout on a 10 Mbit/s link.
+
+## A lone primary
+
+The first test of a restore killed the survivor right after a read of entry 2, and export then correctly reported entry 2 as
+missing. A primary stores its peer's co-signature without a sync, so after SIGKILL it could prove only the previous round.
+The entry is on its disk, but has one signature. Export does not offer such entries.
