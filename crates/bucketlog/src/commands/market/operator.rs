@@ -16,6 +16,9 @@ use super::arguments::{OfferOptions, OperatorCommand, ProviderSelector};
 use super::providers::listing_to_json;
 use crate::context::Context;
 
+/// A provider with less in its own account may be unable to pay the deposit of a challenge against a peer.
+const MIN_PROVIDER_BALANCE: Credits = Credits::from_whole(1);
+
 pub async fn run_operator_command(context: &Context, command: OperatorCommand) -> Result<()> {
     use OperatorCommand::{Exit, Offer, Prune, Stake, Status, Unstake, Withdraw};
     let selector = command.selector();
@@ -97,13 +100,15 @@ fn build_offer(options: &OfferOptions, previous: Option<&Offer>) -> Result<Offer
 async fn print_listing(context: &Context, client: &Client, listing: &Listing, preamble: &str) -> Result<()> {
     let (Listing { record, finances, custody, .. }, config) = (listing, &client.genesis().market);
     let balance = client.get_account(record.operator).await?.balance;
+    let provider_balance = client.get_account(record.provider).await?.balance;
     let describe_offer = |offer: &Offer| {
         let Prices { storage_price, write_price } = offer.prices;
         format!("{storage_price} credits per GiB-month, {write_price} per GiB written, region {:?}", offer.region)
     };
     let capacity = ByteSize(listing.offer.as_ref().map_or(0, |offer| offer.capacity_bytes));
     let lines = [
-        format!("Provider: {} ({}, {})", record.provider, record.status, record.address),
+        format!("Provider: {} (balance {} credits)", record.provider, provider_balance.round()),
+        format!("Status:   {} at {}", record.status, record.address),
         format!("Operator: {} (balance {} credits)", record.operator, balance.round()),
         format!("Offer:    {}", listing.offer.as_ref().map_or("none".to_owned(), describe_offer)),
         format!("Capacity: {} of {capacity} reserved", ByteSize(listing.reserved_bytes)),
@@ -121,13 +126,15 @@ async fn print_listing(context: &Context, client: &Client, listing: &Listing, pr
         ),
         format!("Income:   {} credits per month", listing.monthly_income.round()),
     ];
-    let advice = get_next_step(listing, config).map_or(String::new(), |step| format!("\nNext:     {step}"));
+    let advice =
+        get_next_step(listing, config, provider_balance).map_or(String::new(), |step| format!("\nNext:     {step}"));
     let mut json = listing_to_json(listing, config);
+    json["provider_balance"] = provider_balance.to_string().into();
     json["operator_balance"] = balance.to_string().into();
     context.print_result(json, &format!("{preamble}{}{advice}", lines.join("\n")))
 }
 
-fn get_next_step(listing: &Listing, config: &MarketConfig) -> Option<String> {
+fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Credits) -> Option<String> {
     let stake = listing.finances.stake;
     Some(if listing.is_exiting {
         match (listing.custody.is_empty(), stake > Credits::ZERO) {
@@ -143,6 +150,11 @@ fn get_next_step(listing: &Listing, config: &MarketConfig) -> Option<String> {
         format!("to accept buckets, run `bucketlog provider stake {}` or more", config.min_stake - stake)
     } else if listing.offer.is_none() {
         "to accept buckets, publish an offer with `bucketlog provider offer`".to_owned()
+    } else if provider_balance < MIN_PROVIDER_BALANCE {
+        format!(
+            "for the deposits of its challenges, run `bucketlog account --key-file KEY transfer {} 10`",
+            listing.id()
+        )
     } else {
         format!(
             "the provider accepts no new bucket, because {}",
