@@ -34,6 +34,8 @@ pub struct ShardStatistics {
     pub invalid_message_count: u64,
     pub signed_batch_count: u64,
     pub queued_entry_count: usize,
+    /// Buckets with an open round or other timed work.
+    pub active_bucket_count: usize,
     /// Buckets that are catching up, recovering or waiting to.
     pub lagging_bucket_count: usize,
 }
@@ -111,6 +113,7 @@ impl<S: Storage> Shard<S> {
     pub fn get_statistics(&self) -> ShardStatistics {
         ShardStatistics {
             queued_entry_count: self.context.usage.queued_entries,
+            active_bucket_count: self.table.count_active(),
             lagging_bucket_count: self.table.count_lagging() + self.context.usage.catch_up_count,
             ..self.context.statistics
         }

@@ -132,6 +132,10 @@ impl BucketTable {
         timer_us.into_iter().chain(self.get_catch_up_start_us(context)).min()
     }
 
+    pub fn count_active(&self) -> usize {
+        self.timers.len()
+    }
+
     pub fn count_lagging(&self) -> usize {
         self.catch_up_order.len()
     }

@@ -37,7 +37,7 @@ pub struct ProviderConfig {
     /// The number of shards, which is also the number of runtime threads.
     #[serde(default = "get_default_threads")]
     pub threads: usize,
-    /// The longest interval for which a busy shard collects input before a step. 0 disables pacing.
+    /// The longest interval for which a provider with one thread collects input when CPUs are scarce. 0 disables pacing.
     #[serde(default = "get_default_step_interval", with = "humantime_serde")]
     pub max_step_interval: Duration,
     /// The shortest wait for a round's last vote before the ledger decides it.
@@ -130,7 +130,7 @@ fn get_default_threads() -> usize {
 }
 
 fn get_default_step_interval() -> Duration {
-    Duration::from_millis(4)
+    Duration::from_millis(25)
 }
 
 fn get_default_audit_rate() -> u32 {

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bucketlog_protocol::{Now, Shard};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use self::dispatch::Dispatcher;
-use self::pacing::Pacer;
+use self::pacing::{Pacer, wait_for_next_step};
 use self::router::Delivery;
 pub(crate) use self::router::ShardRouter;
 use crate::error::SessionError;
@@ -27,7 +27,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let mailbox = session.shards.get_mailbox(shard_index);
     let mut durable_sequence = session.store.subscribe_durable();
     let mut dispatcher = Dispatcher::new(session.clone());
-    let pacer = Pacer::new(node.config.max_step_interval);
+    let mut pacer = Pacer::new(node.config.max_step_interval, node.config.threads);
     let mut delivery = Delivery::default();
     let mut outputs = Vec::new();
     let origin = Instant::now();
@@ -46,14 +46,20 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         shard.set_ledger_late(session.feed.is_late(step_time));
         shard.step(&mut delivery.inputs, read_clocks(step_time - origin))?;
         delivery.release_senders();
+        let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
+        if next_step_time.is_some() && shard.is_waiting_for_sync() {
+            // The statements that wait for this step's sync then share the packets of its other output.
+            _ = timeout(node.config.max_step_interval, durable_sequence.changed()).await;
+            durable_sequence.mark_unchanged();
+            shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
+        }
         outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {
             hook.intercept_outputs(&mut outputs, &session.store);
         }
         dispatcher.dispatch_outputs(&mut outputs, step_time);
         shard.drain_equivocations().for_each(|statements| reports::report_equivocation(&session, statements));
-        let statistics = shard.get_statistics();
-        *mailbox.statistics.lock() = statistics;
+        *mailbox.statistics.lock() = shard.get_statistics();
 
         let shard_deadline = shard.get_deadline_us().map(|deadline_us| origin + Duration::from_micros(deadline_us));
         // A timer that is too early stays set: a spare step costs less than moving the timer at every step.
@@ -62,7 +68,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             timer.as_mut().reset(deadline);
             is_timer_set = true;
         }
-        pacer.wait_for_next_step(step_time, &statistics).await;
+        wait_for_next_step(next_step_time).await;
         tokio::select! {
             biased;
             () = &mut timer, if is_timer_set => is_timer_set = false,

@@ -1,34 +1,73 @@
-//! When a shard takes its next step. A larger step means fewer signatures, syncs and system calls per write.
+//! When a shard takes its next step. A larger step means fewer signatures, syncs and packets per write.
+//!
+//! Waiting pays only while threads compete for CPUs, so the interval follows the scheduler's delay.
+//! `journal/step-pacing.md` has the measurements.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use bucketlog_protocol::ShardStatistics;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::yield_now;
+use tokio::time::Instant;
 
-/// The step interval grows by this much for each entry that waits to be saved.
-const INTERVAL_PER_QUEUED_ENTRY: Duration = Duration::from_micros(250);
-/// The runtime's timers cannot wait for less than this.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// The interval is this multiple of the time for which the thread waits for a CPU per step.
+const DELAY_FACTOR: u32 = 6;
+/// The interval is at most this much per bucket with an open round, so a client of a few buckets is never delayed.
+const INTERVAL_PER_ACTIVE_BUCKET: Duration = Duration::from_micros(250);
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// Paces by concurrency and not by rate, so that a client that waits for each write is never delayed.
+/// Paces a shard that has its runtime's only thread. It blocks that thread, so that packets do not wake it either.
 pub(super) struct Pacer {
     max_interval: Duration,
+    /// The thread's scheduler statistics. Only Linux has them.
+    statistics_file: Option<File>,
+    sample_time: Instant,
+    /// The thread's total wait for a CPU at `sample_time`.
+    total_delay: Duration,
+    step_count: u32,
+    /// A moving average of the wait for a CPU per step.
+    step_delay: Duration,
 }
 
 impl Pacer {
-    pub fn new(max_interval: Duration) -> Self {
-        Self { max_interval }
+    pub fn new(max_interval: Duration, thread_count: usize) -> Self {
+        let statistics_file = File::open("/proc/thread-self/schedstat").ok().filter(|_| thread_count == 1);
+        let total_delay = statistics_file.as_ref().and_then(read_total_delay).unwrap_or_default();
+        let (sample_time, step_delay) = (Instant::now(), Duration::ZERO);
+        Self { max_interval, statistics_file, sample_time, total_delay, step_count: 0, step_delay }
     }
 
-    /// Waits until the step after the one that started at `step_time` may start.
-    pub async fn wait_for_next_step(&self, step_time: Instant, statistics: &ShardStatistics) {
-        let queued_count = u32::try_from(statistics.queued_entry_count).unwrap_or(u32::MAX);
-        let interval = (INTERVAL_PER_QUEUED_ENTRY * queued_count).min(self.max_interval);
-        if interval >= TIMER_RESOLUTION && step_time.elapsed() < interval {
-            sleep_until(step_time + interval).await;
-        } else {
-            // Connections that share this thread send the step's output and read what has arrived.
-            tokio::task::yield_now().await;
+    /// Counts the step that started at `step_time`, and returns the earliest time of the next if it should wait.
+    pub fn schedule_next_step(&mut self, step_time: Instant, statistics: &ShardStatistics) -> Option<Instant> {
+        self.step_count += 1;
+        if step_time >= self.sample_time + SAMPLE_INTERVAL {
+            let step_count = std::mem::take(&mut self.step_count);
+            self.sample_time = step_time;
+            let total_delay = read_total_delay(self.statistics_file.as_ref()?)?;
+            let delay = total_delay.saturating_sub(std::mem::replace(&mut self.total_delay, total_delay));
+            self.step_delay = (7 * self.step_delay + (delay / step_count).min(self.max_interval)) / 8;
         }
+        let active_count = u32::try_from(statistics.active_bucket_count).unwrap_or(u32::MAX);
+        let interval =
+            (DELAY_FACTOR * self.step_delay).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval);
+        (interval >= MIN_INTERVAL).then(|| step_time + interval)
     }
+}
+
+/// Lets the connections that share this thread send a step's output, and read what arrives until `next_step_time`.
+pub(super) async fn wait_for_next_step(next_step_time: Option<Instant>) {
+    yield_now().await;
+    if let Some(time) = next_step_time {
+        std::thread::sleep(time.saturating_duration_since(Instant::now()));
+        yield_now().await;
+    }
+}
+
+/// Reads the second field, which the kernel's `sched-stats.rst` defines as nanoseconds on a run queue.
+fn read_total_delay(file: &File) -> Option<Duration> {
+    let mut buffer = [0; 64];
+    let length = file.read_at(&mut buffer, 0).ok()?;
+    str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
