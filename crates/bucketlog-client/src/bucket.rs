@@ -17,7 +17,7 @@ use crate::provider::Provider;
 use crate::state::BucketState;
 use crate::{AppendObserver, Client, Error, PendingAppend, Saved};
 
-/// Returns a new write ID, which consists of the current time and 56 random bits.
+/// Returns a new write ID, which consists of the current time and 40 random bits.
 pub fn generate_write_id() -> WriteId {
     let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     WriteId::from_time(unix_time.as_micros() as u64, rand::random())

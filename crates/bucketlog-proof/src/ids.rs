@@ -77,17 +77,17 @@ define_id!(
 );
 
 impl WriteId {
-    /// Returns an ID that starts with `time_us` as 9 big-endian bytes. Any ID is valid, but primaries find no duplicate
+    /// Returns an ID that starts with `time_us` as 11 big-endian bytes. Any ID is valid, but primaries find no duplicate
     /// of an ID whose time is above all others in the log without searching their index.
-    pub fn from_time(time_us: u64, random_bytes: [u8; 7]) -> Self {
-        let mut bytes = (u128::from(time_us) << 56).to_be_bytes();
-        bytes[9..].copy_from_slice(&random_bytes);
+    pub fn from_time(time_us: u64, random_bytes: [u8; 5]) -> Self {
+        let mut bytes = (u128::from(time_us) << 40).to_be_bytes();
+        bytes[11..].copy_from_slice(&random_bytes);
         Self(bytes)
     }
 
-    /// Returns the Unix time in the ID, or 0 if that is after the year 2112, as in all but one in 2^20 random IDs.
+    /// Returns the Unix time in the ID, or 0 if that is after the year 2112, as in all but one in 2^36 random IDs.
     pub fn get_time_us(&self) -> u64 {
-        let time_us = u128::from_be_bytes(self.0) >> 56;
+        let time_us = u128::from_be_bytes(self.0) >> 40;
         if time_us >> 52 == 0 { time_us as u64 } else { 0 }
     }
 }

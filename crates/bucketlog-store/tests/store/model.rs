@@ -132,7 +132,7 @@ impl ModelBucket {
         assert_eq!(store.find_entry(&self.id, &self.build_entries(&[1])[0].header.id())?, None);
         let max_time_us = self.entries.iter().map(|entry| entry.header.write_id.get_time_us()).max().unwrap_or(0);
         for (time_us, is_newer) in [(max_time_us, false), (max_time_us + 1, self.is_created)] {
-            let write_id = WriteId::from_time(time_us, [0xff; 7]);
+            let write_id = WriteId::from_time(time_us, [0xff; 5]);
             let header = EntryHeader { write_id, ..self.build_entries(&[1]).remove(0).header };
             assert_eq!(store.is_newer_than_log(&header)?, is_newer);
         }
