@@ -50,3 +50,14 @@ cannot harm an earlier batch.
 - A sync costs about 140 µs of CPU on this VM, ten times the rest of a write. At 16 writes per sync, 60 stores spend 12
   of 31 µs per write in the sync thread; at 256, one store spends 1. The number of writes per sync is therefore the
   largest remaining lever, and it belongs to the caller, which decides when to request a sync.
+
+## Large blobs through the whole system
+
+`benchmarks/large_blobs.py` measures the disk with direct, synced 8 MiB writes, and then 6 providers with 1,024 writes of 4
+to 256 KiB in flight. On a machine that other jobs kept at a load average of 80 to 90, the disk took 1,221 MB/s. The
+providers wrote 299 MB/s in that run, under `perf`, and 1,216 MB/s in a run a minute later, using 5.5 cores. A run on tmpfs
+in between gave 879 MB/s, so these figures show the other jobs' load and not a limit of the system.
+
+A write of 60 KB cost 790 µs of server CPU at the highest rate. The top of the profile was the kernel zeroing new pages
+(15%), copying (6%) and BLAKE3 (4%). `MIMALLOC_PURGE_DELAY=-1` and `MIMALLOC_ALLOW_THP=0` gave 2,421 and 2,929 µs at 2,500
+writes/s, against 2,845 and 2,206 µs for two runs of the defaults, which shows no gain.

@@ -64,9 +64,55 @@ that, and two memtables most of the rest.
 Replay first looked up every update's bucket in the tree, and rebuilt the index of a million writes in 32 s. Sharing the
 cache with it gave 19 s.
 
-## Room for later work
+## Long histories
 
-Rows point into the journal, and a `Repair` record moves an entry, so compaction can copy live entries out of a segment
-in the same way. It will also need a record that restates a bucket, because a rebuild reads the journal from its start
-and takes a missing segment for damage. A bucket's rows share a key prefix in each table, so a migrated bucket can be
-dropped by range. Positions are logical, so segments can live on several disks.
+The entry filter above was a gain only for the shallow buckets of benchmarks. At 40,000 writes/s over 3 million buckets, a
+bucket gets 1,150 entries a day. With `--buckets 10000 --history 500`, whose index is ten times the cache, a write cost
+46.7 µs against 9.7 µs for empty buckets. Of that, 21 µs was compaction, partly left over from writing the history, and about
+15 µs was the duplicate lookup, which probed a filter in every run.
+
+Write IDs now start with the writer's time, and a bucket's row keeps the highest. An entry with a later time is new without
+a lookup. Any other ID is still valid and gets the lookup, so a wrong clock costs only speed. The filter is gone.
+
+All runs below used tmpfs, because the disk was full of other jobs' files, so they include about 1 µs of copying and no real
+sync. The load average was 50 to 100. The rows of one table ran at the same time, once. Each wrote a million entries.
+
+| Options | µs per write | In compaction |
+|---|---|---|
+| `--buckets 10000` | 9.9 | 0.8 |
+| `--buckets 10000 --history 500` | 16.9 | 6.2 |
+| The same with `--untimed`, which looks up every ID | 31.7 | 7.6 |
+
+The time first took 9 bytes, so one random ID in 2^20 looked like a time far in the future. A history of 10 million random
+IDs contained several, which switched the shortcut off: 20 µs per write against 9. With 11 bytes it is one in 2^36.
+
+Two options were rejected without a prototype. Tiered compaction would rewrite less, but its largest merge blocks the one
+compaction thread for minutes. Omitting the entry ID rows of entries that arrive in order would save a third of the rows,
+but retries and journal compaction would need a binary search of the log.
+
+### Compaction settings
+
+`--history 32 --writes 1500000`, with 150,000 buckets:
+
+| Runs merged at once | Table size | Level ratio | Memtable | µs per write in compaction |
+|---|---|---|---|---|
+| 6 (before) | 32 MiB | 10 | 16 MiB | 9.6; 8.0 with huge pages |
+| 6 | 32 MiB | 10 | 8 MiB | 10.7 |
+| 12 | 16 MiB | 10 | 8 MiB | 8.0 |
+| 12 | 16 MiB | 5 | 8 MiB | 9.7 |
+| 16 | 8 MiB | 10 | 8 MiB | 9.4 |
+| **16** | **16 MiB** | **10** | **12 MiB** | **5.5** |
+
+More runs make a lookup slower, which the write path now rarely needs.
+
+### Everything together
+
+With 150,000 empty buckets, the write IDs, these settings, variable-length integers in the bucket's row and SipHash in place
+of keyed BLAKE3 took a write from 14.3 to 10.9 µs, and the peak memory from 257 to 174 MB. Compaction accounts for 2.0 µs of
+that. The integers and the hash were not measured by themselves; BLAKE3 had been 5% of the profile.
+
+### Huge pages
+
+With 150,000 buckets and 2,000 writes/s on each of 3 providers, a provider had 198 MB resident, and 151 MB with
+`MIMALLOC_ALLOW_THP=0`. Server CPU per write was 427 and 430 µs. But the store alone took 25.1 µs per write without huge pages
+against 21.9 with them, so they stay on.

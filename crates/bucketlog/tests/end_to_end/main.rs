@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod audits;
 mod commands;
+mod deletion;
 mod deployment;
 mod disputes;
 mod evidence;
