@@ -28,7 +28,7 @@ happens only for old entries.
 Age alone refuses a provider that was down for a minute. The first idea let it defer a challenge and fetch freely
 meanwhile, which is exactly the cheat's loss declaration after a challenge. Time and bytes are now granted separately. A
 lag period delays challenges, and opens only the entries that were saved since the lag began. A cheat that declares a lag
-gains at most 10 minutes, and no byte older than 70 s.
+gains at most an hour, and no byte older than 70 s.
 
 If all of that still refuses an honest catch-up, the provider declares the range and pays. The precision of the rule
 therefore affects only a fee, and never whether a recovery finishes.

@@ -39,3 +39,20 @@ verdict without penalty after 30 s, while the challenge stays open for the provi
 
 A new incarnation cannot be told from an evasion: an honest provider may be killed and wiped within a second of a
 challenge, and a cheat can imitate any pattern of heartbeats. It is excused, but from an allowance.
+
+## Evicting everybody
+
+The first version slashed and evicted all 60 honest providers in a run with no fault: 2.9 million buckets on separate
+machines, 40,000 writes/s and 150 migrations/s, with 2-core ledger nodes. The ledger became overloaded, and 860
+challenges of joining primaries expired within a minute. Each eviction started a repair, which added load and challenges.
+
+No provider logged a failed answer, and heartbeats were late but arrived. A provider then learned of a challenge through a
+linearizable query, which it retried silently, so the likely cause is that reads starved while writes, and with them the
+deadlines, went on. Three changes follow:
+
+- A challenge arrives in the feed and in each heartbeat's reply, so answering needs no read.
+- The deadline runs only for 1.5 s after each heartbeat. It is counted in the provider's round trips to the ledger.
+- A joining primary's challenge is repeated up to 20 times. Withholding the release is enough to protect the data.
+
+A cap on evictions per interval was considered. It would still evict some honest providers, and would let cheats shield
+each other.

@@ -22,7 +22,7 @@ impl<S: Store> Ledger<S> {
             let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
             ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
         }
-        Ok(Outcome::Applied)
+        Ok(self.acknowledge_heartbeat(&anchor.provider)?)
     }
 
     pub(super) fn post_checkpoint(

@@ -213,6 +213,23 @@ fn ledger_outage_does_not_count_against_the_deadline() {
 }
 
 #[test]
+fn slow_ledger_stretches_the_deadline_and_delivers_the_challenge_with_each_heartbeat() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(SIGNER);
+    let (expected, parties) =
+        (Outcome::Challenges(audits.get_status(SIGNER).challenges), audits.harness.parties.clone());
+    let heartbeat = parties.sign_operation(SIGNER, Operation::PostAnchor(parties.build_anchor(SIGNER, 0)));
+    // Each heartbeat takes 5 s, and so uses up 1.5 s of the deadline.
+    for _ in 0..19 {
+        assert_eq!(audits.harness.execute_transaction(&heartbeat), expected);
+        audits.run_offline(SIGNER, 5);
+    }
+    assert_eq!(audits.list_failures(), []);
+    audits.run_seconds(5);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true)]);
+}
+
+#[test]
 fn offline_provider_is_reported_and_slashed_only_if_it_returns_without_an_answer() {
     for is_answered in [true, false] {
         let mut audits = AuditHarness::new();
@@ -343,8 +360,8 @@ fn schedule_13_primary_that_never_cosigns_is_slashed_once() {
 }
 
 #[test]
-fn lag_delays_only_a_non_signer_and_only_for_ten_minutes() {
-    for (index, expected_seconds) in [(SIGNER, 30), (NON_SIGNER, 630)] {
+fn lag_delays_only_a_non_signer_and_only_for_an_hour() {
+    for (index, expected_seconds) in [(SIGNER, 30), (NON_SIGNER, 3630)] {
         let mut audits = AuditHarness::new();
         audits.open_challenge(index);
         audits.execute_audit(index, AuditOperation::DeclareLag).unwrap();

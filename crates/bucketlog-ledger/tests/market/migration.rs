@@ -320,11 +320,13 @@ fn former_primaries_are_released_only_after_each_joining_one_passes_a_challenge(
 }
 
 #[test]
-fn joining_primary_that_fails_its_challenge_is_evicted_and_releases_nobody() {
+fn joining_primary_that_misses_20_challenges_is_evicted_and_releases_nobody() {
     let mut harness = Harness::with_bucket();
     harness.migrate_blobs();
     harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
     harness.pass_challenges(3);
+    harness.run_heartbeats(595_000, &[]);
+    assert_eq!(harness.view().list_verdicts(0).unwrap(), []);
     harness.run_heartbeats(31_000, &[]);
     let status = harness.view().get_provider(&get_provider(4)).unwrap().unwrap().record.status;
     assert_eq!((status, harness.get_entry(0).migration.retained_count), (bucketlog_proof::ProviderStatus::Evicted, 2));
@@ -367,4 +369,25 @@ fn schedule_14_challenged_primary_does_not_become_a_joining_one_through_a_migrat
     harness.run_heartbeats(31_000, &[]);
     let status = harness.view().get_provider(&cheat).unwrap().unwrap().record.status;
     assert_eq!(status, bucketlog_proof::ProviderStatus::Evicted);
+}
+
+#[test]
+fn release_challenges_do_not_delay_a_challenge_with_a_deposit() {
+    const BUCKET_COUNT: u32 = 40;
+    let mut harness = Harness::with_offers();
+    (0..4).for_each(|index| harness.publish_offer(index, create_offer(1, BUCKET_COUNT.into())).unwrap());
+    harness.create_buckets(PAYER, 0..BUCKET_COUNT, [0, 1, 2]);
+    let mut first_checkpoints = Vec::new();
+    for index in 0..BUCKET_COUNT {
+        let (bucket, primaries) = (get_bucket_id(index), Some(get_primaries([1, 2, 3])));
+        harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch: 1, primaries }).unwrap();
+        let mut seal = create_seal(&harness.get_entry(index).record);
+        seal.checkpoint.byte_count = 100;
+        first_checkpoints.push(label_checkpoint(seal.checkpoint.to_successor(1).unwrap(), [2, 3].map(get_provider)));
+        harness.activate_with_seal(index, seal);
+    }
+    harness.challenge_provider(3, &first_checkpoints[0]).unwrap();
+    harness.run_heartbeats(31_000, &[]);
+    let status = harness.view().get_provider(&get_provider(3)).unwrap().unwrap().record.status;
+    assert_eq!((status, harness.view().list_verdicts(0).unwrap().len()), (bucketlog_proof::ProviderStatus::Evicted, 1));
 }

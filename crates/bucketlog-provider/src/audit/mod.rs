@@ -2,27 +2,27 @@
 
 mod answer;
 mod auditor;
+mod challenges;
 mod escalation;
 mod gate;
 mod hook;
 mod recovery;
 mod responder;
 mod scrub;
-mod status;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::AuditOperation;
+use bucketlog_proof::audit::{AuditOperation, AuditRecord};
 use bucketlog_proof::{BucketId, Operation};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
-use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 pub(crate) use self::answer::build_answer;
+pub(crate) use self::challenges::start_answer;
 pub(crate) use self::gate::limit_fetch;
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};
@@ -39,8 +39,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Audits {
     pub counters: AuditCounters,
-    /// Notified when the feed has an audit record for this provider.
-    pub status_change: Notify,
+    attempts: challenges::Attempts,
     gate: gate::Gate,
     recovery: recovery::RecoveryState,
 }
@@ -57,11 +56,23 @@ pub(crate) struct AuditCounters {
 }
 
 pub(crate) fn spawn_tasks(session: &Arc<Session>) {
-    session.spawn_task("audit status", status::follow_status(session.clone()));
+    session.spawn_task("recovery status", recovery::follow_period(session.clone()));
     session.spawn_task("recovery period", recovery::maintain_recovery(session.clone()));
     session.spawn_task("fetch gate", gate::record_positions(session.clone()));
     session.spawn_task("auditor", auditor::audit_peers(session.clone()));
     session.spawn_task("scrubber", scrub::scrub_store(session.clone()));
+}
+
+/// Handles a record of this provider's feed.
+pub(crate) fn handle_record(session: &Arc<Session>, record: &AuditRecord) {
+    match record {
+        // The challenges in a backlog have probably ended. The reply to the next heartbeat has those that have not.
+        AuditRecord::ChallengeStarted { case, challenge } if session.feed.is_current() => {
+            start_answer(session, *case, challenge);
+        }
+        AuditRecord::RecoveryStarted { .. } => session.audits.recovery.period_change.notify_one(),
+        _ => {}
+    }
 }
 
 /// Starts at a random phase, so that providers that start together do not tick together.

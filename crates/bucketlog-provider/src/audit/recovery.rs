@@ -10,9 +10,10 @@ use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::Recovery;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
-use super::{create_ticker, submit_audit};
+use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::Session;
@@ -30,6 +31,7 @@ const MAX_REFUSAL_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct RecoveryState {
+    pub period_change: Notify,
     period: Mutex<Option<Recovery>>,
     refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
 }
@@ -41,10 +43,6 @@ struct RefusedFetch {
 }
 
 impl RecoveryState {
-    pub fn set_period(&self, period: Option<Recovery>) {
-        *self.period.lock() = period;
-    }
-
     /// Removes and returns the fetches that are still refused.
     fn take_refusals(&self) -> Vec<(FetchRequest, SignedCheckpoint)> {
         let mut refusals = self.refusals.lock();
@@ -65,6 +63,20 @@ pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, res
         refused.checkpoint = (refused.first_time.elapsed() >= MAX_REFUSAL_DURATION).then(|| signed.clone());
     } else if refusals.len() < MAX_REFUSAL_COUNT {
         refusals.insert(request, RefusedFetch { first_time: Instant::now(), checkpoint: None });
+    }
+}
+
+/// Reads the provider's recovery period from the ledger, at startup and after each change.
+pub(super) async fn follow_period(session: Arc<Session>) -> Result<(), SessionError> {
+    let state = &session.audits.recovery;
+    loop {
+        match session.node.ledger.get_audit_status(session.id(), None).await {
+            Ok(status) => {
+                *state.period.lock() = status.recovery;
+                state.period_change.notified().await;
+            }
+            Err(_) => sleep(TICK_INTERVAL).await,
+        }
     }
 }
 
@@ -96,7 +108,7 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         if let Some(operation) = operation
             && submit_audit(&session, operation).await.is_ok()
         {
-            session.audits.status_change.notify_one();
+            state.period_change.notify_one();
         }
         for (request, checkpoint) in state.take_refusals() {
             declare_refused_range(&session, request, checkpoint).await;

@@ -8,11 +8,13 @@ use bucketlog_proof::mmr::get_empty_root;
 use bucketlog_proof::{AnchorRecord, BatchPosition, Operation};
 use bucketlog_protocol::{Input, Storage, StorageError};
 use bucketlog_rpc::LedgerError;
+use bucketlog_rpc::ledger::Outcome;
 use bucketlog_store::{Anchor, Store};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::registration::check_registration;
 use super::submit_operation;
+use crate::audit;
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::{Session, StartupCheck};
@@ -50,6 +52,9 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             && !is_failing
         {
             tracing::warn!(%error, "cannot post anchors");
+        }
+        if let Ok(Outcome::Challenges(challenges)) = &result {
+            challenges.iter().for_each(|(case, challenge)| audit::start_answer(&session, *case, challenge));
         }
         is_failing = result.is_err();
         match result {

@@ -81,7 +81,7 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
             Record::Migration(record) => inputs.push(Input::Migration(record.clone())),
             Record::Decision(value) => inputs.push(Input::Decision(*value)),
             Record::Agreement(record) => inputs.push(Input::Agreement(*record)),
-            Record::Audit(_) => session.audits.status_change.notify_one(),
+            Record::Audit(record) => crate::audit::handle_record(session, record),
             Record::Anchor(_) | Record::Checkpoint(_) | Record::Verdict(_) | Record::Dispute(_) => {}
         }
     }

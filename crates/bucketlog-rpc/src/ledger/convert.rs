@@ -59,6 +59,7 @@ impl Wire for Outcome {
             Self::Decisions(decisions) => submit_response::Outcome::Decisions(proto::Decisions {
                 decisions: decisions.iter().map(encode_decision).collect(),
             }),
+            Self::Challenges(challenges) => submit_response::Outcome::Challenges(encode_bytes(&challenges)),
             Self::Items(results) => submit_response::Outcome::Items(proto::ItemResults {
                 results: results.into_iter().map(|result| proto::ItemResult { rejection: result.err() }).collect(),
             }),
@@ -76,6 +77,7 @@ impl Wire for Outcome {
             submit_response::Outcome::Buckets(list) => {
                 Self::Buckets(list.results.into_iter().map(decode_result).collect::<Result<_, _>>()?)
             }
+            submit_response::Outcome::Challenges(bytes) => Self::Challenges(decode(&bytes)?),
             submit_response::Outcome::Items(list) => {
                 Self::Items(list.results.into_iter().map(|item| item.rejection.map_or(Ok(()), Err)).collect())
             }

@@ -39,6 +39,8 @@ pub enum Outcome {
     Decisions(Vec<Option<RoundValue>>),
     /// For each item of any other operation that has items: the reason for its rejection, if any.
     Items(Vec<Result<(), String>>),
+    /// The result of `PostAnchor` for a provider with running challenges: the case and terms of each.
+    Challenges(Vec<(bucketlog_proof::Digest, bucketlog_proof::audit::Challenge)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -17,7 +17,10 @@ const SWEEP_INTERVAL_MS: u64 = 500;
 const SLASH_DIVISOR: u64 = 2;
 const REWARD_DIVISOR: u64 = 10;
 /// The longest that a provider's lag delays a challenge on a checkpoint that it has not co-signed.
-const MAX_LAG_DELAY_MS: u64 = 600_000;
+const MAX_LAG_DELAY_MS: u64 = 3_600_000;
+/// How much of a deadline one heartbeat can use up. A provider sends one a second, each after the previous reply, and
+/// that reply carries its challenges. So deadlines stretch with the ledger's latency, which delays answers too.
+const HEARTBEAT_CREDIT_MS: u64 = 1_500;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunningChallenge {
@@ -57,11 +60,12 @@ impl RunningChallenge {
 }
 
 impl<S: Store> Ledger<S> {
-    /// Counts the uptime since the row's last change against its challenges, unless the provider is offline.
+    /// Counts the uptime since the row's last change against its challenges, if the provider's heartbeats are timely.
     pub(super) fn advance_challenge_clocks(&self, audits: &mut ProviderAudits) {
         let clock = &self.summary.clock;
         let elapsed_ms = clock.uptime_ms - std::mem::replace(&mut audits.row.clock_uptime_ms, clock.uptime_ms);
-        if self.is_provider_offline(&audits.provider) {
+        let heartbeat_uptime_ms = self.get_provider_row(&audits.provider).map_or(0, |row| row.heartbeat_uptime_ms);
+        if clock.uptime_ms - heartbeat_uptime_ms > HEARTBEAT_CREDIT_MS {
             return;
         }
         let is_lagging = audits.row.declarations.describe_recovery(clock).is_some();
@@ -73,7 +77,7 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn schedule_sweep(&mut self, ProviderAudits { provider, row }: &mut ProviderAudits) {
-        if !row.is_sweep_scheduled && (!row.running.is_empty() || row.queue.get_length() > 0) {
+        if !row.is_sweep_scheduled && (!row.running.is_empty() || row.count_queued() > 0) {
             row.is_sweep_scheduled = true;
             self.schedule_deadline(self.summary.clock.uptime_ms + SWEEP_INTERVAL_MS, Deadline::AuditSweep(*provider));
         }
@@ -88,7 +92,7 @@ impl<S: Store> Ledger<S> {
             if !self.has_custody(&provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&provider, &running)?;
             } else if running.remaining_ms == 0 {
-                self.fail_challenge(&running, ChallengeFailure::Unanswered)?;
+                self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::Unanswered)?;
             } else if is_overdue
                 && !running.is_reported
                 && running.challenger.is_some()

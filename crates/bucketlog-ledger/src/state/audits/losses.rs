@@ -136,7 +136,7 @@ impl<S: Store> Ledger<S> {
         self.append_record(Record::Audit(AuditRecord::LossDeclared { provider, loss: *loss }), Audience::Nobody);
         for running in std::mem::take(&mut audits.row.running) {
             if running.epoch == epoch && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
-                self.fail_challenge(&running, ChallengeFailure::DeclaredLoss)?;
+                self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DeclaredLoss)?;
             } else {
                 audits.row.running.push(running);
             }
@@ -217,11 +217,9 @@ impl<S: Store> Ledger<S> {
             let Some(allowance_ms) = declarations.take_allowance_ms(&clock) else { return Ok(()) };
             ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
             for running in std::mem::take(&mut audits.row.running) {
-                if running.challenger.is_some() && ledger.has_custody(provider, &running.bucket, running.epoch)? {
-                    ledger.fail_challenge(&running, ChallengeFailure::DiskLoss)?;
-                } else {
-                    ledger.cancel_challenge(provider, &running)?;
-                    ledger.repeat_release_challenge(audits, &running)?;
+                match ledger.has_custody(provider, &running.bucket, running.epoch)? {
+                    true => ledger.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,
+                    false => ledger.cancel_challenge(provider, &running)?,
                 }
             }
             Ok(())

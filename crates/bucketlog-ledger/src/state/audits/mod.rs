@@ -30,12 +30,23 @@ const STARTED: Table<Digest, Challenge> = Table::new(TableId::StartedChallenges)
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct AuditRow {
-    queue: QueueState,
+    /// Challenges with a deposit, and then the ledger's own. Each queue has its own limits, so neither delays the other.
+    queues: [QueueState; 2],
     running: Vec<RunningChallenge>,
     /// The uptime up to which the running challenges' clocks have been advanced.
     clock_uptime_ms: u64,
     is_sweep_scheduled: bool,
     declarations: Declarations,
+}
+
+impl AuditRow {
+    fn count_queued(&self) -> u64 {
+        self.queues.iter().map(QueueState::get_length).sum()
+    }
+
+    fn load_challenges(&self, store: &impl Store) -> Result<Vec<(Digest, Challenge)>, StoreError> {
+        self.running.iter().map(|running| Ok((running.case, STARTED.get_required(store, &running.case)?))).collect()
+    }
 }
 
 /// One provider's row, during a change.
@@ -67,6 +78,12 @@ impl<S: Store> Ledger<S> {
             }
         })?;
         Ok(Outcome::Applied)
+    }
+
+    /// Returns the outcome of a heartbeat, which tells `provider` of its running challenges.
+    pub(super) fn acknowledge_heartbeat(&self, provider: &ProviderId) -> Result<Outcome, StoreError> {
+        let challenges = AUDITS.get(&self.store, provider)?.unwrap_or_default().load_challenges(&self.store)?;
+        Ok(if challenges.is_empty() { Outcome::Applied } else { Outcome::Challenges(challenges) })
     }
 
     /// Handles [`super::deadlines::Deadline::AuditSweep`].
@@ -106,12 +123,10 @@ impl<S: Store> View<'_, S> {
     pub fn get_audit_status(&self, provider: &ProviderId, bucket: Option<BucketId>) -> Result<AuditStatus, StoreError> {
         let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
         let clock = &self.summary.clock;
-        let load_challenge =
-            |running: &RunningChallenge| Ok((running.case, STARTED.get_required(self.store, &running.case)?));
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
         Ok(AuditStatus {
-            challenges: row.running.iter().map(load_challenge).collect::<Result<_, StoreError>>()?,
-            queued_count: row.queue.get_length(),
+            challenges: row.load_challenges(self.store)?,
+            queued_count: row.count_queued(),
             losses: losses.map(|declared| declared.loss.bytes).collect(),
             recovery: row.declarations.describe_recovery(clock),
             silence_ms: self.get_silence_ms(provider)?,

@@ -10,7 +10,7 @@ use super::{ProviderAudits, STARTED};
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, split_error};
 
-/// The most challenges whose deadlines run against one provider at a time.
+/// The most challenges whose deadlines run against one provider at a time, from each of its queues.
 pub const MAX_RUNNING_CHALLENGES: usize = 16;
 /// The most samples that start per provider and second of uptime, which is also the largest burst.
 pub const SAMPLES_PER_SECOND: u64 = 256;
@@ -22,8 +22,8 @@ const MAX_DEQUEUED_CHALLENGES: usize = 256;
 /// What a request with a forged checkpoint costs.
 const FORGERY_FEE: Credits = Credits::from_millis(100);
 
-/// Each provider's challenges, numbered in the order of their arrival.
-const QUEUES: Table<(ProviderId, u64), QueuedChallenge> = Table::new(TableId::ChallengeQueues);
+/// The challenges in each of a provider's queues, numbered in the order of their arrival.
+const QUEUES: Table<(ProviderId, usize, u64), QueuedChallenge> = Table::new(TableId::ChallengeQueues);
 /// Every challenge that was ever accepted, so that a retry or replay has no effect.
 const CASES: Table<Digest, ()> = Table::new(TableId::ChallengeCases);
 
@@ -61,6 +61,10 @@ impl QueueState {
         }
         is_admitted
     }
+}
+
+fn get_queue_index(challenger: Option<PublicKey>) -> usize {
+    challenger.is_none().into()
 }
 
 pub(super) fn get_deposit(sample_count: u8) -> Credits {
@@ -104,7 +108,7 @@ impl<S: Store> Ledger<S> {
             return Err(Rejection::NoCustody { provider, bucket }.into());
         }
         self.update_audits(&provider, |ledger, audits| {
-            let queued_count = audits.row.queue.get_length() as usize;
+            let queued_count = audits.row.count_queued() as usize;
             check_limit("queued challenge count", queued_count + 1, MAX_QUEUED_CHALLENGES).map_err(Rejection::from)?;
             ledger.hold_credits(challenger, get_deposit(request.sample_count))?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
@@ -115,29 +119,40 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn enqueue_challenge(&mut self, audits: &mut ProviderAudits, queued: &QueuedChallenge) {
         CASES.put(&mut self.store, &queued.case, &());
-        QUEUES.put(&mut self.store, &(audits.provider, audits.row.queue.end_index), queued);
-        audits.row.queue.end_index += 1;
+        let queue_index = get_queue_index(queued.challenger);
+        let queue = &mut audits.row.queues[queue_index];
+        QUEUES.put(&mut self.store, &(audits.provider, queue_index, queue.end_index), queued);
+        queue.end_index += 1;
     }
 
     pub(super) fn start_queued_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
-        let clock = self.summary.clock;
-        if audits.row.declarations.has_lost_disk(&clock) {
+        if audits.row.declarations.has_lost_disk(&self.summary.clock) {
             return Ok(());
         }
-        for _ in 0..audits.row.queue.get_length().min(MAX_DEQUEUED_CHALLENGES as u64) {
-            if audits.row.running.iter().filter(|running| !running.is_reported).count() >= MAX_RUNNING_CHALLENGES {
+        (0..audits.row.queues.len()).try_for_each(|queue_index| self.advance_queue(audits, queue_index))
+    }
+
+    fn advance_queue(&mut self, audits: &mut ProviderAudits, queue_index: usize) -> Result<(), StoreError> {
+        let clock = self.summary.clock;
+        let is_counted =
+            |running: &&RunningChallenge| !running.is_reported && get_queue_index(running.challenger) == queue_index;
+        for _ in 0..audits.row.queues[queue_index].get_length().min(MAX_DEQUEUED_CHALLENGES as u64) {
+            if audits.row.running.iter().filter(is_counted).count() >= MAX_RUNNING_CHALLENGES {
                 break;
             }
-            let queued = QUEUES.get_required(&self.store, &(audits.provider, audits.row.queue.first_index))?;
+            let queued = QUEUES.get_required(
+                &self.store,
+                &(audits.provider, queue_index, audits.row.queues[queue_index].first_index),
+            )?;
             let running = RunningChallenge::new(&queued, &clock);
             if !self.has_custody(&audits.provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&audits.provider, &running)?;
-            } else if audits.row.queue.admit_samples(queued.request.sample_count, clock.uptime_ms) {
+            } else if audits.row.queues[queue_index].admit_samples(queued.request.sample_count, clock.uptime_ms) {
                 self.start_challenge(audits, queued.request, running)?;
             } else {
                 break;
             }
-            audits.row.queue.first_index += 1;
+            audits.row.queues[queue_index].first_index += 1;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The challenge that each new primary must pass before the old ones are released.
 
-use bucketlog_proof::audit::{ByteRange, ChallengeRequest};
+use bucketlog_proof::audit::{ByteRange, ChallengeFailure, ChallengeRequest};
 use bucketlog_proof::{ProviderId, PublicKey, SignedCheckpoint};
 
 use super::queue::QueuedChallenge;
@@ -10,6 +10,9 @@ use crate::state::{Ledger, Store, StoreError};
 
 /// Enough to find a primary that copied little. Repairing one provider opens 150,000 of these challenges.
 const RELEASE_SAMPLE_COUNT: u8 = 4;
+/// Nobody suspects a joining primary, and these challenges come in thousands when the network is busiest. A verdict on
+/// the first miss would evict a provider that is only overloaded, and its repair would overload the others.
+const MAX_RELEASE_ATTEMPTS: u32 = 20;
 /// Names the ledger's own cases. It has small order, so nobody can sign for it.
 const LEDGER_CHALLENGER: PublicKey = PublicKey([0; 32]);
 
@@ -28,19 +31,21 @@ impl<S: Store> Ledger<S> {
         })
     }
 
-    /// Queues `running` again if it is a release challenge, which the loss of a disk has cancelled.
-    pub(super) fn repeat_release_challenge(
+    /// Issues the verdict on `running`, or queues it again if it is a release challenge that has attempts left.
+    pub(super) fn fail_or_repeat_challenge(
         &mut self,
         audits: &mut ProviderAudits,
         running: &RunningChallenge,
+        failure: ChallengeFailure,
     ) -> Result<(), StoreError> {
-        if running.challenger.is_none() {
-            let request = STARTED.get_required(&self.store, &running.case)?.request;
-            self.enqueue_release_challenge(
-                audits,
-                ChallengeRequest { nonce: request.nonce.wrapping_add(1), ..request },
-            );
+        let request = STARTED.get_required(&self.store, &running.case)?.request;
+        // A release challenge's nonce counts its attempts.
+        let nonce = request.nonce.saturating_add(1);
+        if running.challenger.is_some() || (nonce >= MAX_RELEASE_ATTEMPTS && failure != ChallengeFailure::DiskLoss) {
+            return self.fail_challenge(running, failure);
         }
+        self.cancel_challenge(&audits.provider, running)?;
+        self.enqueue_release_challenge(audits, ChallengeRequest { nonce, ..request });
         Ok(())
     }
 

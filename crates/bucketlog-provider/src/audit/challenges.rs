@@ -1,0 +1,50 @@
+//! Answers the ledger's challenges.
+//!
+//! A challenge arrives in the feed, and again in the reply to each heartbeat while it runs. Answering therefore needs
+//! no read of the ledger, and works whenever the heartbeats that advance the deadline do.
+
+use std::sync::Arc;
+
+use bucketlog_proof::Digest;
+use bucketlog_proof::audit::{AuditOperation, Challenge};
+use foldhash::HashSet;
+use parking_lot::Mutex;
+
+use super::{build_answer, read_at_round, submit_audit};
+use crate::session::Session;
+
+/// Several times the challenges that the ledger runs at once.
+const MAX_ATTEMPT_COUNT: usize = 128;
+
+/// The cases that are being answered.
+#[derive(Default)]
+pub(super) struct Attempts(Mutex<HashSet<Digest>>);
+
+/// Makes one attempt to answer `challenge`, unless one is in progress.
+pub(crate) fn start_answer(session: &Arc<Session>, case: Digest, challenge: &Challenge) {
+    let mut attempts = session.audits.attempts.0.lock();
+    if attempts.len() >= MAX_ATTEMPT_COUNT || !attempts.insert(case) {
+        return;
+    }
+    let (task_session, challenge) = (session.clone(), challenge.clone());
+    session.spawn_task("challenge", async move {
+        if let Err(error) = answer_challenge(&task_session, case, challenge).await {
+            tracing::warn!(%case, error, "cannot answer a storage challenge");
+        }
+        task_session.audits.attempts.0.lock().remove(&case);
+        Ok(())
+    });
+}
+
+async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Challenge) -> Result<(), String> {
+    let checkpoint = challenge.request.checkpoint.checkpoint;
+    let challenge = Box::new(challenge);
+    let terms = challenge.clone();
+    let read = move |session: &Session, _| build_answer(session, &terms);
+    let answer = read_at_round(session, &session.reader.challenge_threads, (checkpoint.bucket, checkpoint.round), read);
+    let answer = Box::new(answer.await.map_err(|error| error.to_string())?);
+    let operation = AuditOperation::AnswerChallenge { case, challenge, answer };
+    submit_audit(session, operation).await.map_err(|error| error.to_string())?;
+    session.audits.counters.answered_challenges.add(1);
+    Ok(())
+}
