@@ -16,11 +16,18 @@ const MIN_SYNCED_RANGE_BYTES: u64 = 128 << 10;
 
 pub(crate) struct FetchWindow {
     /// The peers to ask, least recently asked first.
-    sources: VecDeque<ProviderId>,
+    sources: VecDeque<Source>,
     /// In order of `request.first_sequence`.
     fetches: Vec<Fetch>,
     /// Grows while responses are prompt and halves when one is not, so a copy yields to other traffic.
     max_length: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Source {
+    peer: ProviderId,
+    /// Drops to the length of a response that the peer cut short, and grows again with each full one.
+    max_count: u64,
 }
 
 pub(crate) struct Fetch {
@@ -55,7 +62,8 @@ impl MissingRange {
 
 impl FetchWindow {
     pub fn new(sources: Vec<ProviderId>) -> Self {
-        Self { sources: sources.into(), fetches: Vec::new(), max_length: 1 }
+        let sources = sources.into_iter().map(|peer| Source { peer, max_count: MAX_RANGE_ENTRIES }).collect();
+        Self { sources, fetches: Vec::new(), max_length: 1 }
     }
 
     /// Returns the number of ranges beyond the first.
@@ -70,12 +78,12 @@ impl FetchWindow {
 
     /// Stops using `peer`, and forgets its ranges.
     pub fn remove_source(&mut self, peer: &ProviderId) {
-        self.sources.retain(|source| source != peer);
+        self.sources.retain(|source| source.peer != *peer);
         self.fetches.retain(|fetch| fetch.peer != *peer);
     }
 
     pub fn retain_sources(&mut self, should_keep: impl Fn(&ProviderId) -> bool) {
-        self.sources.retain(should_keep);
+        self.sources.retain(|source| should_keep(&source.peer));
     }
 
     /// Adds a fetch for the first gap, if there is one that may be fetched now.
@@ -93,12 +101,16 @@ impl FetchWindow {
         }
         let count_fetches =
             |peer| self.fetches.iter().filter(|fetch| fetch.peer == peer && fetch.response.is_none()).count();
-        let source_index = (0..self.sources.len()).min_by_key(|index| count_fetches(self.sources[*index]))?;
-        let peer = self.sources.remove(source_index)?;
-        self.sources.push_back(peer);
+        let source_index = (0..self.sources.len()).min_by_key(|index| count_fetches(self.sources[*index].peer))?;
+        let source @ Source { peer, max_count } = self.sources.remove(source_index)?;
+        self.sources.push_back(source);
         let gap_length = self.fetches.get(index).map_or(u64::MAX, |next| next.request.first_sequence - first_sequence);
         let stripe_length = if missing.is_long() { missing.get_stripe_length() } else { MAX_RANGE_ENTRIES };
-        let request = FetchRequest { bucket: missing.bucket, first_sequence, max_count: gap_length.min(stripe_length) };
+        let request = FetchRequest {
+            bucket: missing.bucket,
+            first_sequence,
+            max_count: gap_length.min(stripe_length).min(max_count),
+        };
         self.fetches.insert(index, Fetch { peer, request, response: None, start_us: now_us });
         Some(&self.fetches[index])
     }
@@ -110,6 +122,18 @@ impl FetchWindow {
         let max_length = if fetch.start_us >= prompt_start_us { self.max_length + 1 } else { self.max_length / 2 };
         self.max_length = max_length.clamp(1, MAX_WINDOW_LENGTH);
         Some(fetch)
+    }
+
+    /// Fits the next requests to `fetch`'s source to the length of its response.
+    pub fn record_response(&mut self, fetch: &Fetch) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.peer == fetch.peer) else { return };
+        let signed = fetch.response.as_ref().and_then(|response| response.checkpoint.as_ref());
+        let (count, size) = (fetch.count_entries(), signed.map_or(0, |signed| signed.checkpoint.size));
+        if count >= source.max_count {
+            source.max_count = (source.max_count + source.max_count.div_ceil(2)).min(MAX_RANGE_ENTRIES);
+        } else if (1..fetch.request.max_count).contains(&count) && fetch.get_end() < size {
+            source.max_count = count;
+        }
     }
 
     /// Keeps a fetch whose range starts beyond the end of the log.

@@ -1,6 +1,6 @@
 //! A network that delays, drops, duplicates and reorders packets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::packet::{Envelope, Node};
 use crate::random::Random;
@@ -31,6 +31,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(Node, Node)>,
     /// Drops the packets for which it returns false. Unlike a blocked link, providers cannot detect it.
     pub filter: Option<Filter>,
+    /// The further delay of the packets to each node.
+    pub inbound_delays_us: BTreeMap<Node, u64>,
 }
 
 impl Network {
@@ -52,6 +54,7 @@ impl Network {
             true => random.draw_duration(MAX_STRAGGLER_DELAY_US),
             false => 50 + random.draw_below(conditions.max_delay_us),
         };
-        (0..copy_count).map(draw_delay).collect()
+        let inbound_delay_us = self.inbound_delays_us.get(&envelope.recipient).copied().unwrap_or(0);
+        (0..copy_count).map(draw_delay).map(|delay_us| delay_us + inbound_delay_us).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
-use bucketlog_proof::{ProviderId, RoundValue};
+use bucketlog_proof::{Entry, ProviderId, RoundValue, SignedCheckpoint};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
@@ -29,6 +29,18 @@ pub(super) struct CatchUp {
     pub window: FetchWindow,
     /// The sources whose checkpoint the log has reached.
     reached_sources: Vec<ProviderId>,
+    /// The sources that have sent a valid response.
+    answered_sources: Vec<ProviderId>,
+    milestone: Option<Milestone>,
+}
+
+/// An earlier target, which is stored when the log passes it.
+///
+/// While entries arrive faster than one response carries them, no response reaches its own checkpoint.
+struct Milestone {
+    signed: Box<SignedCheckpoint>,
+    /// When it was the target, if two sources had answered by then.
+    current_us: Option<u64>,
 }
 
 impl CatchUp {
@@ -75,6 +87,8 @@ impl Bucket {
             resume_us: None,
             window: FetchWindow::new(sources),
             reached_sources: Vec::new(),
+            answered_sources: Vec::new(),
+            milestone: None,
         }));
         self.report_custody(context)
     }
@@ -141,6 +155,7 @@ impl Bucket {
             return context.discard_invalid(result);
         };
         fetch.response = response;
+        window.record_response(&fetch);
         if fetch.count_entries() > 0 && request.first_sequence > self.end.frontier.size() {
             window.hold_fetch(fetch);
             return Ok(());
@@ -176,7 +191,29 @@ impl Bucket {
                 self.send_ready(context);
             }
         }
+        if is_valid {
+            self.advance_milestone(context, fetch.peer);
+        }
         Ok(())
+    }
+
+    /// Replaces a milestone that the log has passed, after a valid response of `source`.
+    fn advance_milestone(&mut self, context: &mut Context<impl Storage>, source: ProviderId) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        if !catch_up.answered_sources.contains(&source) {
+            catch_up.answered_sources.push(source);
+        }
+        let passed =
+            catch_up.milestone.take_if(|milestone| milestone.signed.checkpoint.size <= self.end.frontier.size());
+        if catch_up.milestone.is_none() {
+            let current_us = (catch_up.answered_sources.len() >= 2).then_some(context.now_us());
+            catch_up.milestone = self.target.clone().map(|signed| Milestone { signed, current_us });
+        }
+        // The rest of the log arrived within one interval, so it takes less than that to copy after a seal.
+        let oldest_us = context.now_us().saturating_sub(context.get_retry_interval_us());
+        if passed.is_some_and(|milestone| milestone.current_us >= Some(oldest_us)) && self.is_copying() {
+            self.send_ready(context);
+        }
     }
 
     /// Returns true if a peer probably has a later checkpoint. Offers and readers are unverified hints.
@@ -244,9 +281,40 @@ impl Bucket {
             let end = range.verify(&verified, size)?;
             bucketlog_proof::error::check_field("start of range", &self.end, &range.start)?;
             let is_complete = end.frontier.size() == verified.checkpoint().size;
-            let entries = NewEntries::Copied { entries: &range.entries, deleted_by: &range.list_deleting_sequences() };
-            self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
+            let deleted_by = range.list_deleting_sequences();
+            let count = if is_complete { 0 } else { self.commit_milestone(context, &range.entries, &deleted_by)? };
+            if count < range.entries.len() {
+                let entries = NewEntries::Copied { entries: &range.entries[count..], deleted_by: &deleted_by[count..] };
+                self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
+            }
         }
         Ok(())
+    }
+
+    /// Stores the verified `entries` up to the milestone, if it lies within them. Returns their number.
+    fn commit_milestone(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        entries: &[Entry],
+        deleted_by: &[Option<u64>],
+    ) -> Result<usize, StorageError> {
+        let Some(Milestone { signed, .. }) = self.catch_up.as_ref().and_then(|catch_up| catch_up.milestone.as_ref())
+        else {
+            return Ok(0);
+        };
+        let count = signed.checkpoint.size.saturating_sub(self.end.frontier.size());
+        if count == 0 || count > entries.len() as u64 {
+            return Ok(0);
+        }
+        let (count, signed, mut end) = (count as usize, signed.clone(), self.end.clone());
+        for Entry { header, .. } in &entries[..count] {
+            end.append_entry(header.bucket, header.id(), header.blob_length, |_, _| ());
+        }
+        if end.frontier.root() != signed.checkpoint.root {
+            return Ok(0);
+        }
+        let entries = NewEntries::Copied { entries: &entries[..count], deleted_by: &deleted_by[..count] };
+        self.commit_copied_entries(context, entries, end, Some(&signed))?;
+        Ok(count)
     }
 }

@@ -16,6 +16,9 @@ use crate::message::Offer;
 use crate::storage::Role;
 use crate::{Message, Output, Storage, StorageError};
 
+/// Retries slow down to this multiple of the retry interval, so that they do not swamp a slow ledger.
+const MAX_BACKOFF_FACTOR: u64 = 4;
+
 /// Progress toward the open migration's activation. Repeated messages rebuild it after a restart.
 #[derive(Default)]
 pub(super) struct Handover {
@@ -27,6 +30,7 @@ pub(super) struct Handover {
     all_ready: Option<(u64, u64)>,
     /// The time of the next retry, once the epoch is sealed.
     retry_us: Option<u64>,
+    attempt_count: u64,
     /// The next primaries' co-signatures of the seal's successor.
     cosignatures: [Option<StatementSignature>; 3],
     is_submitted: bool,
@@ -117,7 +121,9 @@ impl Bucket {
             return Ok(());
         }
         let handover = self.handover.get_or_insert_default();
-        handover.retry_us = Some(context.now_us() + context.get_retry_interval_us());
+        handover.attempt_count += 1;
+        let interval_us = context.get_retry_interval_us() * handover.attempt_count.min(MAX_BACKOFF_FACTOR);
+        handover.retry_us = Some(context.now_us() + interval_us);
         handover.is_submitted = false;
         let Some(seal) = context.storage.get_checkpoint(&self.id())? else { return Ok(()) };
         let own_id = context.identity.key.public_key();
@@ -170,8 +176,14 @@ impl Bucket {
         context.verify_statement(&Statement::Checkpoint(checkpoint), &cosignature)?;
         let handover = self.handover.get_or_insert_default();
         handover.cosignatures[signer_index] = Some(cosignature);
-        let mut cosignatures = handover.cosignatures.iter().flatten().cloned();
+        // The ledger refuses a signature of any incarnation but the current one.
+        let is_current =
+            |item: &&StatementSignature| item.position.incarnation == context.peers.get(&item.signer).incarnation;
+        let mut cosignatures = handover.cosignatures.iter().flatten().filter(is_current).cloned();
+        let (own_id, is_retry) = (context.identity.key.public_key(), handover.attempt_count > 1);
+        // At first only the signer with the lowest index submits, so the ledger usually gets one activation.
         if let Some(signatures) = cosignatures.next().zip(cosignatures.next())
+            && (is_retry || signatures.0.signer == own_id)
             && !std::mem::replace(&mut handover.is_submitted, true)
             && let Some(seal) = context.storage.get_checkpoint(&checkpoint.bucket)?
         {

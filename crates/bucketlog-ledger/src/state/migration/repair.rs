@@ -11,12 +11,14 @@ use crate::state::history::get_record;
 use crate::state::providers::ProviderRow;
 use crate::state::{Ledger, MarketRejection, Rejection, Store, StoreError, split_error};
 
-/// The most repairs that are open at once for one leaving provider.
+/// The most repairs that are open at once. A slow ledger or slow providers then slow the repair down.
 pub const MAX_OPEN_REPAIRS: u64 = 1024;
 /// The most buckets that one step examines, which bounds the delay to the next command.
-const MAX_STEP_BUCKETS: u64 = 128;
+const MAX_STEP_BUCKETS: usize = 256;
+/// The most repairs that one step opens. With the interval, it keeps the ledger free to decide the degraded rounds.
+const MAX_STEP_REPAIRS: u64 = 32;
 /// The uptime between two steps, of all providers together.
-const STEP_INTERVAL_MS: u64 = 40;
+const STEP_INTERVAL_MS: u64 = 80;
 /// The uptime between the end of one pass and the next.
 const PASS_INTERVAL_MS: u64 = 5_000;
 
@@ -44,20 +46,26 @@ impl<S: Store> Ledger<S> {
         if rows.iter().any(|(_, row)| row.scan.has_step_within(STEP_INTERVAL_MS, uptime_ms)) {
             return Ok(());
         }
-        let due_rows = rows.into_iter().filter(|(_, row)| {
-            let is_pass_due = row.scan.next_index > 0 || !row.scan.has_step_within(PASS_INTERVAL_MS, uptime_ms);
-            is_pass_due && row.counts.repair_count + MAX_STEP_BUCKETS <= MAX_OPEN_REPAIRS
-        });
+        let is_due = |scan: &RepairScan| scan.next_index > 0 || !scan.has_step_within(PASS_INTERVAL_MS, uptime_ms);
+        let due_rows = rows.into_iter().filter(|(_, row)| is_due(&row.scan));
         let Some((provider, row)) = due_rows.min_by_key(|(_, row)| row.scan.last_step_uptime_ms) else { return Ok(()) };
-        let indexes = self.view().list_memberships(provider, row.scan.next_index, MAX_STEP_BUCKETS as usize)?;
-        for index in &indexes {
-            let Record::Bucket(record) = get_record(&self.store, *index)?.record else { continue };
+        let open_count: u64 = self.providers.keys().map(|id| self.custody.get_row(id).counts.repair_count).sum();
+        if open_count + MAX_STEP_REPAIRS > MAX_OPEN_REPAIRS {
+            return Ok(());
+        }
+        let indexes = self.view().list_memberships(provider, row.scan.next_index, MAX_STEP_BUCKETS)?;
+        let mut next_index = indexes.get(MAX_STEP_BUCKETS - 1).map_or(0, |index| index + 1);
+        for index in indexes {
+            if self.custody.get_row(&provider).counts.repair_count == row.counts.repair_count + MAX_STEP_REPAIRS {
+                next_index = index;
+                break;
+            }
+            let Record::Bucket(record) = get_record(&self.store, index)?.record else { continue };
             self.update_migration(&record.bucket, |ledger, migration| {
                 let is_due = migration.active.epoch == record.epoch && migration.row.open.is_none();
                 if is_due { ledger.open_repair(migration, provider) } else { Ok(()) }
             })?;
         }
-        let next_index = indexes.get(MAX_STEP_BUCKETS as usize - 1).map_or(0, |index| index + 1);
         self.custody.update_row(&mut self.store, provider, |row| {
             row.scan = RepairScan { next_index, last_step_uptime_ms: Some(uptime_ms) };
         });

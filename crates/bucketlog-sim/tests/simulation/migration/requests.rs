@@ -161,6 +161,22 @@ fn long_log_is_copied_from_all_sources_at_once() {
     script.check_final_state();
 }
 
+/// A response carries three entries here, and more than that arrive during its round trip.
+#[test]
+fn bucket_moves_although_no_response_reaches_the_end_of_its_log() {
+    let mut script = Script::start_for_migration();
+    script.env.is_tracing = false;
+    script.env.network.inbound_delays_us = [C, D, E].map(|provider| (Node::Provider(provider), 60_000)).into();
+    script.start_migration([C, D, E]);
+    while script.list_members() != [C, D, E] {
+        assert!(script.clients.requests.len() < 600, "the copies do not become ready");
+        let entry = script.create_entry();
+        script.start_write(entry, WriteOptions::default());
+        script.run_for(12_000);
+    }
+    script.check_final_state();
+}
+
 impl Script {
     /// Appends about 10 ranges of blobs whose sizes vary, so that some responses are shorter than requested.
     pub(super) fn fill_with_large_blobs(&mut self) {
