@@ -30,7 +30,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, PublicFormat
-from verify_file import Json, Verifier, compute_root, hash_bytes, hash_tagged, require, verify_signature
+from file_encoding import require
+from verify_file import Json, Verifier, compute_root, hash_bytes, hash_tagged, verify_signature
 
 IDENTITY_EXTENSION = x509.ObjectIdentifier("2.25.7094686100906863719")
 # The DER header of an OCTET STRING that holds a key and a signature.

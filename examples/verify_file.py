@@ -1,9 +1,9 @@
-"""Verifies proof and receipt files as docs/formats.md specifies, sharing no code with the Rust verifier.
+"""Verifies proof, receipt, continuity and evidence files as docs/formats.md specifies, with no code of the product.
 
 Usage: verify_file.py NETWORK_FILE FILE...
 
-This is an example of the byte formats. Unlike `bucketlog verify`, it ignores unknown keys and the case of hex digits,
-and OpenSSL's Ed25519 differs from the specified rules on keys and signatures that honest signers never create.
+Unlike `bucketlog verify`, it uses OpenSSL's Ed25519, which differs from the specified rules on keys and signatures that
+honest signers never create.
 """
 
 import hashlib
@@ -12,23 +12,15 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from file_encoding import encode_value, require
 
 Json = dict[str, Any]
 
-
-def require(condition: bool, description: str) -> None:
-    if not condition:
-        raise ValueError(f"invalid {description}")
-
-
-def encode_fields(value: Json, layout: str) -> bytes:
-    """Concatenates the fields that `layout` names: `name:N` is an integer of N bytes, and `name` is hex."""
-    fields = (field.partition(":") for field in layout.split())
-    return b"".join(
-        value[name].to_bytes(int(length), "little") if length else bytes.fromhex(value[name])
-        for name, _, length in fields
-    )
+MAX_FILE_BYTES = 1 << 20
+VOTE_TAG = b"\0"
+CHECKPOINT_TAG = b"\2"
 
 
 def hash_bytes(data: bytes) -> bytes:
@@ -39,106 +31,233 @@ def hash_tagged(name: str, data: bytes) -> bytes:
     return hash_bytes(f"bucketlog/{name}/1\0".encode() + data)
 
 
+def hash_entry(entry: Json) -> bytes:
+    return hash_tagged("entry", encode_value("EntryHeader", entry))
+
+
+def hash_proposal(proposal: Json) -> bytes:
+    return hash_tagged("proposal", encode_value("Proposal", proposal))
+
+
+def have_equal_fields(first: Json, second: Json, *names: str) -> bool:
+    return all(first[name] == second[name] for name in names)
+
+
+def get_variant(value: Json, name: str) -> Json:
+    require(name in value, f"variant: expected {name}")
+    return dict(value[name])
+
+
 def compute_root(leaf: bytes, index: int, size: int, path: list[str]) -> bytes:
     require(0 <= index < size, "index")
     node, siblings, last_index = hash_bytes(b"\0" + leaf), [bytes.fromhex(item) for item in path], size - 1
     while last_index > 0:
-        if index % 2 == 1:
-            node = hash_bytes(b"\1" + siblings.pop(0) + node)
-        elif index < last_index:
-            node = hash_bytes(b"\1" + node + siblings.pop(0))
+        if index % 2 == 1 or index < last_index:
+            require(siblings, "path length")
+            sibling = siblings.pop(0)
+            node = hash_bytes(b"\1" + (sibling + node if index % 2 == 1 else node + sibling))
         index, last_index = index // 2, last_index // 2
     require(not siblings, "path length")
     return node
+
+
+def verify_consistency(old_size: int, old_root: bytes, new_size: int, new_root: bytes, path: list[bytes]) -> None:
+    """Checks an RFC 6962 consistency proof with the algorithm of RFC 9162, section 2.1.4.2."""
+    require(old_size <= new_size, "order of sizes")
+    if old_size in (0, new_size):
+        require(not path, "consistency path length")
+        require(old_size > 0 or old_root == hash_bytes(b""), "empty root")
+        require(old_size < new_size or old_root == new_root, "root of an equal size")
+        return
+    require(path, "consistency path length")
+    if old_size.bit_count() == 1:
+        path = [old_root, *path]
+    old_index, new_index = old_size - 1, new_size - 1
+    while old_index % 2 == 1:
+        old_index, new_index = old_index // 2, new_index // 2
+    old_node = new_node = path[0]
+    for sibling in path[1:]:
+        require(new_index > 0, "consistency path length")
+        if old_index % 2 == 1 or old_index == new_index:
+            old_node, new_node = hash_bytes(b"\1" + sibling + old_node), hash_bytes(b"\1" + sibling + new_node)
+            while old_index > 0 and old_index % 2 == 0:
+                old_index, new_index = old_index // 2, new_index // 2
+        else:
+            new_node = hash_bytes(b"\1" + new_node + sibling)
+        old_index, new_index = old_index // 2, new_index // 2
+    require((old_node, new_node, new_index) == (old_root, new_root, 0), "consistency path")
 
 
 def verify_signature(key: str, digest: bytes, signature: str) -> None:
     Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(bytes.fromhex(signature), digest)
 
 
-def encode_position(position: Json) -> bytes:
-    return encode_fields(position, "incarnation:4 boot_id:4 journal_sequence:8")
+def verify_checkpoint_conflict(conflict: Json) -> None:
+    (first, second), prefix = conflict["checkpoints"], conflict["prefix"]
+    require(have_equal_fields(first, second, "bucket"), "bucket")
+    if prefix is None:
+        is_round_conflict = have_equal_fields(first, second, "epoch", "round") and first != second
+        require(is_round_conflict or first["size"] == second["size"] and first["root"] != second["root"], "conflict")
+    else:
+        path = [bytes.fromhex(item) for item in prefix["path"]]
+        old_root, new_root = bytes.fromhex(prefix["root"]), bytes.fromhex(second["root"])
+        verify_consistency(first["size"], old_root, second["size"], new_root, path)
+        require(prefix["root"] != first["root"], "conflict")
 
 
-def encode_statement_signature(signed: Json) -> bytes:
-    path = signed["inclusion"]["path"]
-    inclusion = encode_fields(signed["inclusion"], "index:4 size:4") + len(path).to_bytes(4, "little")
-    inclusion += bytes.fromhex("".join(path))
-    position = encode_position(signed["position"])
-    return bytes.fromhex(signed["signer"]) + position + inclusion + bytes.fromhex(signed["signature"])
+def build_object(pairs: list[tuple[str, Any]]) -> Json:
+    require(len(dict(pairs)) == len(pairs), "object: a key is repeated")
+    return dict(pairs)
+
+
+def parse_integer(text: str) -> int:
+    require(text.isdigit(), "integer: it has a sign")
+    return int(text)
 
 
 class Verifier:
+    """Each `verify_` method raises ValueError or InvalidSignature if its argument is invalid."""
+
     def __init__(self, genesis: Json) -> None:
         self.ledger_keys: list[str] = [node["key"] for node in genesis["ledger_nodes"]]
-        keys = len(self.ledger_keys).to_bytes(4, "little") + bytes.fromhex("".join(self.ledger_keys))
-        self.network = hash_tagged("genesis", keys)
+        self.network = hash_tagged("genesis", encode_value("key*", self.ledger_keys))
 
-    def verify_file(self, file: Json) -> None:
+    def verify_file(self, contents: bytes) -> None:
+        require(len(contents) <= MAX_FILE_BYTES, "file size")
+        file = json.loads(contents.decode("utf-8-sig"), object_pairs_hook=build_object, parse_int=parse_integer)
+        formats = {
+            "bucketlog/proof-file/1": ("ProofFile", self.verify_proof),
+            "bucketlog/receipt-file/1": ("ReceiptFile", self.verify_receipt),
+            "bucketlog/continuity-file/1": ("ContinuityFile", self.verify_continuity),
+            "bucketlog/evidence-file/1": ("EvidenceFile", self.verify_evidence),
+        }
+        require(isinstance(file, dict) and str(file.get("format")) in formats, "format")
+        type_name, verify_contents = formats[file.pop("format")]
+        encode_value(type_name, file)  # Validates every key and type.
         require(file["network"] == self.network.hex(), "network")
-        entry = file["entry"] | {"kind": ["blob", "policy", "delete"].index(file["entry"]["kind"])}
-        entry_id = hash_tagged("entry", encode_fields(entry, "bucket kind:1 write_id writer blob_length:4 blob_hash"))
-        record = file["bucket_record"]["record"]["bucket"]
-        primaries = bytes.fromhex("".join(record["primaries"]))
-        self.verify_record(file["bucket_record"], b"\1" + encode_fields(record, "bucket owner epoch:4") + primaries)
-        require(record["bucket"] == entry["bucket"], "bucket")
-        if file["format"] == "bucketlog/proof-file/1":
-            self.verify_proof(file, entry_id, record)
-        else:
-            require(file["format"] == "bucketlog/receipt-file/1", "format")
-            self.verify_receipt(file["receipt"], entry_id, record)
+        verify_contents(file)
 
-    def verify_record(self, proof: Json, record: bytes) -> None:
+    def verify_record(self, proof: Json, variant: str) -> Json:
+        """Returns the value of the proven record, which must be a `variant`."""
+        require(proof["node_index"] < len(self.ledger_keys), "node_index")
         head = proof["head"]
-        digest = hash_tagged("ledger-head", self.network + encode_fields(head, "size:8 root"))
+        digest = hash_tagged("ledger-head", self.network + encode_value("LedgerHead", head))
         verify_signature(self.ledger_keys[proof["node_index"]], digest, proof["signature"])
-        leaf = b"\1" + encode_fields(proof, "time_ms:8") + record
+        leaf = b"\1" + encode_value("u64", proof["time_ms"]) + encode_value("Record", proof["record"])
         require(compute_root(leaf, proof["index"], head["size"], proof["path"]).hex() == head["root"], "record path")
+        return get_variant(proof["record"], variant)
 
-    def verify_statement(self, signed: Json, statement: bytes, record: Json) -> None:
-        require(signed["signer"] in record["primaries"], "signer")
-        batch = encode_position(signed["position"]) + encode_fields(signed["inclusion"], "size:4")
+    def verify_verdict(self, proof: Json, provider: str, fault: str) -> Json:
+        """Returns the value of the verdict's fault, which must be a `fault` of `provider`."""
+        verdict = self.verify_record(proof, "verdict")
+        require(verdict["provider"] == provider, "provider of the verdict")
+        return get_variant(verdict["fault"], fault)
+
+    def verify_statement(self, signed: Json, statement: bytes, record: Json | None = None) -> None:
+        """With a bucket `record`, the signer must be one of its primaries."""
+        require(record is None or signed["signer"] in record["primaries"], "signer")
+        batch = encode_value("BatchPosition", signed["position"]) + encode_value("u32", signed["inclusion"]["size"])
         batch += compute_root(statement, **signed["inclusion"])
         verify_signature(signed["signer"], hash_tagged("batch", self.network + batch), signed["signature"])
 
-    def verify_proof(self, file: Json, entry_id: bytes, record: Json) -> None:
-        checkpoint, signatures = file["checkpoint"]["checkpoint"], file["checkpoint"]["signatures"]
-        require(all(checkpoint[key] == record[key] for key in ("bucket", "epoch")), "checkpoint")
-        require(len(signatures) == 2 and signatures[0]["signer"] != signatures[1]["signer"], "signers")
-        encoded = encode_fields(
-            checkpoint, "bucket epoch:4 round:8 size:8 byte_count:8 live_byte_count:8 root is_sealed:1"
-        )
+    def verify_checkpoint(self, signed_checkpoint: Json, bucket_record: Json) -> Json:
+        """Returns the checkpoint without its signatures."""
+        record = self.verify_record(bucket_record, "bucket")
+        checkpoint, signatures = signed_checkpoint["checkpoint"], signed_checkpoint["signatures"]
+        require(have_equal_fields(checkpoint, record, "bucket", "epoch"), "checkpoint")
+        require(signatures[0]["signer"] != signatures[1]["signer"], "signers")
         for signed in signatures:
-            self.verify_statement(signed, b"\2" + encoded, record)
-        require(all(checkpoint[key] == file[key] for key in ("size", "root")), "size or root")
+            self.verify_statement(signed, CHECKPOINT_TAG + encode_value("Checkpoint", checkpoint), record)
+        return dict(checkpoint)
+
+    def verify_proof(self, file: Json) -> None:
+        checkpoint = self.verify_checkpoint(file["checkpoint"], file["bucket_record"])
+        require(have_equal_fields(checkpoint, file["entry"], "bucket"), "bucket")
+        require(have_equal_fields(checkpoint, file, "size", "root"), "size or root")
         leaf = bytes.fromhex(file["leaf"])
-        prefix = b"\1" + bytes.fromhex(record["bucket"]) + encode_fields(file, "index:8")
-        require(leaf[:41] == prefix and leaf[49:] == entry_id, "leaf")
+        prefix = b"\1" + bytes.fromhex(checkpoint["bucket"]) + encode_value("u64", file["index"])
+        require(leaf[:41] == prefix and leaf[49:] == hash_entry(file["entry"]), "leaf")
         require(compute_root(leaf, file["index"], file["size"], file["path"]).hex() == file["root"], "path")
         if file["anchor"] is not None:
-            encoded += b"".join(map(encode_statement_signature, signatures))
-            self.verify_anchor(file["anchor"], hash_tagged("signed-checkpoint", encoded))
+            anchor, inclusion = self.verify_record(file["anchor"]["record"], "anchor"), file["anchor"]["inclusion"]
+            digest = hash_tagged("signed-checkpoint", encode_value("SignedCheckpoint", file["checkpoint"]))
+            require(inclusion["size"] == anchor["checkpoint_count"], "anchor size")
+            require(compute_root(digest, **inclusion).hex() == anchor["root"], "anchor path")
 
-    def verify_anchor(self, proof: Json, checkpoint_digest: bytes) -> None:
-        anchor = proof["record"]["record"]["anchor"]
-        encoded = bytes.fromhex(anchor["provider"]) + encode_position(anchor["position"])
-        self.verify_record(proof["record"], b"\3" + encoded + encode_fields(anchor, "checkpoint_count:4 root"))
-        require(proof["inclusion"]["size"] == anchor["checkpoint_count"], "anchor size")
-        require(compute_root(checkpoint_digest, **proof["inclusion"]).hex() == anchor["root"], "anchor path")
-
-    def verify_receipt(self, receipt: Json, entry_id: bytes, record: Json) -> None:
-        proposal = receipt["proposal"]
-        require(all(proposal[key] == record[key] for key in ("bucket", "epoch")), "proposal")
+    def verify_receipt(self, file: Json) -> None:
+        record, receipt = self.verify_record(file["bucket_record"], "bucket"), file["receipt"]
+        proposal, inclusion = receipt["proposal"], receipt["inclusion"]
+        require(have_equal_fields(file["entry"], record, "bucket"), "bucket")
+        require(have_equal_fields(proposal, record, "bucket", "epoch"), "proposal")
         require(receipt["signature"]["signer"] == proposal["proposer"], "signer")
-        require(receipt["inclusion"]["size"] == proposal["entry_count"], "entry count")
-        require(compute_root(entry_id, **receipt["inclusion"]).hex() == proposal["entries_root"], "entry path")
-        prefix = encode_fields(proposal, "bucket epoch:4 round:8")
-        suffix = encode_fields(proposal, "proposer parent entry_count:4 entries_root time_ms:8")
-        self.verify_statement(receipt["signature"], b"\0" + prefix + hash_tagged("proposal", prefix + suffix), record)
+        require(inclusion["size"] == proposal["entry_count"], "entry count")
+        require(compute_root(hash_entry(file["entry"]), **inclusion).hex() == proposal["entries_root"], "entry path")
+        value = {name: proposal[name] for name in ("bucket", "epoch", "round")}
+        value["proposal"] = hash_proposal(proposal).hex()
+        self.verify_statement(receipt["signature"], VOTE_TAG + encode_value("RoundValue", value), record)
+
+    def verify_continuity(self, file: Json) -> None:
+        seal = self.verify_checkpoint(file["seal"]["checkpoint"], file["seal"]["bucket_record"])
+        first = self.verify_checkpoint(file["first"]["checkpoint"], file["first"]["bucket_record"])
+        require(seal["is_sealed"] and first["epoch"] > seal["epoch"], "seal")
+        successor = seal | {"epoch": first["epoch"], "round": seal["round"] + 1, "is_sealed": False}
+        require(first == successor, "first checkpoint")
+
+    def verify_evidence(self, file: Json) -> None:
+        [(kind, evidence)] = file["evidence"].items()
+        if kind == "lapsed_receipt":
+            self.verify_lapsed_receipt(evidence)
+        elif kind == "equivocation":
+            self.verify_equivocation(evidence)
+        else:
+            self.verify_failed_challenge(evidence)
+
+    def verify_lapsed_receipt(self, evidence: Json) -> None:
+        self.verify_receipt(evidence)
+        proposal = evidence["receipt"]["proposal"]
+        self.verify_verdict(evidence["verdict"], proposal["proposer"], "lapsed_receipt")
+        case = hash_tagged("dispute", hash_proposal(proposal) + hash_entry(evidence["entry"]))
+        require(evidence["verdict"]["record"]["verdict"]["case"] == case.hex(), "case")
+
+    def verify_equivocation(self, evidence: Json) -> None:
+        [(kind, conflict)] = evidence["statements"].items()
+        first, second = conflict["signatures"]
+        require(have_equal_fields(first, second, "signer"), "signers")
+        if kind == "votes":
+            values = conflict["values"]
+            require(have_equal_fields(values[0], values[1], "bucket", "epoch", "round"), "round")
+            require(values[0]["proposal"] != values[1]["proposal"], "conflict")
+            require(have_equal_fields(first["position"], second["position"], "incarnation"), "incarnation")
+            statements = [VOTE_TAG + encode_value("RoundValue", value) for value in values]
+        else:
+            verify_checkpoint_conflict(conflict)
+            statements = [CHECKPOINT_TAG + encode_value("Checkpoint", item) for item in conflict["checkpoints"]]
+        self.verify_statement(first, statements[0])
+        self.verify_statement(second, statements[1])
+        if evidence["verdict"] is not None:
+            fault = self.verify_verdict(evidence["verdict"], first["signer"], "equivocation")
+            require(fault == evidence["statements"], "statements of the verdict")
+
+    def verify_failed_challenge(self, evidence: Json) -> None:
+        fault = self.verify_verdict(evidence["verdict"], evidence["provider"], "failed_challenge")
+        request, bucket_record = fault["challenge"]["request"], evidence["bucket_record"]
+        require(have_equal_fields(request, evidence, "provider"), "provider of the challenge")
+        require(bucket_record["index"] == fault["bucket_record_index"], "bucket_record_index")
+        self.verify_checkpoint(request["checkpoint"], bucket_record)
+        require(evidence["provider"] in bucket_record["record"]["bucket"]["primaries"], "provider")
+
+
+def main() -> None:
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    verifier = Verifier(json.loads(Path(sys.argv[1]).read_bytes()))
+    for name in sys.argv[2:]:
+        try:
+            verifier.verify_file(Path(name).read_bytes())
+        except (ValueError, InvalidSignature) as error:
+            sys.exit(f"{name}: {str(error) or 'invalid signature'}")
+        print(f"{name}: valid")
 
 
 if __name__ == "__main__":
-    verifier = Verifier(json.loads(Path(sys.argv[1]).read_bytes()))
-    for name in sys.argv[2:]:
-        verifier.verify_file(json.loads(Path(name).read_bytes()))
-        print(f"{name}: valid")
+    main()
