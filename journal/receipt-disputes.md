@@ -50,7 +50,11 @@ always slashed.
 
 Clients retry within 200 ms, so a withholding leader's receipts are honored by the other primaries and yield no verdict. Reports of
 absence by providers would need a new message and could be provoked by a client's false takeover flag. The ledger already sees who
-is missing from each round that it decides, so it counts that. It writes the provider's row at most about 20 times per 5 s.
+is missing from each round that it decides, so it counts that.
+
+The first threshold was 20 rounds per 5 s. In a run with 60 providers on 20 machines at 40,000 writes/s and no injected fault, one
+provider was suspended. The cause was not traced, but at 2,000 rounds/s per provider that threshold is 0.2% of its votes being late. It
+is now also an eighth of the median provider's anchored checkpoints. The provider's own count would be more exact, but it can inflate that.
 
 ## A receipt whose proposer loses the round and restarts
 

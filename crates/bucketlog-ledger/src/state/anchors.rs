@@ -19,6 +19,7 @@ impl<S: Store> Ledger<S> {
         }
         self.record_heartbeat(&anchor.provider, anchor.position)?;
         if has_checkpoints {
+            self.record_activity(&anchor.provider, anchor.checkpoint_count);
             let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
             ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
         }

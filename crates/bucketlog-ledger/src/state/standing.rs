@@ -15,6 +15,8 @@ const SUSPENSION_MEMORY_MS: u64 = 3_600_000;
 pub const ABSENCE_INTERVAL_MS: u64 = 5_000;
 /// A provider is absent in an interval if two operators have had this many rounds decided without it.
 pub const MIN_ABSENT_ROUND_COUNT: u32 = 20;
+/// It must also miss the median provider's rounds divided by this, because a busy honest provider is late for a few.
+const ABSENT_SHARE_DIVISOR: u32 = 8;
 /// A provider is suspended when it is absent in this many consecutive intervals. A restart takes fewer.
 pub const MIN_ABSENT_INTERVAL_COUNT: u32 = 4;
 
@@ -27,6 +29,7 @@ pub(super) struct Standing {
     suspension_end_ms: u64,
     suspension_count: u32,
     absence: Absence,
+    activity: Activity,
     /// The ledger time at which the provider last returned from being offline.
     return_time_ms: Option<u64>,
     /// The ledger time at which the provider last declared the loss of its disk.
@@ -37,15 +40,34 @@ pub(super) struct Standing {
 struct Absence {
     interval_index: u64,
     round_count: u32,
+    required_round_count: u32,
     first_reporter: Option<PublicKey>,
     has_second_reporter: bool,
     /// The number of consecutive intervals before this one in which the provider was absent.
     previous_interval_count: u32,
 }
 
+/// The checkpoints that a provider has anchored in one interval and in the one before it.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Activity {
+    interval_index: u64,
+    checkpoint_count: u32,
+    previous_checkpoint_count: u32,
+}
+
+impl Activity {
+    fn advance_to(self, interval_index: u64) -> Self {
+        match interval_index - self.interval_index {
+            0 => self,
+            1 => Self { interval_index, checkpoint_count: 0, previous_checkpoint_count: self.checkpoint_count },
+            _ => Self { interval_index, ..Self::default() },
+        }
+    }
+}
+
 impl Absence {
     fn is_absent(&self) -> bool {
-        self.round_count >= MIN_ABSENT_ROUND_COUNT && self.has_second_reporter
+        self.round_count >= self.required_round_count && self.has_second_reporter
     }
 }
 
@@ -96,6 +118,16 @@ impl<S: Store> Ledger<S> {
         }
     }
 
+    /// Counts the checkpoints of a new anchor of `provider`.
+    pub(super) fn record_activity(&mut self, provider: &ProviderId, checkpoint_count: u32) {
+        let interval_index = self.summary.clock.uptime_ms / ABSENCE_INTERVAL_MS;
+        self.update_provider_row(provider, |row| {
+            let activity = &mut row.standing.activity;
+            *activity = activity.advance_to(interval_index);
+            activity.checkpoint_count = activity.checkpoint_count.saturating_add(checkpoint_count);
+        });
+    }
+
     /// Counts a round that `reporter` had the ledger decide without the support of `provider`.
     ///
     /// A leader that withholds its proposals cannot vote for the rounds that replace them, so it is absent from those.
@@ -108,10 +140,12 @@ impl<S: Store> Ledger<S> {
         if row.is_offline || provider == reporter || (absence.interval_index == interval_index && absence.is_absent()) {
             return;
         }
-        if absence.interval_index != interval_index {
+        if absence.interval_index != interval_index || absence.round_count == 0 {
             let is_consecutive = absence.is_absent() && absence.interval_index + 1 == interval_index;
             let previous_interval_count = if is_consecutive { absence.previous_interval_count + 1 } else { 0 };
-            absence = Absence { interval_index, previous_interval_count, ..Absence::default() };
+            let required_round_count =
+                MIN_ABSENT_ROUND_COUNT.max(self.get_median_round_count(interval_index) / ABSENT_SHARE_DIVISOR);
+            absence = Absence { interval_index, required_round_count, previous_interval_count, ..Absence::default() };
         }
         let operator = reporter_row.record.operator;
         absence.round_count = absence.round_count.saturating_add(1);
@@ -124,6 +158,16 @@ impl<S: Store> Ledger<S> {
         if should_suspend {
             self.suspend_provider(provider);
         }
+    }
+
+    /// Returns the median over the online providers of the checkpoints that they anchored in the previous interval.
+    /// A cheat can inflate its own count, but not the median.
+    fn get_median_round_count(&self, interval_index: u64) -> u32 {
+        let rows = self.providers.values().filter(|row| !row.is_offline);
+        let mut counts: Vec<_> =
+            rows.map(|row| row.standing.activity.advance_to(interval_index).previous_checkpoint_count).collect();
+        counts.sort_unstable();
+        counts.get(counts.len() / 2).copied().unwrap_or(0)
     }
 
     fn count_suspended_providers(&self) -> usize {

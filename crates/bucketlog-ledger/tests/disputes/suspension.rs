@@ -58,3 +58,22 @@ fn general_overload_suspends_at_most_a_third_of_the_providers() {
     let is_suspended = |index: &u32| harness.get_provider(*index).status == ProviderStatus::Suspended;
     assert_eq!((0..PROVIDER_COUNT).filter(is_suspended).count(), 2);
 }
+
+#[test]
+fn absence_must_be_an_eighth_of_the_median_providers_rounds() {
+    let busy_count = 8 * (MIN_ABSENT_ROUND_COUNT + 1);
+    for (checkpoint_counts, expected) in [
+        ([busy_count; PROVIDER_COUNT as usize], ProviderStatus::Active),
+        ([u32::MAX, 160, 160, 160, 160, 160], ProviderStatus::Suspended),
+    ] {
+        let mut harness = Harness::new();
+        for _ in 0..2 * MIN_ABSENT_INTERVAL_COUNT {
+            for (index, checkpoint_count) in (0..).zip(checkpoint_counts) {
+                let anchor = harness.parties.build_anchor(index, checkpoint_count);
+                harness.ledger.apply(&Command::PostAnchor(anchor), harness.time_ms).unwrap();
+            }
+            decide_rounds(&mut harness, &[0], &[1, 2], 1);
+        }
+        assert_eq!(harness.get_provider(0).status, expected);
+    }
+}
