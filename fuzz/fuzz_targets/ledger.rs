@@ -54,6 +54,13 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
     let purchase =
         Purchase { buckets: buckets.clone(), min_plan: Plan::default(), min_paid_until_ms: 1 << 32, max_cost: amount };
     let offer = Offer { prices: Prices::default(), capacity_bytes: 1 << 40, region: "eu".into() };
+    let sign_checkpoint = |checkpoint| {
+        Box::new(SignedCheckpoint { checkpoint, signatures: sign_twice(Statement::Checkpoint(checkpoint)) })
+    };
+    let seal = sign_checkpoint(Checkpoint { round: 2, is_sealed: true, ..checkpoint });
+    let first_checkpoint = sign_checkpoint(seal.checkpoint.to_successor(1).unwrap());
+    let request = MigrationRequest::sign(&OWNER, &NETWORK, RECORD.bucket, 1, Some(RECORD.primaries));
+    let report = |step| (2, Operation::Migration(MigrationOperation::Report(vec![step])));
     let operations = [
         register(0, 1, None),
         register(1, 1, None),
@@ -83,6 +90,10 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
         (1, Operation::Dispute(dispute)),
         (0, Operation::Dispute(answer)),
         (1, Operation::Dispute(equivocation)),
+        (0, Operation::Migration(MigrationOperation::Request(vec![request]))),
+        report(MigrationStep::PostSeal(seal.clone())),
+        report(MigrationStep::Activate { seal, first_checkpoint }),
+        report(MigrationStep::Confirm { bucket: RECORD.bucket, epoch: 1 }),
     ];
     let add_command = |(sender, operation): (usize, Operation)| {
         (
