@@ -3,7 +3,8 @@
 #![no_main]
 
 use bucketlog_fuzz::{Edit, OWNER, RECORD, apply_edits};
-use bucketlog_proof::{Digest, LedgerHead, Record, RecordProof};
+use bucketlog_proof::record::LedgerHead;
+use bucketlog_proof::{Digest, Record, RecordProof};
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let (root, record) = (Digest([1; 32]), Record::Bucket(*RECORD));
