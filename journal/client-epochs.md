@@ -35,12 +35,13 @@ The first is limited by entries, at 73,000 per second, and not by bytes.
 
 **The stall detector.** `migrate` stops waiting after a time without progress. Progress was first the copied size, capped at
 the bucket's size at the request, so that a primary which follows the tail could not hide another that is dead. In the 10 GB
-run the bucket grew by 3 GB during the copy. That tail took longer than the 45 s timeout, and `migrate` returned
-`Unavailable` just before the migration completed. Progress is now a new minimum of a primary's lag.
+run the bucket grew by 3 GB during the copy. `migrate` returned `Unavailable` 45 s after the slowest copy passed the
+original size, and less than a minute before the migration completed. Progress is now a new minimum of a primary's lag. The
+providers were also slow to finish a copy that chased a moving checkpoint.
 
 **Release after a disk loss.** Random faults with 3,000 migrations left 75 of 200 buckets with unreleased former primaries.
 A provider never finished its recovery if it had left a bucket, so the ledger never challenged it. The checker's rule that a
-migration must end with one set found this; no client saw anything.
+migration must end with one set found this; no client saw anything. After the fix, the same three seeds had no violation.
 
 **30,000 migrations at full size.** 60 providers on 20 machines of 4 cores, 5 ledger nodes of 2 cores, about 2.9 million
 buckets, 40,000 writes/s to 600,000 of them, and 150 migrations per second. The p99 of other buckets was 172 to 187 ms before,

@@ -60,7 +60,11 @@ because test networks start with 100 GiB. Import now buys a plan that fits.
 | `read --archive` | 0.02 s | | 18 MB |
 | `import`, which writes 3 copies to that disk | 10.6 s | 0.15 GB/s | 99 MB |
 
-Export is as fast as the disk. Pages are verified in parallel and spread over the primaries, and a sync starts in the
+With 128-byte blobs and a load average of 90, `export` took 0.75 s and 86 MB for 100,000 entries, and 2.7 s and 100 MB for 1
+million. `verify` took 1.1 s and 17 MB for the latter. `import` took 123 s, because it waits for a round after every 1,024
+entries.
+
+With large blobs, export is as fast as the disk. Pages are verified in parallel and spread over the primaries, and a sync starts in the
 background every 32 MiB. These were not measured separately. The number of pages in flight adapts from 2 to 12, because 12
 pages of 1 MiB would pass the 10 s read timeout on a 10 Mbit/s link.
 

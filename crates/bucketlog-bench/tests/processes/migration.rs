@@ -75,6 +75,17 @@ fn old_primary_that_withholds_its_votes_cannot_hold_a_bucket() {
 }
 
 #[test]
+fn source_that_corrupts_blobs_does_not_stop_a_migration() {
+    assert_all_complete("3;4;5", "0,corrupt,provider-0");
+}
+
+#[test]
+fn full_destination_aborts_the_migration_while_writes_continue() {
+    let report = run_migrations("3;4;5", "0,fill_disk,provider-3");
+    assert_eq!(report["aborted_count"], BUCKET_COUNT, "{report}");
+}
+
+#[test]
 fn destinations_that_vanish_at_the_cutover_leave_one_active_set() {
     let report = run_migrations(
         "3;4;5",
