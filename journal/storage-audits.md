@@ -56,3 +56,15 @@ deadlines, went on. Three changes follow:
 
 A cap on evictions per interval was considered. It would still evict some honest providers, and would let cheats shield
 each other.
+
+The failure has not been rerun at its scale. After the changes, on one machine, 900 migrations in 90 s with a ledger whose replies were
+delayed by 3 s produced no verdict.
+
+## Cost
+
+Under a load average of 80, a comparison of throughput with and without audits cannot resolve 1%. Audits run at a constant
+rate, so the CPU of idle providers was measured instead, over 30 s: 12 providers used 0.096 cores with audits and scrubbing
+and 0.037 without. Without scrubbing alone they used 0.098, so the scrub's floor of 64 KiB/s is below the noise.
+
+Audits added 27 MB to each of 12 providers, and 23 MB to each of 3. So it is not the connection per peer. The heaps of the
+extra blocking threads and the index's block cache are the likely causes; neither was isolated.
