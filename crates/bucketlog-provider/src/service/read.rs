@@ -67,14 +67,7 @@ impl ReadCall {
 
     pub async fn prove_entry(&self, request: ProveRequest) -> Result<ProveResponse, Refusal> {
         let ProveRequest { bucket, grant, entry, is_earliest, min_round } = request;
-        let access = Access {
-            bucket,
-            needs_grant: true,
-            min_round,
-            is_fresh: false,
-            grant: Some(grant),
-            session_key: self.session_key,
-        };
+        let access = self.build_granted_access(bucket, min_round, grant);
         self.run_read(access, move |session, _| {
             let store = &session.store;
             let sequence = match entry {
@@ -103,15 +96,19 @@ impl ReadCall {
         SampleRequest { grant, challenge }: SampleRequest,
     ) -> Result<ChallengeAnswer, Refusal> {
         let Checkpoint { bucket, round: min_round, .. } = challenge.request.checkpoint.checkpoint;
-        let access = Access {
+        let access = self.build_granted_access(bucket, min_round, grant);
+        self.run_read(access, move |session, _| audit::build_answer(session, &challenge)).await
+    }
+
+    fn build_granted_access(&self, bucket: BucketId, min_round: u64, grant: ReadGrant) -> Access {
+        Access {
             bucket,
             needs_grant: true,
             min_round,
             is_fresh: false,
             grant: Some(grant),
             session_key: self.session_key,
-        };
-        self.run_read(access, move |session, _| audit::build_answer(session, &challenge)).await
+        }
     }
 
     /// Runs `read` once the bucket satisfies `access`.
