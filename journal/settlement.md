@@ -34,7 +34,13 @@ difference between the rows is not a clean measure of the agreements' cost.
 | | Load average | Creating 3,000,000 buckets | Peak memory of a node |
 |---|---|---|---|
 | Before agreements | 44 to 78 | 63 s | 834 MiB |
-| With an agreement row and record per bucket | about 80 | 89 s | 912 MiB |
+| With an agreement row and record per bucket | 50 to 80 | 89 s | 912 MiB |
+| The same, a later run | about 90 | 181 s | 965 MiB |
+
+The second run missed the 2 minutes. A follower used 105 CPU seconds in both runs, so it waited more and did no more
+work. In that run, renewing 600,000 buckets took 110 s, and settling all 60 providers for a listing took 8.7 ms.
+Decisions were slower than before in both runs (at 2,000/s, p50 75 ms and 3.9 s, against 6.4 ms). The machine's load and
+the compaction of the added rows are both possible causes, and no run on a quiet machine has separated them.
 
 ## What went wrong
 
