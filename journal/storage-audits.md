@@ -68,3 +68,8 @@ and 0.037 without. Without scrubbing alone they used 0.098, so the scrub's floor
 
 Audits added 27 MB to each of 12 providers, and 23 MB to each of 3. So it is not the connection per peer. The heaps of the
 extra blocking threads and the index's block cache are the likely causes; neither was isolated.
+
+Extrapolating from 12 providers predicted 0.5 cores for 60. The measurement was 1.46 with audits (load average 130) and 0.33
+without (load average 69), and 52 MB more per provider. That misses the goal of 3% of a 32-core machine. The rate of audits
+per provider is the same, so the excess probably belongs to the 3,540 gRPC connections that audits keep open, each pinged
+every 5 s. The next step is to send audits over the peer links, which exist anyway.
