@@ -20,6 +20,9 @@ const MAX_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A retry after a failure waits while its provider has this many unanswered appends. An overloaded provider then
 /// spends its time on writes and not on refusals, however many appends are pending here.
 const MAX_RETRY_WINDOW: usize = 1024;
+/// A retry that waited this long for its provider's window is dropped within the last eighth of `append_timeout`.
+/// Its receipt would arrive just as the caller gives up, and it would displace a write that can still succeed.
+const MAX_FINAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The upload rate that is assumed while nothing is known about the other primaries.
 const ASSUMED_UPLOAD_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -114,7 +117,10 @@ fn retry_append(
     let Snapshot { now, timeouts, .. } = *snapshot;
     let Some(attempt) = pending.attempts[pending.current_rank] else {
         let is_full = |rank: usize| attempt_counts.get(&pending.providers[rank].index) >= Some(&MAX_RETRY_WINDOW);
-        if pending.retry_at.is_none_or(|retry_at| now < retry_at) || (0..3).all(is_full) {
+        let is_too_late = |retry_at: Instant| {
+            now > retry_at + MAX_FINAL_RETRY_DELAY && now + shared.config.append_timeout / 8 > pending.deadline
+        };
+        if pending.retry_at.is_none_or(|retry_at| now < retry_at || is_too_late(retry_at)) || (0..3).all(is_full) {
             return;
         }
         let rank = pending.select_retry_rank();
