@@ -53,7 +53,8 @@ The Raft term stayed at 1 until the leader was killed in all four runs, so load 
 ## Not yet explained or tried
 
 - p99 is 130 to 270 ms even at 200 decisions/s in the half minute after creation, but 14 ms later on. Compaction of
-  five nodes on one disk is the suspect: lsm-tree also holds its version lock while it syncs a manifest.
+  five nodes on one disk is the suspect: lsm-tree also holds its version lock while it syncs a manifest. An idle
+  8-core machine gave the same picture, 261 ms in the 8 s after creation and 6.4 ms in the next 8 s, so other jobs are not the cause.
 - Each flush spans both random bucket keys and append-only history, so compaction rewrites the history too. A second
   tree would avoid that.
 - Replication has one request in flight per follower, which costs up to one extra round trip on wide-area links.

@@ -85,6 +85,7 @@ two and the ledger.
 A primary now counts as faulty in one bucket, and only while it lacks that bucket's decided rounds or abstains because a
 peer reported a vote. The first version of this forgot the decided rounds while the provider was still recovering another
 bucket, and about 1 seed in 10,000 failed: a cheat and the lost disk had held the only copies of a decided round, which is two faults.
+Seeds 0 to 199,999 pass with the final definition.
 
 That abstention cannot be removed. H proposed V and lost its disk; P reports a vote for V and fails for good; Q reports
 none. If Q lies, it and H co-signed V, and a client saw it saved. H could trust Q, since H is itself the bucket's one fault, but

@@ -1,0 +1,48 @@
+# Staying useful under overload
+
+## Problem
+
+A burst of 60,000 writes/s at a cluster that saved 16,000 ended with 7,326 lapsed receipts, and ten retries for each saved
+write. The simulator's overload test passed, because it has no CPU cost and no SDK.
+
+## Causes and changes
+
+The first guess for the lapses was a deadlock, since nothing was saved for 30 s while the nodes were idle. The error texts
+showed that the test machine's disk had filled. There were four separate defects.
+
+| Defect | Change |
+|---|---|
+| Each shard queued 8,192 entries, about 6 s of work. Clients gave up on a primary after 4 s, and the rival proposals sent up to 35% of the rounds to the ledger. | The provider admits what it saves in 500 ms (`service/overload.rs`). It refuses before the shard sees the request. |
+| The SDK retried every refused append once a second, however many were pending. | A retry waits while its provider has 1,024 unanswered appends. |
+| Retries then went oldest first, so 228 writes got a receipt less than 100 ms (in the examples shown) before their caller's timeout. The checker counts those as lapsed, and was left alone. | A deferred retry is dropped in the last eighth of the timeout. |
+| When all disks reached `min_free_bytes` together, followers refused proposals that had receipts. A leader with two full followers also kept issuing more. | Accepted entries may use half of that margin. A leader refuses writes while both followers have supported nothing for a retry interval. |
+
+## Measurements
+
+Six providers on 4 cores, at 3 times the capacity measured just before on the same virtual machine, for 10 s. Each row is one
+run, on a different machine or at a different time. The first two changes were measured only together.
+
+| Version | Capacity | Saved during the peak | Retries per saved write | Rounds decided by the ledger | Lapsed | Memory |
+|---|--:|--:|--:|--:|--:|--:|
+| Without the first three changes | 12,800 | 61% | 9.0 | 35% | 22,775 | 2,527 MiB |
+| The same | 15,600 | 80% | 5.4 | 20% | 0 | 2,360 MiB |
+| Limit and retry window | 16,400 | 83% | 0.6 | 2.9% | 228 | 1,410 MiB |
+| The same | 12,600 | 96% | 0.7 | 6.3% | 0 | 1,383 MiB |
+| All changes | 10,600 | 97% | 0.6 | 1.0% | 0 | 1,286 MiB |
+| The same, with a timeout of 20 s that 93,046 writes reached | 10,600 | 99% | 0.5 | 0.6% | 0 | 1,220 MiB |
+
+"Lapsed" includes writes whose caller timed out less than 30 s after the receipt. The retry window helps only a client with many
+pending appends, such as the generator. Millions of separate clients have only their backoff, which was not measured.
+
+## Rejected without building
+
+- *Refuse while the vote latency is above a target.* The signal arrives a queue length late, so the queue would overshoot by
+  the overload factor.
+- *Shrink the limit by a constant factor while latency is high.* For the same reason it would fall to its minimum. Setting it
+  to the measured rate times the target has no such memory.
+- *Use the mean latency.* The 5% of buckets that wait for a ledger election would throttle the others. The median does not.
+
+## Open
+
+A saturated provider catches up at about 180 fetches/s. The likely cause, from reading the code, is that each of its 32 fetch
+slots waits in the same input queue as the proposals that it cannot use yet.
