@@ -86,6 +86,15 @@ sync. The load average was 50 to 100. The rows of one table ran at the same time
 The time first took 9 bytes, so one random ID in 2^20 looked like a time far in the future. A history of 10 million random
 IDs contained several, which switched the shortcut off: 20 µs per write against 9. With 11 bytes it is one in 2^36.
 
+| Options, with the 11-byte time | µs per write | In compaction |
+|---|---|---|
+| `--buckets 1` | 9.1 | 1.6 |
+| `--buckets 1 --history 10000000` | 9.1 | 2.2 |
+| The same with `--untimed` | 32.5 | 11.9 |
+
+The untimed run adds the same rows but lasts 18 s and not 4 s. Its higher compaction cost suggests that the timed run ended
+with compaction still due, so the steady cost with 10 million entries may be up to 10 µs higher than shown.
+
 Two options were rejected without a prototype. Tiered compaction would rewrite less, but its largest merge blocks the one
 compaction thread for minutes. Omitting the entry ID rows of entries that arrive in order would save a third of the rows,
 but retries and journal compaction would need a binary search of the log.
