@@ -18,9 +18,9 @@ The first four were rejected on paper, by the schedule given.
 |---|---|
 | Ask a majority of the others for their highest vote and log | Unsafe. C votes for D, loses its disk, and asks L, X and E before E has voted. D then wins with C's old vote while L commits with C's new acknowledgement. An acknowledgement in flight to an unasked leader fails in the same way. |
 | The same, after waiting out an election timeout | Makes safety depend on clock rates and on deadlines inside openraft. |
-| Distrust every restart | Safe, but after a total crash it needs all nodes. Kept as `is_disk_untrusted`. |
+| Distrust every restart | Safe, but after a total crash it needs all nodes. It was the setting `is_disk_untrusted`. |
 | A boot counter outside the data directory | Misses a copy taken during the same boot, and needs a second directory. |
-| **A barrier entry committed without this node; otherwise a survey of all nodes; otherwise original files** | Chosen. |
+| **A barrier entry committed without this node; otherwise a survey of all nodes; otherwise original files** | The first design. Its last step is now `is_disk_trusted`; see below. |
 
 The barrier needs no timing assumption. Its majority excludes the node, so it intersects the other voters of any
 election that holds the node's old vote. That voter either voted first, and refuses the barrier, or holds the barrier
@@ -28,14 +28,48 @@ and refuses the candidate. A survey of all nodes includes every candidate and le
 which everyone is empty, so it needs no bootstrap flag that could be left on. This argument has not been model-checked.
 
 "Original" means that the inode and change time of an empty marker file, and the open segment's inode, match the
-segment's header. `cp -a` preserves neither. A volume snapshot preserves both, so every start still tries the barrier
-and the survey for 1.5 s first.
+segment's header. `cp -a` preserves neither. A volume snapshot preserves both.
 
 A torn tail must not count as corruption, or a power loss would make every node suspect. So the header receives the
 synced length after each sync, and the next sync carries it to disk. Damage below that length is corruption.
 
 When a majority of disks are empty, the ledger stops instead of resuming from the rest: a forgotten decision could let
 a bucket fork. `is_data_loss_accepted` overrides that.
+
+## Volume rollbacks
+
+Trusting original files after 1.5 s lost committed records by default: commit on nodes 0 to 2, roll node 2's volume
+back, and start 2, 3 and 4. The test for it had hidden this twice. It set `is_disk_untrusted`, and its rollback was in
+fact detected, because each start replaced the marker file. The marker is now kept, and the test uses the defaults.
+
+No design can let three restarted nodes resume safely, so the question was what the fourth node buys.
+
+| Option | Result |
+|---|---|
+| Require all five after a total failure | Safe, but one machine that does not come back after a power loss stops the ledger. |
+| Commit on four nodes, restart with three | Two failed nodes stop the ledger in normal operation, which is the more common case. |
+| Providers as witnesses of the ledger's head | They are untrusted and may be down too, so the ledger would still need a rule without them. |
+| Count an unconfirmed node's answers only in quorums of four | Clean on paper, but openraft counts quorums itself, so acknowledgements would have to be held back in the network layer. |
+| **Survey four nodes behind a fence** | Chosen. |
+
+Four reports less one rollback are a majority, so they include every committed entry. The danger is the fifth node D,
+which may hold an old vote or acknowledgement of the rolled-back node C, and needs only one more from a surveyed node
+E. So the survey runs twice, and the second pass raises a fence on each node before it reports:
+
+- E refuses entries from leaders below term F, which exceeds every reported term. D's leadership ends, and whatever E
+  acknowledged before is in its report.
+- E draws a new fence ID. A request for a vote names the ID that the candidate knew *before its election began*, which
+  it has from the pre-vote. An election that C answered before its restart cannot name the new one. A term limit would
+  not do, because a candidate's term can be arbitrarily far ahead.
+
+The fence is in memory only: a node that forgets it has restarted, and recovers in one of the three ways itself. The
+argument has not been model-checked. The tests on real processes cover the counting rule, and unit tests the fence;
+none produces the race.
+
+The old rule also let a node stop waiting for a surveyed entry after 3 s. It now surveys again instead.
+
+The cost: with two nodes down, restarting a third stops the ledger until a fourth is up. The tests in which any three
+nodes resume now set `is_disk_trusted`, and new ones require any four to resume by default.
 
 ## Checks that the tests can fail
 

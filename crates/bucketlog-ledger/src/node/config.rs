@@ -26,11 +26,11 @@ pub struct LedgerConfig {
     /// The log growth after which the node takes a snapshot. It keeps twice as much log for nodes that lag.
     #[serde(default = "get_default_snapshot_interval_bytes")]
     pub snapshot_interval_bytes: u64,
-    /// Treats the disk as restored from a copy at every start. This protects against the rollback of a whole volume,
-    /// which file metadata does not reveal. It is off because the node then rejoins only through a majority of the
-    /// others, or with all nodes up. Turn it on where volume snapshots can be restored (journal/ledger-recovery.md).
+    /// Lets the node rejoin with only a bare majority of the nodes up, on the operator's word that its volume was not
+    /// rolled back. It is off because committed records can be lost if it was. Turn it on for one start, when the
+    /// other nodes cannot be brought up (journal/ledger-recovery.md).
     #[serde(default)]
-    pub is_disk_untrusted: bool,
+    pub is_disk_trusted: bool,
     /// Lets an empty node rejoin although a majority of the nodes lost their data. It is off because committed
     /// records may be missing afterwards. Turn it on for one start, when those disks cannot be recovered
     /// (journal/ledger-recovery.md).
@@ -48,7 +48,7 @@ impl LedgerConfig {
             threads: get_default_threads(),
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
-            is_disk_untrusted: false,
+            is_disk_trusted: false,
             is_data_loss_accepted: false,
         }
     }

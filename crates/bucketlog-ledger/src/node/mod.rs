@@ -22,7 +22,7 @@ use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
     Routes, TlsIdentity, bind_listener, create_raft_server, serve, serve_monitoring, wait_for_termination,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -31,10 +31,12 @@ pub use self::config::LedgerConfig;
 use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
 use self::replica::Replica;
 use crate::raft::clock::ClusterClock;
+use crate::raft::fence::Fence;
 use crate::raft::messages::NodeReport;
 use crate::raft::network::Peer;
 use crate::raft::types::NodeIndex;
 use crate::state::StoreError;
+use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage};
 
 /// The most nodes in a genesis file.
@@ -67,6 +69,9 @@ struct Node {
     clock: Arc<ClusterClock>,
     admission: Admission,
     phase: RwLock<Phase>,
+    fence: Fence,
+    /// The end of the log of this process's previous replica, if that was a voter.
+    voter_position: Mutex<Option<SyncedPosition>>,
 }
 
 enum Phase {
@@ -116,6 +121,8 @@ impl Node {
             peers: Peer::list_all(identity, &genesis, &clock),
             admission: Admission::new(),
             phase: RwLock::new(Phase::Closed),
+            fence: Fence::new(),
+            voter_position: Mutex::new(None),
             config,
             genesis,
             key,
@@ -172,7 +179,7 @@ impl Node {
         let storage = storage.map_err(io::Error::from)??;
         let report = recovery::describe_storage(&storage);
         *self.phase.write() = Phase::Starting(report);
-        let floor = recovery::find_floor(self, report, storage.is_original).await;
+        let floor = recovery::find_floor(self, report, &storage.log).await;
         storage.log.raise_vote(floor.vote).await?;
         let replica = Arc::new(Replica::start(self, storage, report, floor).await?);
         *self.phase.write() = Phase::Running(replica.clone());
@@ -186,9 +193,9 @@ impl Node {
 
     async fn stop_replica(&self) {
         let phase = std::mem::replace(&mut *self.phase.write(), Phase::Closed);
-        if let Phase::Running(replica) = phase
-            && let Err(error) = replica.raft.shutdown().await
-        {
+        let Phase::Running(replica) = phase else { return };
+        *self.voter_position.lock() = replica.is_voter().then(|| replica.log.synced_position.clone());
+        if let Err(error) = replica.raft.shutdown().await {
             tracing::error!(%error, "Raft did not stop cleanly");
         }
     }

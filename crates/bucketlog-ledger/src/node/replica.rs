@@ -40,6 +40,8 @@ pub struct Replica {
     /// When a node last accepted a part of a snapshot from this one.
     pub transfer_time: Arc<Mutex<Option<Instant>>>,
     pub proposal_time: Mutex<Instant>,
+    /// When a leader last sent entries, a heartbeat or a part of a snapshot. It is initially the time of the start.
+    pub leader_contact_time: Mutex<Instant>,
     clock: Arc<ClusterClock>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
@@ -66,6 +68,7 @@ impl Replica {
             peers: node.peers.clone(),
             log: log.clone(),
             monitor: monitor.clone(),
+            fences: Arc::default(),
             transfer_time: transfer_time.clone(),
         };
         let config = Arc::new(build_raft_config());
@@ -74,6 +77,7 @@ impl Replica {
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
+            leader_contact_time: Mutex::new(Instant::now()),
             clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
@@ -103,6 +107,7 @@ impl Replica {
             last_id,
             is_leader: self.raft.is_leader(),
             is_voter,
+            is_original: self.initial_report.is_original,
             is_empty: self.initial_report.is_empty && !is_voter,
             is_replacing_corrupt_data: self.initial_report.is_replacing_corrupt_data && !is_voter,
         }
@@ -110,6 +115,10 @@ impl Replica {
 
     pub fn get_leader_index(&self) -> Option<NodeIndex> {
         self.raft.metrics().borrow_watched().current_leader
+    }
+
+    pub fn record_leader_contact(&self) {
+        *self.leader_contact_time.lock() = Instant::now();
     }
 
     /// Records that the leader with `vote` has just announced `committed_id`.

@@ -10,14 +10,23 @@ use crate::storage::tree::Row;
 pub enum Request {
     /// Answered with [`AppendReply`].
     Append(Append),
-    /// Answered with [`VoteReply`].
-    Vote { vote: Vote, last_id: Option<LogId>, is_pre_vote: bool },
+    /// Answered with the receiver's fence ID and, unless it abstains, a [`VoteReply`].
+    Vote { vote: Vote, last_id: Option<LogId>, kind: VoteKind },
     /// Answered with the receiver's [`Vote`].
     Snapshot(SnapshotChunk),
     /// Answered with [`NodeReport`].
     Report,
     /// Asks the leader to commit a new entry. Answered with its [`LogId`].
     Barrier,
+    /// Raises the receiver's [`Fence`](super::fence::Fence). Answered with a [`NodeReport`] from after that.
+    Fence { min_term: u64 },
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum VoteKind {
+    PreVote,
+    /// `fence_id` is the receiver's, as the candidate knew it when the election began.
+    Vote { fence_id: Option<u64> },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,6 +68,8 @@ pub struct NodeReport {
     pub is_leader: bool,
     /// True once the node has caught up after its latest start.
     pub is_voter: bool,
+    /// True if the node started with intact files that it had voted with, and that are not a recognizable copy.
+    pub is_original: bool,
     /// True if the node started with neither entries nor a record of having been a voter.
     pub is_empty: bool,
     /// True if the node set corrupt files aside.
@@ -116,8 +127,8 @@ impl From<AppendReply> for AppendResult<RaftTypes> {
 }
 
 impl Request {
-    pub fn from_vote_request(request: VoteRequest<RaftTypes>, is_pre_vote: bool) -> Self {
-        Self::Vote { vote: request.vote.into(), last_id: request.last_log_id.map(Into::into), is_pre_vote }
+    pub fn from_vote_request(request: VoteRequest<RaftTypes>, kind: VoteKind) -> Self {
+        Self::Vote { vote: request.vote.into(), last_id: request.last_log_id.map(Into::into), kind }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Connects openraft to this ledger's storage and network.
 
 pub mod clock;
+pub mod fence;
 pub mod machine;
 pub mod messages;
 pub mod network;

@@ -18,7 +18,8 @@ use tokio::time::timeout;
 
 use super::MAX_LOG_BYTES;
 use super::clock::ClusterClock;
-use super::messages::{Append, AppendReply, Request, VoteReply};
+use super::fence::PeerFences;
+use super::messages::{Append, AppendReply, Request, VoteKind, VoteReply};
 use super::snapshot::{SnapshotData, send_snapshot};
 use super::types::{NodeIndex, RaftTypes};
 use crate::storage::Monitor;
@@ -79,6 +80,7 @@ pub struct Network {
     pub peers: Vec<Peer>,
     pub log: Log,
     pub monitor: Monitor,
+    pub fences: Arc<PeerFences>,
     /// When a node last accepted a part of a snapshot from this one.
     pub transfer_time: Arc<Mutex<Option<Instant>>>,
 }
@@ -110,7 +112,11 @@ impl Connection {
     }
 
     async fn send_vote(&self, request: Request) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        Ok(self.peer.send_control::<VoteReply>(&request).await.map_err(report_unreachable)?.into())
+        let (fence_id, reply): (u64, Option<VoteReply>) =
+            self.peer.send_control(&request).await.map_err(report_unreachable)?;
+        self.network.fences.record_fence_id(self.peer.index, fence_id);
+        let describe_abstention = || io::Error::other(format!("node {} abstains", self.peer.index));
+        Ok(reply.ok_or_else(|| report_unreachable(describe_abstention()))?.into())
     }
 }
 
@@ -131,7 +137,9 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.send_vote(Request::from_vote_request(request, false)).await
+        let fence_id = self.network.fences.get_election_fence_id(request.vote.into(), self.peer.index);
+        let kind = VoteKind::Vote { fence_id: fence_id.map_err(report_unreachable)? };
+        self.send_vote(Request::from_vote_request(request, kind)).await
     }
 
     async fn pre_vote(
@@ -139,7 +147,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.send_vote(Request::from_vote_request(request, true)).await
+        self.send_vote(Request::from_vote_request(request, VoteKind::PreVote)).await
     }
 
     async fn full_snapshot(

@@ -23,9 +23,13 @@ const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// A replication request holds one entry, or as many as fit in this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
 
+/// The end of the durable records. The writer advances it before it acknowledges them.
+pub type SyncedPosition = Arc<Mutex<(u64, u64)>>;
+
 /// A handle to the log. The writer thread ends when the last clone is dropped.
 #[derive(Clone)]
 pub struct Log {
+    pub synced_position: SyncedPosition,
     contents: Arc<Mutex<Contents>>,
     /// The queue holds only entries that are also in `contents`, whose size the node limits.
     requests: mpsc::Sender<WriteRequest>,
@@ -58,12 +62,14 @@ impl Log {
         }
         let is_original = writer.is_original();
         let (requests, receiver) = mpsc::channel();
+        let synced_position = Arc::new(Mutex::new(writer.get_synced_position()));
+        let writer_position = synced_position.clone();
         std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
-            if let Err(error) = run_writer(writer, &receiver) {
+            if let Err(error) = run_writer(writer, &receiver, &writer_position) {
                 monitor.report_failure(error.into());
             }
         })?;
-        Ok((Self { contents: Arc::new(Mutex::new(contents)), requests }, is_original))
+        Ok((Self { synced_position, contents: Arc::new(Mutex::new(contents)), requests }, is_original))
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
@@ -148,7 +154,7 @@ impl Contents {
 }
 
 /// Serves requests until the first error, so nothing is acknowledged after a failed write or sync.
-fn run_writer(mut writer: SegmentWriter, requests: &mpsc::Receiver<WriteRequest>) -> io::Result<()> {
+fn run_writer(mut writer: SegmentWriter, requests: &mpsc::Receiver<WriteRequest>, synced_position: &SyncedPosition) -> io::Result<()> {
     let mut callbacks = Vec::new();
     let mut has_unsynced_records = false;
     while let Ok(first_request) = requests.recv() {
@@ -165,6 +171,7 @@ fn run_writer(mut writer: SegmentWriter, requests: &mpsc::Receiver<WriteRequest>
         if !callbacks.is_empty() {
             if std::mem::take(&mut has_unsynced_records) {
                 writer.sync_records()?;
+                *synced_position.lock() = writer.get_synced_position();
             }
             callbacks.drain(..).for_each(|callback| callback());
             writer.rotate_segments()?;

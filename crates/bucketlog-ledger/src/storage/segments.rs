@@ -134,7 +134,15 @@ impl SegmentWriter {
         self.header.fingerprint.is_some()
     }
 
+    /// Returns the open segment's number and synced length, which never decrease on the same disk.
+    pub fn get_synced_position(&self) -> (u64, u64) {
+        (self.segments.back().map_or(0, |(number, _)| *number), self.header.synced_length)
+    }
+
     pub fn mark_original(&mut self) -> io::Result<()> {
+        if self.is_original() {
+            return Ok(());
+        }
         let marker = replace_file(&self.directory, MARKER_NAME, |_| Ok(()))?.metadata()?;
         self.header.fingerprint = compute_fingerprint(Some(&marker), &self.file)?;
         self.write_header()?;

@@ -35,16 +35,13 @@ async fn a_copy_restored_over_the_files_does_not_form_a_majority_with_lagging_no
 }
 
 #[tokio::test]
-async fn a_volume_rollback_of_an_untrusted_disk_does_not_form_a_majority_with_lagging_nodes() {
+async fn a_volume_rollback_does_not_form_a_majority_with_lagging_nodes() {
     let mut cluster = Cluster::new(5, 6);
-    cluster.configs[2].is_disk_untrusted = true;
     cluster.configs[2].snapshot_interval_bytes = 64 << 20;
     cluster.start_network().await;
-    // Only the contents change, so the file metadata still identifies the original files.
-    let restore_log = |data: &Path, backup: &Path| {
-        fs::write(get_segment_path(data), fs::read(get_segment_path(backup)).unwrap()).unwrap();
-    };
-    check_recovery(cluster, restore_log).await;
+    let workload = damage_node(&mut cluster, restore_log_contents).await;
+    cluster.start_nodes(&[0]);
+    check_recovered_node(cluster, workload).await;
 }
 
 #[tokio::test]
@@ -73,11 +70,19 @@ async fn a_flipped_bit_in_the_state_does_not_form_a_majority_with_lagging_nodes(
     check_recovery(Cluster::start(5).await, corrupt_tables).await;
 }
 
+/// Checks a damage that node 2 can detect. It must do so even if the operator vouches for every disk.
+async fn check_recovery(mut cluster: Cluster, damage_disk: impl FnOnce(&Path, &Path)) {
+    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = true);
+    let workload = damage_node(&mut cluster, damage_disk).await;
+    cluster.start_nodes(&[0]);
+    check_recovered_node(cluster, workload).await;
+}
+
 /// Commits records on nodes 0 to 2 only, damages node 2, and starts it with nodes 3 and 4.
 ///
 /// `damage_disk` receives node 2's data directory, and a copy of it from before those records.
-async fn check_recovery(mut cluster: Cluster, damage_disk: impl FnOnce(&Path, &Path)) {
-    let workload = Workload::start(&cluster);
+async fn damage_node(cluster: &mut Cluster, damage_disk: impl FnOnce(&Path, &Path)) -> Workload {
+    let workload = Workload::start(cluster);
     workload.wait_for_progress().await;
     let (data, backup) = (cluster.configs[2].data_directory.clone(), cluster.get_node_directory(2).join("backup"));
     cluster.kill_nodes(&[2]);
@@ -85,25 +90,59 @@ async fn check_recovery(mut cluster: Cluster, damage_disk: impl FnOnce(&Path, &P
     cluster.start_stopped_nodes().await;
     cluster.kill_nodes(&[3, 4]);
     workload.wait_for_progress().await;
-    wait_for_purge(&cluster, 0).await;
+    wait_for_purge(cluster, 0).await;
     cluster.kill_nodes(&[0, 1, 2]);
 
     damage_disk(&data, &backup);
     cluster.start_nodes(&[2, 3, 4]);
-    assert_unavailable(&cluster, &workload).await;
+    assert_unavailable(cluster, &workload).await;
     assert_eq!(cluster.client.get_node_status(2).await.unwrap().role, "recovering");
+    workload
+}
 
-    cluster.start_nodes(&[0]);
+/// Checks that node 2 recovers while node 0 is up, and then replaces it in a majority.
+async fn check_recovered_node(mut cluster: Cluster, workload: Workload) {
     cluster.wait_until_ready(2).await;
-    // The recovered node is now needed for a majority, also after another restart.
     cluster.kill_nodes(&[0]);
     workload.wait_for_progress().await;
-    if !cluster.configs[2].is_disk_untrusted {
+    if cluster.configs[2].is_disk_trusted {
         cluster.kill_nodes(&[2]);
         cluster.start_nodes(&[2]);
         workload.wait_for_progress().await;
     }
     workload.check_nodes(&cluster, &[2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_and_a_volume_rollback_together_lose_nothing() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.configs[2].snapshot_interval_bytes = 64 << 20;
+    cluster.start_network().await;
+    let workload = damage_node(&mut cluster, restore_log_contents).await;
+    fs::remove_dir_all(&cluster.configs[1].data_directory).unwrap();
+    cluster.start_nodes(&[1]);
+    assert_unavailable(&cluster, &workload).await;
+    cluster.start_stopped_nodes().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+#[tokio::test]
+async fn a_restarted_node_rejoins_two_voters_once_a_fourth_node_is_up() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    let leader = cluster.find_leader().await;
+    let [voter, restarted, fourth, fifth] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    cluster.kill_nodes(&[fourth, fifth]);
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&[restarted]);
+    cluster.start_nodes(&[restarted]);
+    for index in [leader, voter] {
+        wait_until("the voter has lost its leader", async || (!cluster.is_ready(index).await).then_some(())).await;
+    }
+    assert_unavailable(&cluster, &workload).await;
+    cluster.start_nodes(&[fourth]);
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &[leader, voter, restarted, fourth]).await;
 }
 
 #[tokio::test]
@@ -151,27 +190,35 @@ async fn a_cluster_whose_directories_were_all_copied_resumes() {
 }
 
 #[tokio::test]
-async fn sigkill_of_all_nodes_loses_nothing_and_any_majority_resumes() {
-    check_total_failure(|_| {}).await;
+async fn sigkill_of_all_nodes_loses_nothing_and_any_four_resume() {
+    check_total_failure(4, |_| {}).await;
 }
 
 #[tokio::test]
-async fn power_loss_on_all_nodes_loses_nothing_and_any_majority_resumes() {
-    check_total_failure(discard_unsynced_writes).await;
+async fn power_loss_on_all_nodes_loses_nothing_and_any_four_resume() {
+    check_total_failure(4, discard_unsynced_writes).await;
 }
 
-async fn check_total_failure(alter_disk: impl Fn(&Path)) {
+#[tokio::test]
+async fn power_loss_on_all_nodes_loses_nothing_and_any_majority_of_trusted_disks_resumes() {
+    check_total_failure(3, discard_unsynced_writes).await;
+}
+
+/// Kills all nodes five times, and each time starts another `start_count` of them.
+async fn check_total_failure(start_count: usize, alter_disk: impl Fn(&Path)) {
     let mut cluster = Cluster::start(5).await;
+    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = start_count == 3);
     let workload = Workload::start(&cluster);
     wait_for_purge(&cluster, 0).await;
-    let majorities = [[0, 1, 2], [2, 3, 4], [4, 0, 1], [1, 2, 3], [3, 4, 0]];
-    for majority in majorities {
+    let mut indexes = Vec::new();
+    for first_index in [0, 2, 4, 1, 3] {
         cluster.kill_nodes(&ALL_NODES);
         ALL_NODES.into_iter().for_each(|index| alter_disk(&cluster.get_node_directory(index)));
-        cluster.start_nodes(&majority);
+        indexes = (first_index..first_index + start_count).map(|index| index % 5).collect();
+        cluster.start_nodes(&indexes);
         workload.wait_for_progress().await;
     }
-    workload.check_nodes(&cluster, &majorities[4]).await;
+    workload.check_nodes(&cluster, &indexes).await;
 }
 
 #[tokio::test]
@@ -202,6 +249,7 @@ async fn check_failing_disk(fault: &str) {
     workload.wait_for_progress().await;
     cluster.kill_nodes(&[0, 1]);
     (0..2).for_each(|index| discard_unsynced_writes(&cluster.get_node_directory(index)));
+    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = true);
     cluster.start_nodes(&[1, 2]);
     workload.check_nodes(&cluster, &[1, 2]).await;
 }
@@ -256,6 +304,11 @@ async fn wait_for_purge(cluster: &Cluster, index: usize) {
 
 fn copy_directory(source: &Path, target: &Path) {
     assert!(Command::new("cp").arg("-a").arg(source.join(".")).arg(target).status().unwrap().success());
+}
+
+/// Changes only the contents, so the file metadata still identifies the original files, as after a volume rollback.
+fn restore_log_contents(data: &Path, backup: &Path) {
+    fs::write(get_segment_path(data), fs::read(get_segment_path(backup)).unwrap()).unwrap();
 }
 
 fn get_segment_path(data: &Path) -> PathBuf {

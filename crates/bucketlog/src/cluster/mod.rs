@@ -111,8 +111,8 @@ impl Cluster {
 
     /// Starts a node unless it is running, and returns when it is ready.
     ///
-    /// Readiness needs a ledger majority. Without one, it returns when the node answers HTTP, so that a stopped
-    /// cluster can be started one node at a time in any order.
+    /// Readiness needs a ledger majority besides the node itself, or the whole ledger. Otherwise it returns when the
+    /// node answers HTTP, so that a stopped cluster can be started one node at a time in any order.
     pub async fn start_node(&self, name: &str) -> Result<()> {
         let node = self.get_node(name)?;
         let mut running_count = 0;
@@ -120,7 +120,8 @@ impl Cluster {
             let is_running = ledger_node.id == node.id || find_pid(ledger_node)?.is_some();
             running_count += usize::from(is_running);
         }
-        let has_majority = 2 * running_count > self.genesis.ledger_nodes.len();
+        let (node_count, other_count) = (self.genesis.ledger_nodes.len(), running_count - usize::from(node.role == Role::Ledger));
+        let has_majority = 2 * other_count > node_count || running_count == node_count;
         self.start_and_wait(node, if has_majority { Health::Ready } else { Health::NotReady }).await
     }
 
