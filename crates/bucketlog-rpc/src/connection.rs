@@ -21,7 +21,8 @@ use tonic::service::Routes;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
-use crate::budget::{ConnectionBudget, attach_permits};
+use crate::budget::{ConnectionBudget, ServerBudget, attach_permits};
+use crate::inbound::BudgetedBody;
 use crate::tls::{SERVER_NAME, TlsIdentity, parse_binding};
 use crate::wire::sanitize_text;
 
@@ -88,11 +89,17 @@ pub async fn serve(listener: &TcpListener, identity: &TlsIdentity, routes: Route
     let acceptor = TlsAcceptor::from(Arc::new(identity.build_server_config()));
     let routes = routes.prepare();
     let mut connections = JoinSet::new();
+    let mut budgets = ServerBudget::new();
     loop {
         tokio::select! {
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((stream, address)) => {
-                    let connection = serve_connection(stream, acceptor.clone(), identity.network(), routes.clone());
+                    let Some(budget) = budgets.admit_connection(address.ip()) else {
+                        tracing::debug!(%address, "the host has too many connections");
+                        continue;
+                    };
+                    let connection =
+                        serve_connection(stream, acceptor.clone(), identity.network(), routes.clone(), budget);
                     connections.spawn(async move {
                         if let Err(error) = connection.await {
                             tracing::debug!(%address, %error, "connection failed");
@@ -133,17 +140,17 @@ async fn serve_connection(
     acceptor: TlsAcceptor,
     network: NetworkId,
     routes: Routes,
+    budget: ConnectionBudget,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     stream.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).ok_or("no client certificate")?;
     // The handshake has verified the binding.
     let caller = Caller(parse_binding(certificate, &network)?.signer);
-    let budget = ConnectionBudget::new();
-    let service = ServiceExt::<hyper::Request<Incoming>>::map_request(routes, move |mut request: hyper::Request<_>| {
+    let service = ServiceExt::<hyper::Request<BudgetedBody>>::map_request(routes, move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(caller);
         request.extensions_mut().insert(budget.clone());
-        request
+        request.map(|body| BudgetedBody::new(body, budget.clone()))
     })
     .map_response(attach_permits);
     hyper::server::conn::http2::Builder::new(TokioExecutor::new())

@@ -3,7 +3,9 @@
 //! Every connection is TLS 1.3 with an Ed25519 identity at both ends: see [`TlsIdentity`], [`connect`] and [`serve`].
 
 mod budget;
+pub mod codec;
 mod connection;
+mod inbound;
 pub mod ledger;
 mod monitoring;
 pub mod provider;
@@ -16,7 +18,7 @@ pub mod proto {
     tonic::include_proto!("bucketlog.v1");
 }
 
-pub use budget::{ConnectionBudget, ResponsePermits};
+pub use budget::{ConnectionBudget, Permit, ResponsePermits};
 pub use connection::{MAX_MESSAGE_BYTES, bind_listener, connect, describe_status, get_caller, serve};
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
 pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};

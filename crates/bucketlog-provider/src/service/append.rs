@@ -9,19 +9,17 @@ use bucketlog_proof::{SignedEntry, VerifyError};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, RequestToken};
 use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest, AppendResponse, encode_refusal};
-use bucketlog_rpc::{ConnectionBudget, Wire, proto};
+use bucketlog_rpc::{ConnectionBudget, Permit, Wire, proto};
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
 use super::clients::Registration;
 use super::wait_for_bucket;
 use crate::session::Session;
 
-/// More than the well-formed requests that fit a batch. It bounds the refusals that one batch causes.
-const MAX_BATCH_REQUESTS: usize = 32_768;
 /// A reply batch takes no further step's replies once it has this many.
 const FULL_BATCH_LENGTH: usize = 1024;
 
@@ -31,7 +29,7 @@ struct PendingAppend {
     entry: SignedEntry,
     is_takeover: bool,
     is_waiting_for_bucket: bool,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 struct AppendStream {
@@ -94,8 +92,6 @@ impl AppendStream {
     }
 
     async fn handle_batch(&mut self, batch: proto::AppendBatch) -> Result<(), Status> {
-        check_limit("request count", batch.requests.len(), MAX_BATCH_REQUESTS)
-            .map_err(|error| encode_refusal(Refusal::Invalid(error.to_string())))?;
         let mut inputs = Vec::new();
         let mut byte_count = 0;
         for message in batch.requests {
