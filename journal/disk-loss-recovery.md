@@ -50,3 +50,13 @@ honest report, and the round waits for that peer. This takes two faults in one b
 The same happens if an honest peer reports a real vote and then fails for good: from the recovered primary's view, the other
 peer may be a cheat that helped to decide that value. So a primary counts as its bucket's one fault until the round that was
 open at its recovery has finished, and not only until it votes again.
+
+## Starting without witnesses
+
+A provider used to wait 0.8 s for the ledger and its peers, and then trusted its disk. It could then serve an old log, and
+cast a second vote for a peer that hid the rollback.
+
+- *Wait for the ledger.* Rejected: three restarted primaries must save while it is down.
+- *Wait for all peers.* Rejected: one of 60 is usually down.
+- *Wait, per bucket, for both other primaries or for one and the ledger.* Chosen. It is the quorum that a round needs anyway,
+  so it costs no progress, and it overlaps the witnesses of every earlier round.

@@ -15,6 +15,7 @@ mod reader;
 mod service;
 mod session;
 mod shard;
+mod witnesses;
 
 pub use config::ProviderConfig;
 pub use error::RunError;

@@ -23,6 +23,7 @@ use crate::peer::{self, PeerTable};
 use crate::reader::Reader;
 use crate::service::{self, Clients};
 use crate::shard::{self, ShardRouter};
+use crate::witnesses::LedgerWitness;
 use crate::{RunError, metadata};
 
 /// How long startup waits for the ledger and for peers that have not yet answered the rollback check.
@@ -38,6 +39,7 @@ pub(crate) struct Session {
     pub clients: Clients,
     pub reader: Reader,
     pub feed: FeedState,
+    pub ledger_witness: LedgerWitness,
     pub submissions: SubmissionQueue,
     pub counters: Counters,
     is_started: AtomicBool,
@@ -71,6 +73,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         clients: Clients::default(),
         reader: Reader::default(),
         feed: FeedState::default(),
+        ledger_witness: LedgerWitness::default(),
         submissions,
         counters: Counters::default(),
         is_started: AtomicBool::new(false),
@@ -80,7 +83,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     let _stop_guard = StopGuard(session.clone());
     node.monitor.set_session(&session);
 
-    // Nothing is signed until the ledger and the peers have had the chance to reveal a rollback.
+    // Every witness that answers in time can reveal a rollback. A bucket then waits for those that it needs.
     let (startup_check, mut startup_checks) = mpsc::channel(1);
     for record in metadata::load_providers(store)? {
         peer::register_peer(&session, &record, Some(startup_check.clone()))?;
@@ -103,7 +106,11 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     for shard_index in 0..node.config.threads {
         session.spawn_task("shard", shard::run_shard(session.clone(), shard_index));
     }
-    session.spawn_task("feed", ledger::follow_feed(session.clone()));
+    let feed_session = session.clone();
+    session.spawn_task("feed", async move {
+        feed_session.ledger_witness.wait_for_confirmation().await;
+        ledger::follow_feed(feed_session).await
+    });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));

@@ -24,6 +24,7 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
         session.report_error(error);
         return Ok(());
     }
+    session.ledger_witness.record_confirmation();
     drop(startup_check);
     let store = &session.store;
     let mut is_failing = false;

@@ -3,6 +3,7 @@
 //! Either side dials while it has no link, so a restarted provider never waits for its peers' retry timers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -115,6 +116,7 @@ async fn start_link(
         session.report_error(error);
         return Err(Status::unavailable("the provider lost disk state and is restarting"));
     }
+    peer.is_witness.store(true, Ordering::Release);
     let is_installed = peer.link.send_if_modified(|current| {
         match current {
             Some(link) if link.peer_boot_id == boot_id && link.is_preferred && !is_preferred => return false,

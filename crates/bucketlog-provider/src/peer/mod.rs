@@ -7,7 +7,7 @@ mod outbox;
 mod server;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::{ProviderId, ProviderRecord};
@@ -45,6 +45,8 @@ struct Peer {
     address: watch::Sender<String>,
     link: watch::Sender<Option<Link>>,
     last_batch: Mutex<LastBatch>,
+    /// True once a handshake has passed the rollback check in this session.
+    is_witness: AtomicBool,
     fetches: PeerFetches,
 }
 
@@ -67,6 +69,7 @@ pub(crate) fn register_peer(
             address: watch::Sender::new(record.address.clone()),
             link: watch::Sender::new(None),
             last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
+            is_witness: AtomicBool::new(false),
             fetches: PeerFetches::default(),
         });
         table.peers.write().insert(peer.id, peer.clone());
@@ -86,6 +89,10 @@ impl PeerTable {
     /// Returns the outbox of the link to `peer`, if one is up.
     pub fn get_outbox(&self, peer: &ProviderId) -> Option<Arc<Outbox>> {
         self.peers.read().get(peer)?.link.borrow().as_ref().map(|link| link.outbox.clone())
+    }
+
+    pub fn is_witness(&self, peer: &ProviderId) -> bool {
+        self.peers.read().get(peer).is_some_and(|peer| peer.is_witness.load(Ordering::Acquire))
     }
 
     pub fn get_own_incarnation(&self) -> u32 {

@@ -9,12 +9,14 @@ use bucketlog_protocol::{Input, RequestToken};
 use bucketlog_rpc::provider::AppendResponse;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::subscribe::Subscriptions;
 use crate::session::Session;
 
 const CACHED_GRANT_COUNT: usize = 4096;
+/// The most unknown buckets that are looked up on the ledger at once. Other requests are refused as `CatchingUp`.
+const MAX_BUCKET_LOOKUPS: usize = 16;
 
 /// Unbounded, because a stream's budget bounds the requests that can have replies.
 type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
@@ -22,6 +24,7 @@ type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
 pub(crate) struct Clients {
     pub subscriptions: Subscriptions,
     pub(super) grant_verifier: CachingVerifier,
+    pub(super) bucket_lookups: Semaphore,
     pub(super) append_streams: Arc<Registry<ResponseSender>>,
     settles: Arc<Registry<oneshot::Sender<Result<(), Refusal>>>>,
 }
@@ -31,6 +34,7 @@ impl Default for Clients {
         Self {
             subscriptions: Subscriptions::default(),
             grant_verifier: CachingVerifier::new(CACHED_GRANT_COUNT),
+            bucket_lookups: Semaphore::new(MAX_BUCKET_LOOKUPS),
             append_streams: Registry::new(),
             settles: Registry::new(),
         }

@@ -84,7 +84,18 @@ async fn wait_for_bucket(session: &Session, bucket: &BucketId) -> Result<(), Ref
             progress.changed().await.ok();
         }
     };
-    // Only a provider that has the whole feed knows that it does not hold the bucket.
-    let get_refusal = |_| if session.feed.is_current() { Refusal::UnknownBucket } else { Refusal::CatchingUp };
-    timeout(NEW_BUCKET_TIMEOUT, wait).await.map_err(get_refusal)
+    if timeout(NEW_BUCKET_TIMEOUT, wait).await.is_ok() {
+        return Ok(());
+    }
+    Err(if is_bucket_absent(session, bucket).await { Refusal::UnknownBucket } else { Refusal::CatchingUp })
+}
+
+/// Returns true if the ledger confirms that the provider does not hold `bucket`. A feed that looks live may be stale.
+async fn is_bucket_absent(session: &Session, bucket: &BucketId) -> bool {
+    let permit = session.clients.bucket_lookups.try_acquire();
+    if permit.is_err() || !session.feed.is_current() {
+        return false;
+    }
+    let result = session.node.ledger.with_timeout(NEW_BUCKET_TIMEOUT).get_bucket(*bucket).await;
+    result.is_ok_and(|entry| entry.is_none_or(|entry| !entry.record.primaries.0.contains(&session.id())))
 }

@@ -136,6 +136,9 @@ impl Access {
         if state.info.incarnation < session.identity.incarnation || state.checkpoint.round < self.min_round {
             return Err(Refusal::CatchingUp);
         }
+        if !session.is_disk_confirmed(&state.info.record.primaries) {
+            return Err(Refusal::CatchingUp);
+        }
         if !self.needs_grant {
             return Ok(());
         }

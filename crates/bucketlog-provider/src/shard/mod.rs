@@ -36,6 +36,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         let step_time = Instant::now();
         durable_sequence.mark_unchanged();
         mailbox.take_delivery(&mut delivery);
+        session.drop_unconfirmed_messages(&mut delivery.inputs);
         if let Some(hook) = &mut hook {
             hook.intercept_inputs(&mut delivery.inputs, &session.store);
         }

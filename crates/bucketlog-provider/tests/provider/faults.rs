@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::Checkpoint;
 use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::{Input, LogReader, Output};
+use bucketlog_provider::ShardHook;
 use bucketlog_rpc::provider::{ProveRequest, ReadRequest};
 use futures::future::join_all;
 
@@ -139,6 +141,68 @@ async fn restarted_peers_reveal_a_rollback_while_the_ledger_is_down() {
     cluster.wait_for_metric(0, "incarnation", 2).await;
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 2).await, ["old", "new"]);
     assert_provider_votes(&mut cluster, 0, &bucket, 2).await;
+}
+
+#[tokio::test]
+async fn provider_without_witnesses_answers_no_read() {
+    let mut cluster = Cluster::start().await;
+    let bucket = roll_back_disk(&mut cluster).await;
+    cluster.stop_ledger();
+    (1..3).for_each(|index| cluster.stop_provider(index));
+    cluster.start_provider(0).await;
+    let client = cluster.connect_provider(0);
+    assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
+    assert_eq!(bucket.try_append(&client, &bucket.sign_blob("alone")).await, Err(Refusal::NoQuorum.into()));
+}
+
+/// Counts the peers' messages that reach the shard.
+struct MessageCounter(Arc<AtomicUsize>);
+
+impl ShardHook for MessageCounter {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        let message_count = inputs.iter().filter(|input| matches!(input, Input::Message { .. })).count();
+        self.0.fetch_add(message_count, Ordering::Relaxed);
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+/// Tells the shard that the ledger is up, so that it proposes with one peer.
+struct FalseLedgerLink;
+
+impl ShardHook for FalseLedgerLink {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.insert(0, Input::LedgerLink { is_connected: true });
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn restarted_provider_votes_only_once_both_peers_have_confirmed_its_disk() {
+    let mut cluster = Cluster::new();
+    cluster.hooks[1] = Some(Arc::new(|_| Box::new(FalseLedgerLink)));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(1), "first").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    cluster.stop_ledger();
+    [0, 2].into_iter().for_each(|index| cluster.stop_provider(index));
+    let message_count = Arc::new(AtomicUsize::new(0));
+    let counter = message_count.clone();
+    cluster.hooks[0] = Some(Arc::new(move |_| Box::new(MessageCounter(counter.clone()))));
+    cluster.start_provider(0).await;
+
+    let (client, writer) = (cluster.connect_provider(1), bucket.clone());
+    let write = tokio::spawn(async move { writer.append_blob(&client, "second").await });
+    let count_frames = async || cluster.get_metric(0, "link_received_frames_total").await.filter(|count| *count >= 3);
+    wait_until("the proposal has arrived three times", count_frames).await;
+    assert_eq!(message_count.load(Ordering::Relaxed), 0);
+
+    cluster.start_provider(2).await;
+    assert_eq!(write.await.unwrap(), 1);
 }
 
 #[tokio::test]

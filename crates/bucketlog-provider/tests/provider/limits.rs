@@ -132,3 +132,25 @@ async fn connection_that_reads_no_responses_buffers_few_and_others_are_served() 
     let read_count = count_reads().await.unwrap();
     assert!(read_count <= 16 + 16 + 20, "{read_count} responses were read from disk");
 }
+
+/// Hides the feed's bucket records, like a feed that is live but stale.
+struct BucketRecordFilter;
+
+impl ShardHook for BucketRecordFilter {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.retain(|input| !matches!(input, Input::Bucket(_)));
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn provider_with_a_stale_feed_does_not_deny_that_it_holds_a_bucket() {
+    let mut cluster = Cluster::new();
+    cluster.hooks[0] = Some(Arc::new(|_| Box::new(BucketRecordFilter)));
+    cluster.start_all().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    cluster.wait_for_metric(0, "ledger_feed_current", 1).await;
+    assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
+    assert_eq!(bucket.try_append(&client, &bucket.sign_blob("blob")).await, Err(Refusal::CatchingUp.into()));
+}
