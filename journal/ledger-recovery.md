@@ -84,4 +84,6 @@ nodes resume now set `is_disk_trusted`, and new ones require any four to resume 
   has been deleted, which happened during a test run, so a healthy disk counted as corrupt. Only a failed check now does.
 - Flipping each byte of a data directory showed that lsm-tree parses a table's trailer before any checksum: one flip
   gave `EINVAL`, which was retried forever as an I/O error. The files are now verified before lsm-tree opens them.
+- A follower of a leader without a majority stayed current for good, because heartbeats renewed it. Its feeds then told
+  providers that the ledger was up. Only a new commit renews it now.
 - A single node stopped being current after 1.5 s, because openraft renews `last_quorum_acked` only from followers.

@@ -51,6 +51,8 @@ pub struct Replica {
 /// Measures how far a follower's state lags the leader's.
 #[derive(Default)]
 struct FollowerProgress {
+    /// The latest entry that a leader has announced as committed.
+    committed_id: LogId,
     /// A committed entry that may not be applied yet, and when the leader announced it.
     target: Option<(LogId, Instant)>,
     /// The state includes everything that was committed at this time.
@@ -129,7 +131,9 @@ impl Replica {
             progress.current_time = Some(time);
         }
         // A new leader knows the full extent of the committed log only once it has committed an entry of its own.
-        if (committed_id.term, committed_id.leader) == (vote.term, vote.candidate) {
+        // One without a majority keeps sending heartbeats, so only a new commit shows that it still leads.
+        if (committed_id.term, committed_id.leader) == (vote.term, vote.candidate) && committed_id > progress.committed_id {
+            progress.committed_id = committed_id;
             progress.target.get_or_insert((committed_id, Instant::now()));
         }
     }
