@@ -34,8 +34,8 @@ struct Share {
 
 impl Share {
     fn new(level: usize) -> Arc<Self> {
-        let [responses, pending_bytes, inbound_bytes] =
-            [MAX_BUFFERED_RESPONSES, MAX_PENDING_BYTES, MAX_INBOUND_BYTES].map(|limits| Arc::new(Semaphore::new(limits[level])));
+        let [responses, pending_bytes, inbound_bytes] = [MAX_BUFFERED_RESPONSES, MAX_PENDING_BYTES, MAX_INBOUND_BYTES]
+            .map(|limits| Arc::new(Semaphore::new(limits[level])));
         Arc::new(Self { responses, pending_bytes, inbound_bytes })
     }
 }

@@ -147,11 +147,14 @@ async fn serve_connection(
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).ok_or("no client certificate")?;
     // The handshake has verified the binding.
     let caller = Caller(parse_binding(certificate, &network)?.signer);
-    let service = ServiceExt::<hyper::Request<BudgetedBody>>::map_request(routes, move |mut request: hyper::Request<Incoming>| {
-        request.extensions_mut().insert(caller);
-        request.extensions_mut().insert(budget.clone());
-        request.map(|body| BudgetedBody::new(body, budget.clone()))
-    })
+    let service = ServiceExt::<hyper::Request<BudgetedBody>>::map_request(
+        routes,
+        move |mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(budget.clone());
+            request.map(|body| BudgetedBody::new(body, budget.clone()))
+        },
+    )
     .map_response(attach_permits);
     hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

@@ -151,7 +151,8 @@ fn derive_survey_floor(reports: &[NodeReport]) -> Floor {
 
 /// Checks the reports of all nodes. A new network is the case in which all of them are empty.
 fn check_data_loss(reports: &[NodeReport]) -> Result<(), &'static str> {
-    let has_history = reports.iter().any(|report| report.last_id > LogId::default() || report.is_replacing_corrupt_data);
+    let has_history =
+        reports.iter().any(|report| report.last_id > LogId::default() || report.is_replacing_corrupt_data);
     let is_majority_empty = reports.iter().filter(|report| report.is_empty).count() > reports.len() / 2;
     if has_history && is_majority_empty {
         return Err("a majority of the nodes lost their data; restore their disks, or set is_data_loss_accepted");

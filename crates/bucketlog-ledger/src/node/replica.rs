@@ -132,7 +132,9 @@ impl Replica {
         }
         // A new leader knows the full extent of the committed log only once it has committed an entry of its own.
         // One without a majority keeps sending heartbeats, so only a new commit shows that it still leads.
-        if (committed_id.term, committed_id.leader) == (vote.term, vote.candidate) && committed_id > progress.committed_id {
+        if (committed_id.term, committed_id.leader) == (vote.term, vote.candidate)
+            && committed_id > progress.committed_id
+        {
             progress.committed_id = committed_id;
             progress.target.get_or_insert((committed_id, Instant::now()));
         }

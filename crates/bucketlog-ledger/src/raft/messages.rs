@@ -26,7 +26,9 @@ pub enum Request {
 pub enum VoteKind {
     PreVote,
     /// `fence_id` is the receiver's, as the candidate knew it when the election began.
-    Vote { fence_id: Option<u64> },
+    Vote {
+        fence_id: Option<u64>,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -154,7 +154,11 @@ impl Contents {
 }
 
 /// Serves requests until the first error, so nothing is acknowledged after a failed write or sync.
-fn run_writer(mut writer: SegmentWriter, requests: &mpsc::Receiver<WriteRequest>, synced_position: &SyncedPosition) -> io::Result<()> {
+fn run_writer(
+    mut writer: SegmentWriter,
+    requests: &mpsc::Receiver<WriteRequest>,
+    synced_position: &SyncedPosition,
+) -> io::Result<()> {
     let mut callbacks = Vec::new();
     let mut has_unsynced_records = false;
     while let Ok(first_request) = requests.recv() {

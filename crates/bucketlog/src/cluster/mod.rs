@@ -120,7 +120,8 @@ impl Cluster {
             let is_running = ledger_node.id == node.id || find_pid(ledger_node)?.is_some();
             running_count += usize::from(is_running);
         }
-        let (node_count, other_count) = (self.genesis.ledger_nodes.len(), running_count - usize::from(node.role == Role::Ledger));
+        let (node_count, other_count) =
+            (self.genesis.ledger_nodes.len(), running_count - usize::from(node.role == Role::Ledger));
         let has_majority = 2 * other_count > node_count || running_count == node_count;
         self.start_and_wait(node, if has_majority { Health::Ready } else { Health::NotReady }).await
     }
