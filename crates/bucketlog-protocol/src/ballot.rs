@@ -130,6 +130,28 @@ impl<V: Copy + Eq> Ballot<V> {
         *has_cosigned && *value == tally.value
     }
 
+    /// Like `cosign_as_proposer`, while the ledger excludes primary `excluded_index`.
+    pub fn cosign_without_excluded(&mut self, tally: &Tally<V>, excluded_index: usize) -> bool {
+        let Self::Proposed { value, has_cosigned, has_yielded } = self else { return false };
+        let has_vote = tally.has_current_vote(get_third_index(tally.own_index, excluded_index));
+        *has_cosigned |= *value == tally.value && has_vote && !*has_yielded;
+        *has_cosigned && *value == tally.value
+    }
+
+    /// Returns true if a follower may join the proposer's co-signature while the ledger excludes the third primary.
+    /// A follower that voted before the exclusion may still yield on that primary's old vote, and so may not.
+    pub fn may_follow_without_excluded(
+        &self,
+        tally: &Tally<V>,
+        excluded_index: usize,
+        cosigned_incarnation: u32,
+    ) -> bool {
+        matches!(self, Self::Followed { value, incarnations }
+            if *value == tally.value && incarnations[excluded_index] == tally.incarnations[excluded_index])
+            && tally.proposer_index != excluded_index
+            && cosigned_incarnation >= tally.incarnations[tally.proposer_index]
+    }
+
     /// Returns true if a follower may co-sign. `cosigned_incarnation` is that of the proposer's co-signature.
     pub fn may_cosign_as_follower(&self, tally: &Tally<V>, cosigned_incarnation: Option<u32>) -> bool {
         matches!(self, Self::Followed { value, .. } if *value == tally.value)

@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use bucketlog_proof::{ProviderId, ProviderStatus};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
@@ -27,7 +28,8 @@ impl Bucket {
         let shared = self.shared();
         let providers = shared.rank_providers(self.record());
         let request = |index: usize, min_round: u64, delay: Duration| {
-            let provider = providers[index].clone();
+            // Indexes 3 to 5 mark the requests that were sent after the ledger's answer.
+            let provider = providers[index % 3].clone();
             async move {
                 wait_unless_zero(delay).await;
                 (index, self.fetch_answer(provider, Query { min_round, is_fresh: true, ..Query::default() }).await)
@@ -40,8 +42,8 @@ impl Bucket {
         let mut deadline = pin!(sleep(shared.config.read_timeout));
         let mut decided_round = None;
         let mut highest: Option<VerifiedHead> = None;
-        let mut has_answered = [false; 3];
-        let mut failure_counts = [0; 3];
+        let mut has_answered = [false; 6];
+        let mut failure_counts = [0; 6];
         let mut failures = FailureLog::default();
         loop {
             tokio::select! {
@@ -54,8 +56,8 @@ impl Bucket {
                         highest = heads.max_by_key(|head| head.checkpoint.round);
                     }
                     Err(failure) => {
-                        providers[index].report_failure(shared, &failure);
-                        failures.record_failure(self.id(), (providers[index].id, failure), 3, Instant::now())?;
+                        providers[index % 3].report_failure(shared, &failure);
+                        failures.record_failure(self.id(), (providers[index % 3].id, failure), 3, Instant::now())?;
                         let backoff = get_backoff(failure_counts[index], &self.id());
                         running.push(request(index, decided_round.unwrap_or(0), backoff));
                         failure_counts[index] += 1;
@@ -63,16 +65,17 @@ impl Bucket {
                 },
                 () = &mut deadline => return Err(self.to_read_timeout_error(&failures)),
                 Some(round) = &mut ledger_call => {
-                    let round = *decided_round.insert(round?);
-                    if highest.as_ref().map_or(0, |head| head.checkpoint.round) < round {
-                        running.extend((0..3).map(|index| request(index, round, Duration::ZERO)));
-                    }
+                    let (round, active_providers) = round?;
+                    decided_round = Some(round);
+                    // An excluded primary may not know that the other two decide rounds without it.
+                    let indexes = (0..3).filter(|index| active_providers.contains(&providers[*index].id));
+                    running.extend(indexes.map(|index| request(index + 3, round, Duration::ZERO)));
                 }
             }
-            let answer_count = has_answered.into_iter().filter(|has_answered| *has_answered).count();
+            let answer_count = has_answered[3..].iter().filter(|has_answered| **has_answered).count();
             let is_fresh = |head: &mut VerifiedHead| {
-                answer_count == 3
-                    || (answer_count == 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
+                has_answered[..3] == [true; 3]
+                    || (answer_count >= 2 && decided_round.is_some_and(|round| head.checkpoint.round >= round))
             };
             if let Some(head) = highest.take_if(is_fresh) {
                 return Ok(head);
@@ -81,13 +84,24 @@ impl Bucket {
     }
 
     /// Returns the latest round that the ledger decided, or `None` if the ledger is unavailable.
-    async fn fetch_decided_round(&self, delay: Duration) -> Option<Result<u64, Error>> {
+    async fn fetch_decided_round(&self, delay: Duration) -> Option<Result<(u64, Vec<ProviderId>), Error>> {
         wait_unless_zero(delay).await;
+        let mut active_providers = Vec::new();
+        for provider in self.record().primaries.0 {
+            let entry = self.client.ledger().get_provider(provider).await.ok()?;
+            active_providers
+                .extend(entry.filter(|entry| entry.record.status == ProviderStatus::Active).map(|_| provider));
+        }
         let Some(entry) = self.client.ledger().get_bucket(self.id()).await.ok()? else {
             return Some(Err(Error::BucketNotFound { bucket: self.id() }));
         };
         let round = entry.decision.map_or(0, |decision| decision.round);
-        Some(self.state.get_primaries(entry.record.epoch).map(|_| round).map_err(Error::from_ledger_proof))
+        Some(
+            self.state
+                .get_primaries(entry.record.epoch)
+                .map(|_| (round, active_providers))
+                .map_err(Error::from_ledger_proof),
+        )
     }
 }
 

@@ -74,6 +74,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn record_heartbeat(&mut self, provider: &ProviderId, position: BatchPosition) -> Result<(), Rejection> {
         self.check_incarnation(provider, position.incarnation)?;
         let mut row = self.get_provider_row(provider)?.clone();
+        check_field("status", ProviderStatus::Active, row.record.status)?;
         let get_order = |position: BatchPosition| (position.incarnation, position.journal_sequence);
         if row.position.map(get_order) <= Some(get_order(position)) {
             row.position = Some(position);
@@ -89,7 +90,9 @@ impl<S: Store> Ledger<S> {
         let is_expired =
             |row: &&ProviderRow| row.record.status == ProviderStatus::Active && row.heartbeat_uptime_ms < cutoff_ms;
         let expired_rows: Vec<ProviderRow> = self.providers.values().filter(is_expired).cloned().collect();
-        for row in expired_rows {
+        for mut row in expired_rows {
+            // The record excludes the provider: its statements are void, and it returns only as a new incarnation.
+            row.record.incarnation = row.record.incarnation.saturating_add(1);
             self.set_status(row, ProviderStatus::Offline);
         }
     }

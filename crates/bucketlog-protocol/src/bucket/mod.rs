@@ -160,6 +160,12 @@ impl Bucket {
         context.peers.get_incarnations(&self.info.record.primaries)
     }
 
+    /// Returns the peer that the ledger excludes, if it excludes exactly one of the three primaries.
+    fn find_excluded_index(&self, context: &Context<impl Storage>) -> Option<usize> {
+        let mut excluded = (0..3).filter(|index| !self.get_peer(context, *index).is_active);
+        excluded.next().filter(|index| *index != self.own_index && excluded.next().is_none())
+    }
+
     fn list_peer_indexes(&self) -> [usize; 2] {
         list_other_indexes(self.own_index)
     }

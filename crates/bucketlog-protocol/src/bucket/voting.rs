@@ -264,16 +264,36 @@ impl Bucket {
     }
 
     fn try_decide_directly(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        let Some(candidate) = self.round.as_ref().and_then(|round| round.get_own_proposal()) else { return Ok(()) };
+        let excluded_index = self.find_excluded_index(context);
+        let Some(candidate) = self.round.as_ref().and_then(|round| round.get_own_proposal()) else {
+            if let Some(index) = excluded_index.and_then(|index| self.find_pair_decision(context, index)) {
+                self.cosign_candidate(context, index);
+            }
+            return Ok(());
+        };
         let (value, tally) = (candidate.value, candidate.to_tally(self.own_index, self.get_incarnations(context)));
         let Some(round) = &mut self.round else { return Ok(()) };
         if let Some(index) = round.find_candidate(&value)
-            && round.ballot.cosign_as_proposer(&tally)
+            && (round.ballot.cosign_as_proposer(&tally)
+                || self.decision.is_none()
+                    && excluded_index.is_some_and(|index| round.ballot.cosign_without_excluded(&tally, index)))
         {
             self.write_ballot(context)?;
             self.cosign_candidate(context, index);
         }
         Ok(())
+    }
+
+    /// Returns the candidate that this follower and its proposer have decided without the excluded primary.
+    fn find_pair_decision(&self, context: &Context<impl Storage>, excluded_index: usize) -> Option<usize> {
+        let round = self.round.as_ref().filter(|_| self.decision.is_none())?;
+        round.candidates.iter().position(|candidate| {
+            let tally = candidate.to_tally(self.own_index, self.get_incarnations(context));
+            round.cosignatures[candidate.proposer_index].as_ref().is_some_and(|(checkpoint, signature)| {
+                *checkpoint == candidate.checkpoint
+                    && round.ballot.may_follow_without_excluded(&tally, excluded_index, signature.position.incarnation)
+            })
+        })
     }
 
     /// The only path to a co-signature. Candidate `index` is decided.
