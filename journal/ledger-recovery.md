@@ -76,6 +76,7 @@ nodes resume now set `is_disk_trusted`, and new ones require any four to resume 
 | Mutation | Result |
 |---|---|
 | Every disk is trusted after 1.5 s | All 7 `*_lagging_nodes` tests fail |
+| Original files are trusted after 1.5 s, as before | Both `*volume_rollback*` tests fail |
 | No `fdatasync` of log records | The failed-sync and power-loss tests fail |
 
 ## What went wrong
