@@ -61,3 +61,15 @@ is now also an eighth of the median provider's anchored checkpoints. The provide
 The losing entries were queued only in memory. The bucket's pending state now keeps the ID of the lost proposal's staged entries
 until each is saved or invalid. A round that is not lost writes nothing more; a lost one writes one more small record.
 
+## Measurements
+
+`bucketlog-bench scenario faulty-primary --behavior B`, release build, 6 providers and 5 ledger nodes on one shared 32-vCPU machine,
+one run each. The load average of 50 to 170 came mostly from other jobs, so the latencies say little.
+
+| `B` | Saved | Slowest write | Receipts without a retry | Lapsed | Slowest evidence | Suspended after | False evidence |
+|---|---|---|---|---|---|---|---|
+| `withhold`, with the first threshold | 300,000 | 20.1 s; the nodes got about 2 cores for 15 s | 8,600 | 409 | 40.1 s | 13.2 s | 0 |
+| `slow` | 300,000 | 1.05 s | 8,932 | 0 | | 13.7 s | 0 |
+
+The first tests paused two primaries and expected a receipt from the third within 4 s. In 9 of 20 runs the request never reached it: with
+two of three providers stalled, the client's failover sees general overload and waits 4 s. The tests now leave the leader running.

@@ -1,5 +1,6 @@
 //! Receipt disputes against real processes.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +11,35 @@ use bucketlog_proof::dispute::{
 };
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::{Plan, Purchase};
-use bucketlog_proof::{Credits, Operation, Primaries, Record, SigningKey, Transaction};
+use bucketlog_proof::{
+    BucketId, Credits, Operation, Primaries, PublicKey, Record, SigningKey, Transaction, WindowConfig,
+};
+use bucketlog_protocol::leader::rank_primaries;
 use bucketlog_rpc::ledger::Outcome;
 use tokio::runtime::Runtime;
 
-use crate::harness::{Owner, TestCluster, wait_until};
+use crate::harness::{TestCluster, wait_until};
 
 const QUOTA_BYTES: usize = 1 << 20;
+
+/// One window covers all time, so a bucket's leader never changes.
+const WINDOW: WindowConfig = WindowConfig { length_ms: NonZeroU64::MAX, is_aligned: true };
+
+/// Returns a key whose first bucket is led by its first primary. A client then reaches that one first when the others
+/// are paused, and does not spend its timeout on them.
+fn generate_owner() -> SigningKey {
+    let primaries = Primaries([0, 1, 2].map(|index| PublicKey([index; 32])));
+    let get_leader =
+        |key: &SigningKey| rank_primaries(&WINDOW, &BucketId::derive(&key.public_key(), 0), &primaries, 0)[0];
+    std::iter::repeat_with(SigningKey::generate).find(|key| get_leader(key) == primaries.0[0]).unwrap()
+}
+
+fn start_cluster(provider_count: usize) -> TestCluster {
+    let mut options =
+        ClusterOptions { provider_count, ledger_node_count: 1, window: WINDOW, ..ClusterOptions::default() };
+    options.market.initial_plan.quota_bytes = QUOTA_BYTES as u64;
+    TestCluster::start_with(options)
+}
 
 /// A cluster, an SDK client and one bucket.
 struct Fixture {
@@ -29,9 +52,7 @@ struct Fixture {
 
 impl Fixture {
     fn start(provider_count: usize) -> Self {
-        let mut options = ClusterOptions { provider_count, ledger_node_count: 1, ..ClusterOptions::default() };
-        options.market.initial_plan.quota_bytes = QUOTA_BYTES as u64;
-        let (cluster, owner) = (TestCluster::start_with(options), SigningKey::generate());
+        let (cluster, owner) = (start_cluster(provider_count), generate_owner());
         let runtime = Runtime::new().unwrap();
         let (client, bucket) = runtime.block_on(async {
             let timeout = Duration::from_secs(60);
@@ -66,7 +87,9 @@ impl Fixture {
     /// Returns a receipt for an entry of `writer`'s that only the receipt's signer has. All primaries are down on return.
     fn collect_isolated_receipt(&self, writer: &SigningKey) -> Dispute {
         let names = self.bucket.record().primaries.0.map(|primary| primary.to_string());
-        self.runtime.block_on(self.bucket.head()).unwrap();
+        // This returns once the primary knows the bucket and has finished its latest round.
+        let running = self.bucket.pin_provider(self.bucket.record().primaries.0[0]).unwrap();
+        self.runtime.block_on(running.read_latest()).unwrap();
         names[1..].iter().for_each(|name| self.cluster.pause_node(name));
         let dispute = self.runtime.block_on(async {
             // Dropping this client ends its retries.
@@ -109,10 +132,16 @@ impl Fixture {
 
 #[test]
 fn lapsed_receipt_becomes_evidence_that_a_stranger_verifies_offline() {
-    let cluster = TestCluster::start_minimal();
-    let Owner { user, primaries, .. } = cluster.create_owner();
+    let cluster = start_cluster(3);
+    let user = cluster.create_user();
+    let created = user.get_json(&["init"]);
+    let bucket = serde_json::from_value(created["bucket"].clone()).unwrap();
+    let primaries = serde_json::from_value(created["providers"].clone()).unwrap();
+    let primaries = rank_primaries(&WINDOW, &bucket, &primaries, 0).map(|primary| primary.to_string());
     user.append_blob(b"before");
     assert_eq!(user.get_json(&["dispute"])["evidence"], serde_json::json!([]));
+    // The running primary can propose only once it has finished that round, which two others may have saved.
+    user.get_stdout(&["read", "0", "--provider", &primaries[0]], b"");
     primaries[1..].iter().for_each(|name| cluster.pause_node(name));
     user.assert_failure(&["append", "-", "--timeout", "4s"], b"acknowledged", 4, "not confirmed");
     assert_eq!(user.get_json(&["receipts", "--timeout", "1s"])["receipts"][0]["provider"], primaries[0].as_str());
@@ -209,13 +238,15 @@ fn schedule_10_old_receipt_is_disputed_after_its_signer_was_released() {
 #[test]
 fn restarted_client_disputes_its_lapsed_receipt_without_being_asked() {
     let fixture = Fixture::start(3);
-    let (owner, store) = (SigningKey::generate(), Arc::new(MemoryStore::default()));
+    let (owner, store) = (generate_owner(), Arc::new(MemoryStore::default()));
     let primaries = fixture.bucket.record().primaries;
     let create_client =
         || Client::new(fixture.client.genesis().clone(), ClientConfig::default(), store.clone()).unwrap();
     let file = fixture.runtime.block_on(async {
         let bucket = create_client().create_bucket(&owner, 0, Some(primaries)).await.unwrap();
         bucket.append("before").await.unwrap();
+        // The running primary can propose only once it has finished that round, which two others may have saved.
+        bucket.pin_provider(primaries.0[0]).unwrap().read(0).await.unwrap();
         primaries.0[1..].iter().for_each(|primary| fixture.cluster.pause_node(&primary.to_string()));
         let entry = bucket.sign_blob(generate_write_id(), "acknowledged".into()).unwrap();
         assert!(bucket.submit(entry).await.unwrap().wait_for_receipt().await.is_some());
