@@ -31,3 +31,14 @@ reads at most 32 responses from disk, 16 for the client's window and 16 for its 
 A short per-attempt timeout would cancel and repeat calls at a leader that is only busy. The client instead leaves the
 call in flight and tries another node every 200 ms. A follower's redirect to a node that already has the call is
 ignored, so a busy leader gets one copy. The failover time has not been measured.
+
+## Peer links
+
+**Problem.** With 60 providers a link carries one or two messages per packet, and tonic, hyper and h2 took 7% of the
+providers' CPU, plus a share of the copies and task wake-ups. The starting design's figures, which showed no difference
+from plain frames, were for one busy connection with warm caches.
+
+Links are now length-prefixed frames on a TLS connection, selected by ALPN on the same port. All TLS sockets also read
+through a 32 KiB buffer, because rustls reads 4 KiB per call. Together, at 40,000 writes/s on a shared 32-core machine,
+one run each: 547 µs of server CPU per write before, and 484 µs after. The two changes were not measured separately.
+Client calls and bulk copies stay on gRPC.

@@ -29,9 +29,9 @@ pub struct StoreConfig {
     pub min_garbage_bytes: u64,
     /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
     pub zero_fill_bytes: u64,
-    /// The index is flushed when its unflushed rows reach this size.
+    /// The index is flushed before its unflushed rows exceed this size.
     pub memtable_bytes: usize,
-    /// The index is flushed when the journal has grown by this much, which bounds the replay at startup.
+    /// The index is flushed before the journal grows by more than this, which bounds the replay at startup.
     pub replay_bytes: u64,
     /// Writes the journal. Tests wrap it to inject faults.
     pub file_layer: Arc<dyn FileLayer>,

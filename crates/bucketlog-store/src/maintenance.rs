@@ -16,6 +16,12 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// `has_capacity` is false while the memtable exceeds its flush threshold by this factor.
 const MAX_MEMTABLE_FACTOR: usize = 3;
 
+/// Returns the share of its limits at which the next flush starts. It is random, so that providers with equal load do
+/// not all flush at once.
+pub(crate) fn draw_flush_percent() -> u64 {
+    rand::random_range(50..=100)
+}
+
 /// Wakes one maintenance thread.
 #[derive(Default)]
 pub(crate) struct Signal {
@@ -93,8 +99,10 @@ impl Shared {
 
     pub fn is_flush_due(&self) -> bool {
         let tail_bytes = self.journal.get_end().saturating_sub(self.state.snapshot_position.load(Ordering::Relaxed));
-        self.state.unflushed_bytes.load(Ordering::Relaxed) >= self.config.memtable_bytes
-            || tail_bytes >= self.config.replay_bytes
+        let percent = self.flush_percent.load(Ordering::Relaxed);
+        self.state.unflushed_bytes.load(Ordering::Relaxed) as u64 * 100
+            >= (self.config.memtable_bytes as u64).saturating_mul(percent)
+            || tail_bytes.saturating_mul(100) >= self.config.replay_bytes.saturating_mul(percent)
     }
 
     fn flush_memtables(&self) -> Result<(), StorageError> {
@@ -111,6 +119,7 @@ impl Shared {
             self.journal.block_until_durable(self.state.snapshot_position.load(Ordering::Relaxed))?;
             self.tree.ingest_rows(&memtables)
         })?;
+        self.flush_percent.store(draw_flush_percent(), Ordering::Relaxed);
         self.state.finish_flush();
         if self.tree.is_compaction_behind() {
             self.is_compaction_behind.store(true, Ordering::Relaxed);

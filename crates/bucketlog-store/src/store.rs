@@ -21,7 +21,7 @@ use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
 use crate::journal::segments::Segments;
 use crate::journal::sync::SyncWorker;
-use crate::maintenance::Signal;
+use crate::maintenance::{Signal, draw_flush_percent};
 use crate::progress::{build_input_error, clone_error};
 use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
@@ -94,6 +94,7 @@ impl Store {
 
             state,
             flush_signal: Signal::default(),
+            flush_percent: draw_flush_percent().into(),
             compaction_signal: Signal::default(),
             journal_compactor: JournalCompactor::default(),
             is_compaction_behind: AtomicBool::new(false),
@@ -258,6 +259,7 @@ pub(crate) struct Shared {
     pub hasher: KeyHasher,
     pub state: State,
     pub flush_signal: Signal,
+    pub flush_percent: AtomicU64,
     pub compaction_signal: Signal,
     pub journal_compactor: JournalCompactor,
     pub is_compaction_behind: AtomicBool,
