@@ -46,3 +46,9 @@ copy was not measured on real processes, so the window's gain by itself is unkno
 
 Two migrations among five providers did not finish in 40 s. With four providers, two migrations and a cheat have up to
 6.4 million states, and take 22 s on 4 threads.
+
+## Open
+
+The second full run of `scenario repair` collapsed when the machine ran out of CPU: 250,000 writes timed out, and four
+honest providers were suspended. The load generator itself stalled for up to 40 s, so the run does not show whether the
+repair sustained the overload. Repair slows down only when 1,024 are open, and does not yield to write latency.
