@@ -70,6 +70,7 @@ one run each. The load average of 50 to 170 came mostly from other jobs, so the 
 |---|---|---|---|---|---|---|---|
 | `withhold`, with the first threshold | 300,000 | 20.1 s; the nodes got about 2 cores for 15 s | 8,600 | 409 | 40.1 s | 13.2 s | 0 |
 | `slow` | 300,000 | 1.05 s | 8,932 | 0 | | 13.7 s | 0 |
+| `equivocate` | 300,000 | 30.2 s, in a stall during the repair that also delayed the generator's sampler by up to 8 s; cause not traced | | | | Slashed and evicted | 0 |
 
 The first tests paused two primaries and expected a receipt from the third within 4 s. In 9 of 20 runs the request never reached it: with
 two of three providers stalled, the client's failover sees general overload and waits 4 s. The tests now leave the leader running.
