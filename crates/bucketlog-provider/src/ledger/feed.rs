@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bucketlog_proof::Record;
 use bucketlog_protocol::Input;
-use bucketlog_rpc::ledger::FeedRecord;
-use futures::StreamExt;
+use bucketlog_rpc::ledger::{FeedBatch, FeedRecord};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -21,6 +22,9 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The silence after which the ledger counts as late: two of its keepalive intervals, and a margin.
 const LATE_TIMEOUT: Duration = Duration::from_millis(450);
+
+/// No further batch is merged into one that has this many records.
+const MAX_MERGED_RECORD_COUNT: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct FeedState {
@@ -49,7 +53,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
     let mut batches = session.node.ledger.follow(session.id(), cursor);
     let mut is_connected = false;
     loop {
-        let batch = timeout(LEDGER_TIMEOUT, batches.next()).await.ok().flatten();
+        let batch = timeout(LEDGER_TIMEOUT, receive_merged_batch(&mut batches)).await.ok().flatten();
         if batch.is_some() {
             *session.feed.last_batch_time.lock() = Some(Instant::now());
         }
@@ -68,6 +72,21 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             .is_current
             .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
     }
+}
+
+/// Returns the next batch, merged with those that have already arrived.
+///
+/// The ledger sends one batch per commit, and applying one waits for a step of every shard. Without merging, the feed
+/// falls behind for as long as commits are more frequent than steps. See journal/promise-check.md.
+async fn receive_merged_batch(batches: &mut BoxStream<'_, FeedBatch>) -> Option<FeedBatch> {
+    let mut merged = batches.next().await?;
+    while merged.records.len() < MAX_MERGED_RECORD_COUNT
+        && let Some(mut batch) = batches.next().now_or_never().flatten()
+    {
+        merged.records.append(&mut batch.records);
+        merged = FeedBatch { records: merged.records, ..batch };
+    }
+    Some(merged)
 }
 
 /// Applies consecutive records, of which all or none are provider records.
@@ -101,4 +120,29 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
         session.shards.broadcast_input(Input::Provider(record));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{BucketId, Checkpoint};
+    use futures::stream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn backlog_is_merged_in_order_up_to_the_limit_without_waiting() {
+        let (limit, record) =
+            (MAX_MERGED_RECORD_COUNT as u64, Record::Checkpoint(Checkpoint::initial(BucketId([0; 32]))));
+        let create_batch = |index: u64| FeedBatch {
+            records: vec![FeedRecord { index, time_ms: 0, record: record.clone() }],
+            next_index: index + 1,
+            is_current: index == limit + 9,
+        };
+        let mut batches = stream::iter(0..limit + 10).map(create_batch).chain(stream::pending()).boxed();
+        for (indexes, is_current) in [(0..limit, false), (limit..limit + 10, true)] {
+            let merged = receive_merged_batch(&mut batches).await.unwrap();
+            assert_eq!((merged.next_index, merged.is_current), (indexes.end, is_current));
+            assert!(merged.records.iter().map(|item| item.index).eq(indexes));
+        }
+    }
 }
