@@ -127,6 +127,16 @@ fn ledger_refuses_a_proposal_from_before_a_disk_loss() {
 /// The cheat's next proposal is always waiting when a round ends, because only its co-signature ends a round.
 #[test]
 fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
+    check_censorship_ends(false);
+}
+
+/// Only a repeated forward then tells B about the entry.
+#[test]
+fn censoring_leader_cannot_hold_back_an_entry_whose_reservations_and_offers_are_lost() {
+    check_censorship_ends(true);
+}
+
+fn check_censorship_ends(is_only_forward_delivered: bool) {
     let mut script = Script::start_with_cheat();
     script.drop_packets(is_honest_round_traffic);
     let acknowledged = script.propose_at(A);
@@ -140,6 +150,9 @@ fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
         Packet::Peer(Message::Forward { .. }) if is_between_honest(envelope) => {
             forward_count += 1;
             forward_count == 1
+        }
+        Packet::Peer(Message::Reserve { .. } | Message::Propose(_)) if is_only_forward_delivered => {
+            forward_count < 2 && is_between_honest(envelope)
         }
         _ => false,
     });
@@ -157,6 +170,20 @@ fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
         script.submit_as_cheat(&rival);
     }
     assert!(script.find_candidate(&acknowledged) > Some(5), "the cheat did not lead");
+    script.check_progress();
+}
+
+/// A proposer accepts a vote on its link alone, and must verify the signature before it passes the vote on.
+#[test]
+fn vote_with_a_false_signature_is_not_submitted() {
+    let mut script = Script::start_with_cheat();
+    script.drop_packets(|envelope| {
+        assert!(!is_honest_submission(envelope), "a round was submitted without two valid signatures");
+        is_between_honest(envelope)
+    });
+    let candidate = script.propose_at(A);
+    script.get_cheat().send_false_vote(A, candidate.proposal.to_value(), true);
+    script.run_for(2 * SECOND_US);
     script.check_progress();
 }
 
