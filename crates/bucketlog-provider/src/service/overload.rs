@@ -13,6 +13,9 @@ const TARGET_LATENCY: Duration = Duration::from_millis(500);
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(250);
 /// Without any saved append for this long, the limit grows: the slots are then held by buckets without a quorum.
 const STALL_INTERVAL: Duration = Duration::from_secs(2);
+/// An append counts toward the limit in its own generation and the next. An older one waits for a peer or the ledger
+/// instead of this provider, and must not keep the appends of healthy buckets out. The shard's queue still bounds it.
+const GENERATION_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_LIMIT: usize = 256;
 const INITIAL_LIMIT: usize = 4096;
 const MAX_LIMIT: usize = 1 << 20;
@@ -24,7 +27,10 @@ pub(super) struct AppendLimiter(Arc<Mutex<State>>);
 
 struct State {
     limit: usize,
-    pending_count: usize,
+    /// The pending appends of the current generation, and those of the previous one.
+    pending_counts: [usize; 2],
+    generation: usize,
+    generation_start_time: Instant,
     interval: Interval,
 }
 
@@ -40,14 +46,21 @@ struct Interval {
 /// One append's share of the limit, which is returned on drop.
 pub(super) struct AppendSlot {
     limiter: AppendLimiter,
+    generation: usize,
     start_time: Instant,
     saved_latency: Option<Duration>,
 }
 
 impl Default for AppendLimiter {
     fn default() -> Self {
-        let interval = Interval::new(Instant::now());
-        Self(Arc::new(Mutex::new(State { limit: INITIAL_LIMIT, pending_count: 0, interval })))
+        let now = Instant::now();
+        Self(Arc::new(Mutex::new(State {
+            limit: INITIAL_LIMIT,
+            pending_counts: [0; 2],
+            generation: 0,
+            generation_start_time: now,
+            interval: Interval::new(now),
+        })))
     }
 }
 
@@ -56,17 +69,29 @@ impl AppendLimiter {
     pub fn admit_append(&self, stream_append_count: usize, now: Instant) -> Option<AppendSlot> {
         let state = &mut *self.0.lock();
         state.adjust_limit(now);
+        state.advance_generation(now);
         let limit = if stream_append_count < LIGHT_STREAM_APPEND_COUNT { state.limit / 2 * 3 } else { state.limit };
-        if state.pending_count >= limit {
+        if state.count_pending() >= limit {
             state.interval.has_refused = true;
             return None;
         }
-        state.pending_count += 1;
-        Some(AppendSlot { limiter: self.clone(), start_time: now, saved_latency: None })
+        state.pending_counts[0] += 1;
+        Some(AppendSlot { limiter: self.clone(), generation: state.generation, start_time: now, saved_latency: None })
     }
 }
 
 impl State {
+    fn count_pending(&self) -> usize {
+        self.pending_counts.iter().sum()
+    }
+
+    fn advance_generation(&mut self, now: Instant) {
+        if now >= self.generation_start_time + GENERATION_INTERVAL {
+            self.pending_counts = [0, self.pending_counts[0]];
+            (self.generation, self.generation_start_time) = (self.generation + 1, now);
+        }
+    }
+
     /// Uses the median, so that the few buckets of a failed peer do not lower the limit for the others.
     fn adjust_limit(&mut self, now: Instant) {
         let Interval { start_time, saved_count, slow_counts, has_refused } = self.interval;
@@ -75,7 +100,7 @@ impl State {
             return;
         }
         let [is_near_target, is_above_target] = slow_counts.map(|count| 2 * count > saved_count);
-        if is_above_target && self.pending_count > MIN_LIMIT {
+        if is_above_target && self.count_pending() > MIN_LIMIT {
             let target_count = (saved_count as f64 * TARGET_LATENCY.div_duration_f64(duration)) as usize;
             self.limit = target_count.clamp(self.limit / 2, self.limit).max(MIN_LIMIT);
         } else if !is_near_target && (has_refused || self.limit < INITIAL_LIMIT) {
@@ -100,7 +125,9 @@ impl AppendSlot {
 impl Drop for AppendSlot {
     fn drop(&mut self) {
         let state = &mut *self.limiter.0.lock();
-        state.pending_count -= 1;
+        if let Some(count) = state.pending_counts.get_mut(state.generation - self.generation) {
+            *count -= 1;
+        }
         if let Some(latency) = self.saved_latency {
             state.interval.saved_count += 1;
             state.interval.slow_counts[0] += usize::from(latency > TARGET_LATENCY / 2);
@@ -141,6 +168,27 @@ mod tests {
         let slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now)).collect();
         assert_eq!(slots.len(), INITIAL_LIMIT);
         assert!(limiter.admit_append(0, now).is_some());
+    }
+
+    /// A quarter of 2,000 appends a second join a queue that saves 50 a second. The others are saved at once.
+    #[test]
+    fn appends_that_wait_for_an_overloaded_ledger_do_not_block_healthy_buckets() {
+        let (limiter, mut now) = (AppendLimiter::default(), Instant::now());
+        let (mut waiting_slots, mut refused_count) = (VecDeque::new(), 0);
+        for index in 0..120_000 {
+            now += Duration::from_micros(500);
+            match limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now) {
+                None => refused_count += 1,
+                Some(slot) if index % 4 == 0 => waiting_slots.push_back(slot),
+                Some(slot) => slot.record_saved(now),
+            }
+            if index % 40 == 0
+                && let Some(slot) = waiting_slots.pop_front()
+            {
+                slot.record_saved(now);
+            }
+        }
+        assert_eq!(refused_count, 0);
     }
 
     #[test]
