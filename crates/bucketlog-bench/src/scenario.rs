@@ -26,9 +26,9 @@ const BLOB_SIZE: std::ops::RangeInclusive<u32> = 64..=4096;
 
 const WINDOW_MS: u64 = 2_000;
 /// A burst starts this long before its boundary, so that its writes are in flight during the hand-off.
-const BURST_LEAD_MS: u64 = 25;
-/// A fifth more than 5,000, because the first writes of a burst may be saved before the boundary.
-const BURST_WRITE_COUNT: f64 = 6_000.0;
+const BURST_LEAD_MS: u64 = 70;
+/// Well above 5,000, because part of a burst is saved before the boundary or submitted after it.
+const BURST_WRITE_COUNT: f64 = 15_000.0;
 const HANDOFF_BUCKET_COUNT: f64 = 3_000.0;
 /// Boundaries without faults. Each has a control burst in the middle of the preceding window.
 const HEALTHY_BOUNDARY_COUNT: f64 = 10.0;

@@ -101,7 +101,7 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn set_time(&mut self, now: Now) {
-        if self.now.monotonic_us == 0 || self.storage.has_capacity() {
+        if self.now.monotonic_us == 0 || self.storage.has_free_space() {
             self.capacity_us = now.monotonic_us;
         }
         self.now = now;

@@ -245,6 +245,11 @@ pub trait Storage: LogReader {
     /// completes the rounds that it has voted in.
     fn has_capacity(&self) -> bool;
 
+    /// Returns false only if disk space is the reason for a lack of capacity, and not a backlog of writes.
+    fn has_free_space(&self) -> bool {
+        self.has_capacity()
+    }
+
     /// Like [`Self::has_capacity`], but with a lower bound on the free space. The protocol uses that margin for
     /// entries that a primary has already accepted, so that their receipts are honored when all disks fill together.
     fn has_reserve(&self) -> bool {

@@ -48,7 +48,12 @@ impl Storage for Store {
     }
 
     fn has_capacity(&self) -> bool {
-        self.shared.journal.has_free_space.load(Ordering::Relaxed) && self.has_reserve()
+        self.has_free_space() && self.has_reserve()
+    }
+
+    fn has_free_space(&self) -> bool {
+        let journal = &self.shared.journal;
+        journal.has_free_space.load(Ordering::Relaxed) && !journal.is_disk_full.load(Ordering::Relaxed)
     }
 
     fn has_reserve(&self) -> bool {

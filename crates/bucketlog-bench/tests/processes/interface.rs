@@ -77,7 +77,7 @@ fn invalid_input_exits_with_a_usage_error_before_any_node_starts() {
         ("run --faults missing.csv", "cannot read \"missing.csv\""),
         ("run --blob-size 9..1", "expected MIN <= MAX"),
         ("run --rate 5 --concurrency 5", "cannot be used with"),
-        ("scenario migration", "needs bucket migration"),
+        ("scenario relocation", "invalid value"),
     ] {
         let output = fixture.build_command(arguments).output().unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
