@@ -52,3 +52,11 @@ Two migrations among five providers did not finish in 40 s. With four providers,
 The second full run of `scenario repair` collapsed when the machine ran out of CPU: 250,000 writes timed out, and four
 honest providers were suspended. The load generator itself stalled for up to 40 s, so the run does not show whether the
 repair sustained the overload. Repair slows down only when 1,024 are open, and does not yield to write latency.
+
+After the provider began to [merge feed batches](promise-check.md), the same scenario repaired 50,003 buckets in 137 s with
+a p99 of 213 ms, against 172 s and 3.9 s in the first run. It ran at a higher scheduling priority than the machine's other
+jobs, so it does not show that repair survives a shortage of CPU.
+
+A destination used to decline a bucket after 5 s without *capacity*, which includes an index that is behind. A fast copy
+of 5 million entries caused exactly that, and was aborted with "no space" on a disk with 60 GB free. Only a lack of disk
+space declines now.

@@ -40,6 +40,7 @@ fn index_is_never_durable_ahead_of_the_journal() {
         assert_eq!(store.get_statistics().index_bytes, 0);
         !store.has_capacity()
     });
+    assert!(store.has_free_space());
     bucket.verify(&store).unwrap();
     disk.lock_faults().remaining_sync_count = Some(0);
     disk.lock_faults().is_sync_blocked = false;
@@ -139,7 +140,7 @@ fn capacity_follows_the_free_space() {
         store.write_metadata(&[("key", None)]).unwrap();
         !store.has_capacity()
     });
-    assert!(store.has_reserve());
+    assert!(store.has_reserve() && !store.has_free_space());
     disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 2 - 1);
     wait_until(|| {
         store.write_metadata(&[("key", None)]).unwrap();
