@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, CHALLENGE_DEADLINE_MS, ChallengeRequest};
+use bucketlog_proof::audit::{
+    AuditOperation, AuditRecord, ByteRange, CHALLENGE_DEADLINE_MS, ChallengeRequest, MAX_SAMPLE_COUNT,
+};
 use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
 use bucketlog_proof::verdict::Fault;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint, Transaction};
@@ -37,6 +39,16 @@ impl Client {
 }
 
 impl Bucket {
+    /// Challenges `provider` on the ledger for 64 random bytes of the bucket, without the direct check of
+    /// [`audit`](Self::audit). The key's account pays the deposit. Returns the evidence, or `None` if `provider` passes.
+    pub async fn challenge_provider(&self, provider: ProviderId) -> Result<Option<EvidenceFile>, Error> {
+        let Some(signed) = self.head().await?.signed.filter(|signed| signed.checkpoint.byte_count > 0) else {
+            return Ok(None);
+        };
+        let bytes = ByteRange::from_checkpoint(&signed.checkpoint);
+        self.run_challenges(provider, &signed, &[(bytes, MAX_SAMPLE_COUNT)]).await
+    }
+
     /// Opens one challenge for each range and sample count. Returns the evidence of the first that `provider` fails,
     /// or `None` once it has passed all of them.
     pub(super) async fn run_challenges(

@@ -86,8 +86,13 @@ fn failed_start_names_the_cause_and_leaves_nothing_running() {
 #[test]
 fn demo_succeeds_and_leaves_nothing() {
     let user = User::new(None);
-    let (mut demo, pids) = start_demo(&user);
-    assert_eq!(demo.wait().unwrap().code(), Some(0));
+    let (demo, pids) = start_demo(&user);
+    let output = demo.wait_with_output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(0), "{text}");
+    for expected in ["All 4 saved writes read back", "continuity proof", "it declared that it had lost one of them"] {
+        assert!(text.contains(expected), "expected {expected:?} in: {text}");
+    }
     assert!(!pids.iter().any(is_running));
     assert_eq!(find_demo_directory(&user), None);
 }
@@ -116,7 +121,7 @@ fn nodes_exit_with_a_killed_demo() {
 fn start_demo(user: &User) -> (Child, Vec<u32>) {
     let mut command = user.build_command(&["demo"]);
     let mut demo = command.env("TMPDIR", user.home.path()).stderr(std::process::Stdio::inherit()).spawn().unwrap();
-    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    let mut lines = BufReader::new(demo.stdout.as_mut().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("Ready after")));
     let cluster = Cluster::open(&find_demo_directory(user).unwrap()).unwrap();
     let read_pid = |node: &bucketlog::cluster::Node| fs::read_to_string(node.directory.join("node.pid")).unwrap();
