@@ -17,3 +17,4 @@ mod market;
 mod migration;
 mod migration_sdk;
 mod repair;
+mod stored_formats;

@@ -1,0 +1,124 @@
+//! Opens ledger data, provider data, a profile and an archive that an earlier build wrote.
+//!
+//! A failure here means that a change cannot read existing data. Before the first release, replace the fixture with
+//! `cargo test -p bucketlog --test end_to_end generate_fixture -- --ignored`. Its keys protect nothing.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use bucketlog::cluster::{Cluster, ClusterOptions, Launcher, Role};
+use serde_json::{Value, json};
+
+use crate::harness::{EXECUTABLE, User, block_on};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/stored-formats.tar.gz");
+/// The stored data contains the nodes' addresses. No other cluster uses this loopback address, so its ports are free.
+const NODE_IP: &str = "127.66.76.1";
+const TERM_MS: u64 = 3000 * 24 * 60 * 60 * 1000;
+const BLOB: &[u8] = b"stored blob";
+const FILE_CONTENTS: &[u8] = b"stored file";
+
+fn run_tar(directory: &Path, arguments: &[&str]) {
+    assert!(Command::new("tar").current_dir(directory).args(arguments).status().unwrap().success());
+}
+
+fn create_user() -> User {
+    let mut user = User::new(None);
+    user.network_file = Some(user.get_path("cluster/network.json"));
+    user
+}
+
+/// The cluster in a user's home directory.
+struct RunningCluster {
+    cluster: Cluster,
+    /// Keeps concurrent test runs off the same addresses.
+    _lock: File,
+}
+
+impl RunningCluster {
+    fn start(user: &User) -> Self {
+        let lock =
+            File::create(format!("/tmp/bucketlog-fixture-{}.lock", rustix::process::geteuid().as_raw())).unwrap();
+        lock.lock().unwrap();
+        let mut cluster = Cluster::open(&user.get_path("cluster")).unwrap();
+        cluster.set_launcher(Launcher { executable: Some(EXECUTABLE.into()), dies_with_parent: true, customize: None });
+        let running = Self { cluster, _lock: lock };
+        block_on(running.cluster.start_all()).unwrap();
+        running
+    }
+}
+
+impl Drop for RunningCluster {
+    fn drop(&mut self) {
+        block_on(self.cluster.stop_all()).ok();
+    }
+}
+
+/// Returns the values that opening the stored data must not change. A provider that discards data gets a new incarnation.
+fn get_state(user: &User) -> Value {
+    let providers = user.get_json(&["providers"])["providers"].as_array().unwrap().clone();
+    let get_incarnation = |provider: &Value| (provider["id"].as_str().unwrap().into(), provider["incarnation"].clone());
+    json!({
+        "head": user.get_json(&["head"]),
+        "grants": user.get_json(&["grants"]),
+        "history": user.get_json(&["history"]),
+        "account": user.get_json(&["account"]),
+        "incarnations": Value::Object(providers.iter().map(get_incarnation).collect()),
+    })
+}
+
+#[test]
+fn stored_ledger_providers_profile_and_archive_open() {
+    let user = create_user();
+    run_tar(user.home.path(), &["-xzf", FIXTURE]);
+    let expected: Value = serde_json::from_slice(&fs::read(user.get_path("expected.json")).unwrap()).unwrap();
+
+    assert_eq!(user.get_json(&["verify", "bucket.archive"])["root"], expected["head"]["root"]);
+    assert_eq!(user.get_stdout(&["read", "0", "--archive", "bucket.archive"], b""), BLOB);
+    assert_eq!(user.get_stdout(&["get", "kept", "-", "--archive", "bucket.archive"], b""), FILE_CONTENTS);
+
+    let _cluster = RunningCluster::start(&user);
+    assert_eq!(get_state(&user), expected);
+    for provider in expected["head"]["providers"].as_array().unwrap() {
+        assert_eq!(user.get_stdout(&["read", "0", "--provider", provider.as_str().unwrap()], b""), BLOB);
+    }
+    assert_eq!(user.get_stdout(&["get", "kept", "-"], b""), FILE_CONTENTS);
+    user.get_stdout(&["verify", "-"], &user.get_stdout(&["continuity"], b""));
+    assert_eq!(user.append_blob(b"new blob"), expected["head"]["size"]);
+}
+
+#[test]
+#[ignore = "replaces the committed fixture"]
+fn generate_fixture() {
+    let user = create_user();
+    let mut options = ClusterOptions { provider_count: 4, ledger_node_count: 1, ..ClusterOptions::default() };
+    options.market.initial_term_ms = TERM_MS;
+    options.provider_settings = toml::toml! { threads = 1 };
+    options.ledger_settings = toml::toml! { snapshot_interval_bytes = 4096 };
+    let layout = Cluster::open_or_create(&user.get_path("cluster"), &options).unwrap();
+    let config_files = layout.nodes().iter().map(|node| node.config_file());
+    for path in config_files.chain([layout.network_file(), user.get_path("cluster/cluster.json")]) {
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", NODE_IP)).unwrap();
+    }
+
+    let cluster = RunningCluster::start(&user);
+    let providers: Vec<_> = layout.get_nodes(Role::Provider).map(|node| node.id.to_string()).collect();
+    user.get_json(&["init", "--providers", &providers[..3].join(",")]);
+    user.append_blob(BLOB);
+    for (name, contents) in [("kept", FILE_CONTENTS), ("deleted", b"deleted file")] {
+        fs::write(user.get_path(name), contents).unwrap();
+        user.get_json(&["put", name]);
+    }
+    user.get_json(&["rm", "deleted"]);
+    user.get_json(&["grant", create_user().get_json(&["key"])["key"].as_str().unwrap(), "--read-only"]);
+    user.get_json(&["migrate", "--to", &providers[1..].join(",")]);
+    user.append_blob(b"blob of epoch 1");
+    user.get_json(&["audit", "--full"]);
+    user.get_json(&["export", "bucket.archive"]);
+    fs::write(user.get_path("expected.json"), get_state(&user).to_string()).unwrap();
+    drop(cluster);
+
+    let options = ["--sparse", "--owner=0", "--group=0", "--exclude=node.log", "--exclude=node.pid", "-czf", FIXTURE];
+    run_tar(user.home.path(), &[&options[..], &["cluster", ".local", "bucket.archive", "expected.json"]].concat());
+}
