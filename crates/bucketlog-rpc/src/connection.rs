@@ -95,7 +95,10 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
-    bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+    bind().map_err(|error| {
+        let next_step = "check that the node is not already running, or change the address in its configuration file";
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; {next_step}"))
+    })
 }
 
 /// Serves `routes` until the future is dropped, which closes every connection.

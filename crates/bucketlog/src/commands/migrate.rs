@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Goal, Migrated};
-use bucketlog_proof::Primaries;
+use bucketlog_proof::{BucketRecord, Primaries};
 use serde_json::json;
 
 use super::market::{describe_plan, describe_term, plan_to_json};
@@ -25,6 +25,9 @@ pub async fn migrate_bucket(context: &Context, options: MigrateOptions) -> Resul
                 return context.print_result(json!({ "plan": plan_to_json(&plan) }), &describe_plan(&plan));
             }
             print_diagnostic(&describe_plan(&plan));
+            if plan.proposed == plan.current {
+                return print_unchanged_record(context, &session.bucket.refresh_record().await?);
+            }
             plan.proposed.primaries
         }
     };
@@ -55,11 +58,7 @@ async fn wait_for_migration(
     let result = bucket.migrate(primaries, |progress| set_copy_progress(&bar, progress)).await;
     drop(bar);
     let Migrated { record, continuity } = result?;
-    let Some(continuity) = continuity else {
-        let json =
-            json!({ "bucket": record.bucket, "epoch": record.epoch, "providers": record.primaries, "proof": null });
-        return context.print_result(json, "The bucket already has these providers.");
-    };
+    let Some(continuity) = continuity else { return print_unchanged_record(context, &record) };
     let summary = continuity.verify(&context.load_genesis()?)?;
     let default_name = format!("continuity-{:.16}-{}.json", record.bucket, record.epoch);
     let default_path = session.profile.create_state_directory(&session.network)?.with_file_name(default_name);
@@ -78,6 +77,11 @@ async fn wait_for_migration(
         print_diagnostic(&format!("The bucket now costs {cost} credits per month, and is {term}."));
     }
     context.print_result(json, &format!("{summary}\nContinuity proof, for `bucketlog verify`: {}", path.display()))
+}
+
+fn print_unchanged_record(context: &Context, record: &BucketRecord) -> Result<()> {
+    let json = json!({ "bucket": record.bucket, "epoch": record.epoch, "providers": record.primaries, "proof": null });
+    context.print_result(json, "The bucket already has these providers.")
 }
 
 async fn cancel_migration(context: &Context, session: &Session) -> Result<()> {

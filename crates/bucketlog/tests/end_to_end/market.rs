@@ -129,6 +129,7 @@ fn payment_follows_a_migration_to_the_cheapest_providers() {
     assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("Saving: 0.8"), "{output:?}");
     let after = user.get_json(&["status"]);
     assert_eq!(after["monthly_cost"], plan["proposed"]["monthly_cost"]);
+    assert_eq!(user.get_stdout(&["migrate", "--cheapest"], b""), b"The bucket already has these providers.\n");
     assert!(after["limits"]["paid_until_ms"].as_u64() > before["limits"]["paid_until_ms"].as_u64());
     assert_eq!(market.run_operator_command(0, &["status"])["monthly_income"], "0");
     wait_until("the new primary earns", || {

@@ -28,7 +28,9 @@ pub async fn run_account_command(
 ) -> Result<()> {
     let key = match (key_file, &command) {
         (Some(path), None) => load_or_create_key(path)?,
-        (Some(path), Some(_)) => load_key(path).context("cannot load --key-file")?,
+        (Some(path), Some(_)) => {
+            load_key(path).context("cannot load --key-file, which `bucketlog account --key-file FILE` creates")?
+        }
         (None, _) => load_profile_key(context)?,
     };
     match command {
