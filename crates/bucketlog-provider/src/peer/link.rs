@@ -20,6 +20,8 @@ use crate::error::SessionError;
 use crate::session::{Session, StartupCheck};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The limit per peer. The listener's limits do not count a link, and each handshake can buffer a whole frame.
+pub(super) const MAX_INBOUND_HANDSHAKES: usize = 4;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A link closes after this many intervals without a frame.
 const MAX_SILENT_TICKS: u32 = 5;
@@ -76,9 +78,11 @@ pub(super) async fn maintain_link(
 /// Completes the handshake of a link that another provider dialed. A caller that is not registered is dropped.
 pub(crate) fn accept_link(session: Arc<Session>, stream: LinkStream) {
     let Some(peer) = session.peers.get_peer(&stream.peer) else { return };
+    let Ok(slot) = peer.handshake_slots.clone().try_acquire_owned() else { return };
     session.clone().spawn_task("link handshake", async move {
         let is_preferred = peer.id < session.id();
         open_link(&session, &peer, async { Ok(stream) }, is_preferred).await;
+        drop(slot);
         Ok(())
     });
 }
@@ -183,8 +187,10 @@ async fn receive_frames(
 }
 
 /// Sends a frame in every interval, and returns once the peer has sent none for several.
+///
+/// It also ends a replaced link whose peer does not read, which blocks `send_frames` before that sees the closed outbox.
 async fn keep_alive(outbox: &Outbox, silent_tick_count: &AtomicU32) -> io::Error {
-    while silent_tick_count.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
+    while !outbox.is_closed() && silent_tick_count.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
         let flush_count = outbox.get_flush_count();
         sleep(KEEPALIVE_INTERVAL).await;
         if outbox.get_flush_count() == flush_count {

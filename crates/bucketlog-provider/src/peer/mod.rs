@@ -17,7 +17,7 @@ use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, connect};
 use bucketlog_store::Store;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::fetch::{FetchSlots, PeerFetches};
 pub(crate) use self::fetch::{call_audit, fetch_entry, start_fetch};
@@ -45,6 +45,8 @@ struct Peer {
     id: ProviderId,
     address: watch::Sender<String>,
     link: watch::Sender<Option<Link>>,
+    /// One permit for each handshake of a link that the peer has dialed.
+    handshake_slots: Arc<Semaphore>,
     last_batch: Mutex<LastBatch>,
     /// True once a handshake has passed the rollback check in this session.
     is_witness: AtomicBool,
@@ -69,6 +71,7 @@ pub(crate) fn register_peer(
             id: record.provider,
             address: watch::Sender::new(record.address.clone()),
             link: watch::Sender::new(None),
+            handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
             last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
             is_witness: AtomicBool::new(false),
             fetches: PeerFetches::default(),

@@ -106,6 +106,10 @@ impl Outbox {
         self.0.lock().flush_count
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.0.lock().is_closed
+    }
+
     /// Discards the queued messages and ends the stream.
     pub fn close(&self) {
         self.wake_stream(|state| {

@@ -161,3 +161,19 @@ async fn provider_with_a_stale_feed_does_not_deny_that_it_holds_a_bucket() {
     assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
     assert_eq!(bucket.try_append(&client, &bucket.sign_blob("blob")).await, Err(Refusal::CatchingUp.into()));
 }
+
+#[tokio::test]
+async fn one_provider_cannot_hold_many_unfinished_link_handshakes() {
+    let cluster = Cluster::start().await;
+    let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
+    let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
+    let open_link = async |_| {
+        let mut link = LinkStream::connect(&primary, address, provider).await.unwrap();
+        link.reader.read_frame().await.is_ok().then_some(link)
+    };
+    let links = futures::future::join_all((0..16).map(open_link)).await;
+    let accepted_count = links.iter().flatten().count();
+    assert!((1..=4).contains(&accepted_count), "{accepted_count} handshakes were accepted");
+    drop(links);
+    wait_until("a handshake is accepted again", async || open_link(0).await).await;
+}
