@@ -24,7 +24,7 @@ pub enum Ballot<V> {
     Abstained { reports: [Option<V>; 3] },
 }
 
-/// The verified statements that a primary holds for one value. Arrays are indexed by primary.
+/// The authenticated statements that a primary holds for one value. Arrays are indexed by primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tally<V> {
     pub value: V,

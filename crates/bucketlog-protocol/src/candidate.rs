@@ -43,7 +43,9 @@ impl EntryList {
     }
 }
 
-/// Verified votes and yields for one value, indexed by primary. Each is of the highest incarnation seen.
+/// Votes and yields for one value, indexed by primary. Each is of the highest incarnation seen.
+///
+/// The signatures of peers' votes for this primary's own proposal are unverified. All others are verified.
 #[derive(Clone, Default)]
 pub(crate) struct Supports {
     pub votes: [Option<StatementSignature>; 3],

@@ -1,0 +1,25 @@
+# Replaced tests
+
+A test that is changed after it failed can hide a fault. Each change below was compared with its predecessor by a
+reviewer (a model) that had not written it. The verdicts come from reading the diffs; no mutation was run for them.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| Ledger `*_any_four_resume` | Restarts 4 of 5 nodes, not 3 | The guarantee is weaker [by design](ledger-recovery.md). The old schedule and assertions remain in `*_any_majority_of_trusted_disks_resumes`, for power loss but not for SIGKILL. |
+| Ledger `check_failing_disk`, `check_recovery` | Set `is_disk_trusted` | As strict. That is the former default. Without it three restarted nodes never resume, and the damage tests would pass without detecting anything. |
+| Ledger `a_volume_rollback_*` | Uses the defaults | Stricter. It used to opt into the protection that it tested. |
+| Ledger `lag_delays_only_a_non_signer_*` | 1 hour, not 10 minutes | As exact, for a more lenient rule. |
+| Ledger `joining_primary_that_misses_20_challenges_*` | Eviction after 20 misses, not 1 | As exact, for a more lenient rule, and it adds a lower bound. A challenge with a deposit still evicts in 30 s, which a new test checks. |
+| Ledger `market/conservation.rs` | Counts a migration's reserved capacity; more kinds of steps | Stricter. Totals are still compared exactly after each step. The original kinds are now 70% of the steps. |
+| Ledger `market/accounts.rs` | A repeated transfer succeeds | As strict. The balances still show one transfer, and another request with that nonce is still refused. |
+| Ledger `state.rs` | Expects agreement records; a wildcard for other records | As strict at run time. A new kind of record no longer causes a compile error. |
+| Simulator `list_faulty_primaries` | Per bucket, and only while behind or abstaining | Stricter. It reads the abstention from the provider's own ballot, so a provider that abstains wrongly would be excused. |
+| Simulator `restore_blobs` | Restores deleted blobs before comparing logs | As strict. Each blob that a stored log lacks must have a delete entry in the agreed history. |
+| Simulator attacks `Commit`, `Support` | Add false tags and false signatures | `Commit` is a superset. `Support` keeps its old cases at half their frequency. No attack replays a genuine tag, and link secrets never change; a unit test covers what a tag binds. |
+| Simulator `find_unbacked_receipt` | Exempts a provider that left the bucket | Unchanged without migrations. With them it is wider than necessary: it also exempts receipts that a provider issued after it rejoined. |
+| Simulator `long_log_is_copied_from_all_sources_at_once` | Counts entries, not responses | Stricter: no entry twice, a fifth from each source, and 3 to 9 fetches in flight. |
+| Simulator `empty_proposal_is_a_seal_for_every_primary` | Reaches the seal by dropping `Ready` | As strict. The assertions are unchanged. |
+| Simulator `submissions_of_an_earlier_epoch_*` | Only one version was committed | It meets the requirement: the ledger refuses each old and rival submission, and its decision does not change. |
+| Benchmark `check_replicas` | Compares logs without `is_deleted` | As strict. Each replica's flags are checked against the clients' deletions. Replicas may differ on a deletion whose outcome is unknown. |
+| Benchmark `list_epochs` | Asks the ledger if a vote names a later epoch | As strict. Votes are checked against the ledger's epochs instead of an assumed one. |
+| End-to-end `disputes.rs` | Pauses the followers, not any two primaries | The assertions are unchanged. The old setup expected a receipt within 4 s without a quorum, which nothing promises. |
