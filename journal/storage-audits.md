@@ -73,3 +73,15 @@ Extrapolating from 12 providers predicted 0.5 cores for 60. The measurement was 
 without (load average 69), and 52 MB more per provider. That misses the goal of 3% of a 32-core machine. The rate of audits
 per provider is the same, so the excess probably belongs to the 3,540 gRPC connections that audits keep open, each pinged
 every 5 s. The next step is to send audits over the peer links, which exist anyway.
+
+## Challenges by a cheating primary
+
+One cheat could have an honest primary slashed while the third was down. Tests reproduced two ways:
+
+| Attack | Fix |
+|---|---|
+| Withhold the co-signature, and challenge the other signer on that checkpoint. It has no lag allowance, and could not finish the round. | A provider applies the challenge's checkpoint before it answers. |
+| Challenge a lagging primary, and refuse its fetches. After 3 s it declared the range lost, which fails the challenge. | It declares no refused range while a challenge on the bucket runs. A challenge that starts between that check and the declaration still fails. Excusing it on the ledger would let a primary that never co-signs fetch on demand. |
+
+Two colluding primaries can still have the third one slashed. Preventing that needs custody to follow a statement that the
+challenged primary signed, or a challenger that must publish the entries.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bucketlog_proof::Digest;
 use bucketlog_proof::audit::{AuditOperation, Challenge};
+use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 
@@ -38,6 +39,9 @@ pub(crate) fn start_answer(session: &Arc<Session>, case: Digest, challenge: &Cha
 
 async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Challenge) -> Result<(), String> {
     let checkpoint = challenge.request.checkpoint.checkpoint;
+    // The challenger may have withheld its co-signature, without which this primary cannot finish the round.
+    let message = Message::Checkpoint(challenge.request.checkpoint.clone());
+    session.shards.send_inputs(vec![Input::Message { sender: session.id(), message }], 0).await;
     let challenge = Box::new(challenge);
     let terms = challenge.clone();
     let read = move |session: &Session, _| build_answer(session, &terms);

@@ -124,6 +124,11 @@ async fn has_recovered(session: &Session) -> Result<bool, SessionError> {
 /// The last resort of a catch-up, for entries that are older than any recovery period allows.
 async fn declare_refused_range(session: &Arc<Session>, request: FetchRequest, signed: SignedCheckpoint) {
     let bucket = request.bucket;
+    // A declaration fails a running challenge, so a challenger that withholds the entries must not be able to cause one.
+    let Ok(status) = session.node.ledger.get_audit_status(session.id(), None).await else { return };
+    if status.challenges.iter().any(|(_, challenge)| challenge.request.bucket() == bucket) {
+        return;
+    }
     let find_range = move |session: &Session, state: BucketState| {
         let (network, primaries) = (&session.identity.network, &state.info.record.primaries);
         let verified = signed.verify(network, &bucket, primaries, &DirectVerifier);

@@ -8,7 +8,8 @@ use bucketlog_proof::audit::*;
 use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
 use bucketlog_proof::*;
 use bucketlog_protocol::api::Refusal;
-use bucketlog_provider::{BlobHook, RepairMode};
+use bucketlog_protocol::{Input, LogReader, Message, Output};
+use bucketlog_provider::{BlobHook, RepairMode, ShardHook};
 use bucketlog_rpc::ledger::Outcome;
 use bucketlog_rpc::provider::{ReadRequest, SampleRequest};
 
@@ -242,4 +243,68 @@ async fn schedule_14_cheat_that_declares_a_challenged_loss_is_evicted() {
         ChallengeRequest { bytes: ByteRange { start: 0, end: 3000 }, ..build_request(&cluster, &bucket, 0).await };
     open_challenges(&cluster, vec![request]).await;
     assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::DeclaredLoss);
+}
+
+/// Discards each input by which one peer could disclose its co-signature.
+struct CosignatureFilter(ProviderId);
+
+impl ShardHook for CosignatureFilter {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.retain(|input| match input {
+            Input::Message { sender, message: Message::Cosign { .. } | Message::Checkpoint(_) }
+            | Input::Fetched { peer: sender, .. } => *sender != self.0,
+            _ => true,
+        });
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn signer_answers_a_challenge_on_a_checkpoint_that_the_other_signer_withheld() {
+    let mut cluster = start_without_audits(|cluster| {
+        let cheat = cluster.keys[1].public_key();
+        cluster.hooks[0] = Some(Arc::new(move |_| Box::new(CosignatureFilter(cheat))));
+    })
+    .await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(2);
+    bucket.append_blob(&cluster.connect_provider(1), "co-signed by providers 0 and 1").await;
+    let request = build_request(&cluster, &bucket, 0).await;
+    wait_until_passed(&cluster, open_challenges(&cluster, vec![request]).await[0]).await;
+}
+
+/// While set, fetches ask for no entries, so each response looks like that of a peer that withholds them.
+struct EmptyFetches(Arc<AtomicBool>);
+
+impl ShardHook for EmptyFetches {
+    fn intercept_inputs(&mut self, _: &mut Vec<Input>, _: &dyn LogReader) {}
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        for output in outputs.iter_mut().filter(|_| self.0.load(Ordering::Relaxed)) {
+            if let Output::Fetch { request, .. } = output {
+                request.max_count = 0;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn lagging_primary_does_not_declare_a_challenged_range_that_a_peer_withholds() {
+    let is_withheld = Arc::new(AtomicBool::new(true));
+    let hook_flag = is_withheld.clone();
+    let mut cluster = start_without_audits(|cluster| {
+        cluster.hooks[0] = Some(Arc::new(move |_| Box::new(EmptyFetches(hook_flag.clone()))));
+    })
+    .await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(0);
+    bucket.append_blob(&cluster.connect_provider(1), "missed").await;
+    let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
+    cluster.stop_provider(2);
+    cluster.start_provider(0).await;
+    // Over twice the duration after which a refused range is declared.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    is_withheld.store(false, Ordering::Relaxed);
+    wait_until_passed(&cluster, case).await;
 }
