@@ -45,7 +45,9 @@ def print_summary() -> None:
     for popularity, rate, start, end in iterate_steps():
         latencies = sorted(value for second in range(start + 1, end) for value in latencies_by_second.get(second, []))
         if popularity != "warm-up" and latencies:
-            print(f"{popularity},{rate},{latencies[len(latencies) // 2]:.0f},{latencies[len(latencies) * 99 // 100]:.0f}")
+            print(
+                f"{popularity},{rate},{latencies[len(latencies) // 2]:.0f},{latencies[len(latencies) * 99 // 100]:.0f}"
+            )
 
 
 def print_plot() -> None:
@@ -55,7 +57,9 @@ def print_plot() -> None:
     print('<rect width="640" height="380" fill="white"/><text x="290" y="372">Offered writes/s</text>')
     for exponent in range(6):
         y = 330 - 60 * exponent
-        print(f'<path d="M90 {y}H600" stroke="#ddd"/><text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>')
+        print(
+            f'<path d="M90 {y}H600" stroke="#ddd"/><text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>'
+        )
     x_values = [40 + int(row["writes_per_second"]) * 9 // 1000 for row in rows]
     for x, row in zip(x_values, rows, strict=True):
         print(f'<text x="{x}" y="350" text-anchor="middle">{int(row["writes_per_second"]):,}</text>')
