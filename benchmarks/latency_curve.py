@@ -58,7 +58,8 @@ def print_plot() -> None:
     for exponent in range(6):
         y = 330 - 60 * exponent
         print(
-            f'<path d="M90 {y}H600" stroke="#ddd"/><text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>'
+            f'<path d="M90 {y}H600" stroke="#ddd"/>'
+            f'<text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>'
         )
     x_values = [40 + int(row["writes_per_second"]) * 9 // 1000 for row in rows]
     for x, row in zip(x_values, rows, strict=True):
