@@ -8,6 +8,7 @@ use bucketlog_proof::{MigrationOperation, MigrationStep, Operation};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::batching::Batcher;
 use super::submit_operation;
 use crate::error::SessionError;
 use crate::session::Session;
@@ -19,15 +20,16 @@ pub(crate) const MAX_QUEUED_STEPS: usize = 16 * MAX_MIGRATION_STEPS_PER_TRANSACT
 
 pub(crate) async fn post_migration_steps(
     session: Arc<Session>,
-    mut receiver: mpsc::Receiver<MigrationStep>,
+    receiver: mpsc::Receiver<MigrationStep>,
 ) -> Result<(), SessionError> {
-    let mut steps = Vec::new();
-    while receiver.recv_many(&mut steps, MAX_MIGRATION_STEPS_PER_TRANSACTION).await > 0 {
+    let mut batcher = Batcher::new(receiver, MAX_MIGRATION_STEPS_PER_TRANSACTION);
+    while let Some(steps) = batcher.receive_batch().await {
         let start_time = Instant::now();
-        let operation = Operation::Migration(MigrationOperation::Report(std::mem::take(&mut steps)));
+        let operation = Operation::Migration(MigrationOperation::Report(steps));
         if let Err(error) = submit_operation(&session.node, operation).await {
             tracing::warn!(%error, "cannot report migration steps");
         }
+        batcher.record_duration(start_time.elapsed());
         sleep_until(start_time + TRANSACTION_INTERVAL).await;
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! Everything that a provider exchanges with the ledger.
 
 mod anchors;
+mod batching;
 mod disputes;
 mod feed;
 mod migrations;

@@ -11,6 +11,7 @@ use foldhash::HashSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::batching::Batcher;
 use super::submit_operation;
 use crate::error::SessionError;
 use crate::session::Session;
@@ -35,14 +36,15 @@ impl SubmissionQueue {
 
 pub(crate) async fn post_submissions(
     session: Arc<Session>,
-    mut receiver: mpsc::Receiver<Submission>,
+    receiver: mpsc::Receiver<Submission>,
 ) -> Result<(), SessionError> {
-    let mut submissions = Vec::new();
-    while receiver.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_TRANSACTION).await > 0 {
+    let mut batcher = Batcher::new(receiver, MAX_SUBMISSIONS_PER_TRANSACTION);
+    while let Some(submissions) = batcher.receive_batch().await {
         let start_time = Instant::now();
         // A repeated submission may have newer signatures, so the last one of each value is kept.
         let mut values = HashSet::default();
-        let batch: Vec<_> = submissions.drain(..).rev().filter(|submission| values.insert(submission.value)).collect();
+        let batch: Vec<_> =
+            submissions.into_iter().rev().filter(|submission| values.insert(submission.value)).collect();
         session.counters.submissions.add(batch.len());
         match submit_operation(&session.node, Operation::SubmitRounds(batch)).await {
             Ok(Outcome::Decisions(decisions)) => {
@@ -51,6 +53,7 @@ pub(crate) async fn post_submissions(
             Ok(outcome) => tracing::warn!(?outcome, "the ledger answered submissions with no decisions"),
             Err(error) => tracing::warn!(%error, "cannot submit rounds"),
         }
+        batcher.record_duration(start_time.elapsed());
         sleep_until(start_time + TRANSACTION_INTERVAL).await;
     }
     Ok(())

@@ -22,6 +22,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The pause after every node has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Both delays grow to this fraction of a call's age, so that retries do not multiply the load of an overloaded ledger.
+const BACKOFF_DIVISOR: u32 = 5;
 /// How long a feed may be silent before it moves to another node.
 const FEED_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -155,7 +157,9 @@ impl LedgerClient {
         F: Future<Output = Result<Response<R>, Status>>,
     {
         let node_count = self.nodes.len();
-        let deadline = Instant::now() + self.timeout;
+        let start_time = Instant::now();
+        let deadline = start_time + self.timeout;
+        let schedule_call = |delay: Duration| Some(Instant::now() + delay.max(start_time.elapsed() / BACKOFF_DIVISOR));
         let mut calls = FuturesUnordered::new();
         let mut is_called = vec![false; node_count];
         let mut next_index = self.preferred_index.load(Ordering::Relaxed);
@@ -171,7 +175,7 @@ impl LedgerClient {
                     let call = send(self.nodes[index].clone(), request.clone());
                     calls.push(async move { (index, call.await) });
                 }
-                next_call_time = Some(Instant::now() + HEDGE_DELAY);
+                next_call_time = schedule_call(HEDGE_DELAY);
             }
             let (index, result) = tokio::select! {
                 biased;
@@ -205,7 +209,7 @@ impl LedgerClient {
             if failure_count % node_count == 0 {
                 // Two nodes may keep sending this call back and forth, so the next pass starts elsewhere.
                 next_index += failure_count / node_count;
-                next_call_time = Some(Instant::now() + RETRY_DELAY);
+                next_call_time = schedule_call(RETRY_DELAY);
             } else {
                 next_call_time = None;
             }

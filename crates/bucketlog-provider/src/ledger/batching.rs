@@ -1,0 +1,59 @@
+//! Forms ledger transactions from a queue of items that the shards repeat until they take effect.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+/// A transaction that takes this long shows an overloaded ledger. It exceeds the longest interval between repeats.
+const SLOW_DURATION: Duration = Duration::from_secs(2);
+const MIN_BATCH_LENGTH: usize = 32;
+
+pub(super) struct Batcher<T> {
+    receiver: mpsc::Receiver<T>,
+    max_length: usize,
+    length: usize,
+}
+
+impl<T> Batcher<T> {
+    pub fn new(receiver: mpsc::Receiver<T>, max_length: usize) -> Self {
+        Self { receiver, max_length, length: max_length }
+    }
+
+    /// Returns `None` once the queue is closed.
+    pub async fn receive_batch(&mut self) -> Option<Vec<T>> {
+        let mut batch = Vec::new();
+        (self.receiver.recv_many(&mut batch, self.length).await > 0).then_some(batch)
+    }
+
+    /// After a slow transaction, shrinks the batches and keeps only the newest one queued. The older items have been
+    /// repeated since or have taken effect, and would keep the ledger overloaded. See journal/promise-check.md.
+    pub fn record_duration(&mut self, duration: Duration) {
+        if duration < SLOW_DURATION {
+            self.length = (2 * self.length).min(self.max_length);
+            return;
+        }
+        self.length = (self.length / 8).max(MIN_BATCH_LENGTH);
+        (self.length..self.receiver.len()).for_each(|_| drop(self.receiver.try_recv()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_transaction_drops_all_but_the_newest_items_and_fast_ones_drop_nothing() {
+        let (sender, receiver) = mpsc::channel(4096);
+        let mut batcher = Batcher::new(receiver, 1024);
+        (0..4096).for_each(|item| sender.try_send(item).unwrap());
+        for (duration, expected) in
+            [(Duration::ZERO, 0..1024), (Duration::ZERO, 1024..2048), (SLOW_DURATION, 3968..4096)]
+        {
+            batcher.record_duration(duration);
+            assert_eq!(batcher.receive_batch().await, Some(expected.collect()));
+        }
+        (0..4096).for_each(|item| sender.try_send(item).unwrap());
+        batcher.record_duration(Duration::ZERO);
+        assert_eq!(batcher.receive_batch().await, Some((0..256).collect()));
+    }
+}
