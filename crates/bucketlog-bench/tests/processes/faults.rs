@@ -75,7 +75,7 @@ fn random_faults_cause_no_violation() {
 #[test]
 fn scenario_handoff_passes() {
     let report = Fixture::new().run_bench("scenario handoff --scale 0.05");
-    assert_eq!(report["saved_count"], 300 * 10);
+    assert_eq!(report["saved_count"], 750 * 10);
     assert_eq!(report["handoff"]["faulty_boundary_count"], 5);
 }
 
