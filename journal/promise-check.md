@@ -101,6 +101,13 @@ Two starts failed before any load, because these machines' ephemeral ports overl
    the command-line users read back all 3,015 of their writes. Repeat the run with the cheats ended before the read-back, and keep
    descriptions of each kind.
 
+   A smaller run on one machine had the same kinds of fault, apart from the power loss on all nodes, and ended the cheats before the
+   read-back (f6fb14a, 20 providers, 10,000 buckets, 2,000 writes/s and 1,200 migrations in 60 s). Reading back 7,391 buckets found no
+   `lost_write` and no `broken_migration`. That agrees with the guess and does not prove it. The run did fail, with 138
+   `lapsed_receipt` and 123 `false_evidence`. Of the 20 kept descriptions, 18 are of buckets that had both the withholder and the emptied
+   disk, one had the emptied disk and a partition, and one is not explained. So a bucket with two faulty primaries stalls, and
+   yields evidence against providers that did not cheat. Whether those verdicts carried a penalty was not checked.
+
 ## Promises
 
 "Held" means no counterexample in the runs above. "Not checked" promises have only their authors' tests, which

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-NODE_COUNT = 3
+SERVER_COUNT = 3
 PAYLOAD_BYTES = 4096
 KEY_COUNT = 100_000
 CONCURRENCY = 1024
@@ -72,8 +72,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if min(options.duration, options.repeats) < 1 or min(options.warm_up, options.tuning_duration) < 0:
         parser.error("--duration and --repeats must be positive, and other durations must not be negative")
-    if not options.server_cpus or len(options.server_cpus) % NODE_COUNT:
-        parser.error(f"the number of --server-cpus must be a multiple of {NODE_COUNT}")
+    if not options.server_cpus or len(options.server_cpus) % SERVER_COUNT:
+        parser.error(f"the number of --server-cpus must be a multiple of {SERVER_COUNT}")
     if missing_cpus := {*options.server_cpus, *options.generator_cpus} - os.sched_getaffinity(0):
         parser.error(f"CPUs {format_cpus(sorted(missing_cpus))} are not available")
     for system in {"nats", "etcd"}.intersection(options.systems):
@@ -85,9 +85,9 @@ def parse_options() -> argparse.Namespace:
 def allocate_addresses() -> tuple[list[str], list[str]]:
     """Returns a free client address and a free cluster address for each node."""
     with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * NODE_COUNT)]
+        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * SERVER_COUNT)]
         addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
-    return addresses[:NODE_COUNT], addresses[NODE_COUNT:]
+    return addresses[:SERVER_COUNT], addresses[SERVER_COUNT:]
 
 
 @contextlib.contextmanager
@@ -130,7 +130,7 @@ class Run:
 
     def run_peer(self, commands: list[list[str]], addresses: list[str]) -> Result:
         cpus = self.options.server_cpus
-        share = len(cpus) // NODE_COUNT
+        share = len(cpus) // SERVER_COUNT
         with contextlib.ExitStack() as stack:
             pids = []
             for index, command in enumerate(commands):
@@ -168,14 +168,14 @@ class Run:
             + [f"--{flag}-client-urls=http://{addresses[index]}" for flag in ("listen", "advertise")]
             + [f"--{flag}-peer-urls=http://{cluster_addresses[index]}" for flag in ("listen", "initial-advertise")]
             + [f"--initial-cluster={members}", f"--quota-backend-bytes={8 << 30}", "--log-level=error"]
-            for index in range(NODE_COUNT)
+            for index in range(SERVER_COUNT)
         ]
         return self.run_peer(commands, addresses)
 
     def run_bucketlog(self) -> Result:
         return run_generator(
             [TARGET_DIRECTORY / "release/bucketlog-bench", "run", "--json", "--dir", self.directory]
-            + ["--providers", NODE_COUNT, "--buckets", KEY_COUNT, "--concurrency", CONCURRENCY]
+            + ["--providers", SERVER_COUNT, "--buckets", KEY_COUNT, "--concurrency", CONCURRENCY]
             + ["--blob-size", f"{PAYLOAD_BYTES}..{PAYLOAD_BYTES}"]
             + ["--warm-up", f"{self.options.warm_up}s", "--duration", f"{self.duration}s"]
             + ["--server-cpus", format_cpus(self.options.server_cpus)]
@@ -203,7 +203,7 @@ def measure_setup(options: argparse.Namespace, setup: Setup, duration: int) -> R
 
 def tune_system(options: argparse.Namespace, system: str) -> Setup:
     """Returns the setup with the highest write rate, or the first candidate if tuning is off."""
-    share = len(options.server_cpus) // NODE_COUNT
+    share = len(options.server_cpus) // SERVER_COUNT
     values = {"nats": [15, 1, 3, 6, 48], "etcd": [4, 1, 16], "bucketlog": [share, max(share // 2, 1)]}[system]
     setups = [Setup(system, *choice) for choice in itertools.product([True, False], dict.fromkeys(values))]
     if options.tuning_duration == 0:
