@@ -108,6 +108,10 @@ Two starts failed before any load, because these machines' ephemeral ports overl
    disk, one had the emptied disk and a partition, and one is not explained. So a bucket with two faulty primaries stalls, and
    yields evidence against providers that did not cheat. Whether those verdicts carried a penalty was not checked.
 
+   The suspected cause does produce the symptom. With one provider of 8 dropping 10% of its blobs, and a second generator that used
+   `--network` and so knew of no fault, that generator's read-back counted 215 `lost_write`. The kept descriptions all say that one
+   and the same provider returns no log. The original run's 59 remain unattributed.
+
 ## Promises
 
 "Held" means no counterexample in the runs above. "Not checked" promises have only their authors' tests, which
