@@ -45,3 +45,9 @@ About 5 of the 32 cores stay idle even when providers wait for a CPU. A sync tak
 device answers in 0.2 ms, because its thread sleeps and wakes 7 times; three are in series per write. On tmpfs the chosen
 rule gave 47; 92. The next steps are to overlap the proposer's first sync with the followers', and to stop verifying the
 proposer's vote in healthy rounds, which needs a new yield rule for a follower that later finds it false.
+
+## Index flushes
+
+At full size, all providers paused together for 200 to 600 ms now and then. Providers with equal load reach a fixed flush
+threshold at the same time, which is the suspected and unconfirmed cause. Each flush now starts at a random 50% to 100% of
+its limits, which costs about a third more flushes. No other option was tried, and the gain was not measured by itself.
