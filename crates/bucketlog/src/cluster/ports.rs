@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{MAX_TEXT_FILE_BYTES, read_bounded};
 
-/// Below the default ephemeral ranges of Linux and macOS, so that no outgoing connection takes a stopped node's port.
+/// Below the default ephemeral ranges of Linux and macOS.
 const PORT_RANGE: Range<u16> = 12_000..32_000;
+const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 #[derive(Serialize, Deserialize)]
 struct Reservation {
@@ -30,12 +31,21 @@ struct Reservation {
 pub(super) fn allocate_addresses(directory: &Path, count: usize) -> Result<Vec<SocketAddr>> {
     // Not `TMPDIR`, which differs between processes that share the loopback interface.
     let registry_path = format!("/tmp/bucketlog-ports-{}.json", rustix::process::geteuid().as_raw());
-    allocate_from_range(registry_path.as_ref(), PORT_RANGE, directory, count)
+    let ephemeral_range =
+        std::fs::read_to_string(EPHEMERAL_RANGE_PATH).ok().and_then(|text| parse_ephemeral_range(&text));
+    allocate_from_range(registry_path.as_ref(), PORT_RANGE, ephemeral_range, directory, count)
 }
 
+fn parse_ephemeral_range(text: &str) -> Option<RangeInclusive<u16>> {
+    let mut ports = text.split_whitespace().map(|word| word.parse().ok());
+    Some(ports.next()??..=ports.next()??)
+}
+
+/// Uses ports of `ephemeral_range` last, because an outgoing connection can take one while its node is stopped.
 fn allocate_from_range(
     registry_path: &Path,
     range: Range<u16>,
+    ephemeral_range: Option<RangeInclusive<u16>>,
     directory: &Path,
     count: usize,
 ) -> Result<Vec<SocketAddr>> {
@@ -45,10 +55,12 @@ fn allocate_from_range(
     let directory = directory.canonicalize()?;
     reservations.retain(|reservation| reservation.directory != directory && reservation.directory.exists());
     let reserved_ports: HashSet<u16> = reservations.iter().flat_map(|entry| &entry.ports).copied().collect();
-    let start = rand::random_range(range.clone());
-    let addresses: Vec<SocketAddr> = (start..range.end)
-        .chain(range.start..start)
-        .filter(|port| !reserved_ports.contains(port))
+    let mut ports: Vec<u16> = range.clone().filter(|port| !reserved_ports.contains(port)).collect();
+    let start_index = rand::random_range(0..=ports.len());
+    ports.rotate_left(start_index);
+    ports.sort_by_key(|port| ephemeral_range.as_ref().is_some_and(|ephemeral| ephemeral.contains(port)));
+    let addresses: Vec<SocketAddr> = ports
+        .into_iter()
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
         .filter(|address| TcpListener::bind(address).is_ok())
         .take(count)
@@ -98,10 +110,24 @@ mod tests {
     }
 
     #[test]
+    fn ephemeral_ports_are_used_only_if_no_other_is_free() {
+        let directory = tempfile::tempdir().unwrap();
+        let port = allocate_addresses(directory.path(), 1).unwrap()[0].port();
+        let allocate = |count| {
+            let ephemeral_range = parse_ephemeral_range(&format!("{}\t65535\n", port + 1));
+            let registry_path = directory.path().join("registry");
+            allocate_from_range(&registry_path, port..port + 500, ephemeral_range, directory.path(), count).unwrap()
+        };
+        assert_eq!(allocate(1)[0].port(), port);
+        assert!(allocate(2)[1].port() > port);
+    }
+
+    #[test]
     fn port_stays_reserved_until_its_directory_is_deleted() {
         let [parent, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let port = allocate_addresses(parent.path(), 1).unwrap()[0].port();
-        let allocate = |path: &Path| allocate_from_range(&parent.path().join("registry"), port..port + 1, path, 1);
+        let registry_path = parent.path().join("registry");
+        let allocate = |path: &Path| allocate_from_range(&registry_path, port..port + 1, None, path, 1);
         assert_eq!(allocate(first.path()).unwrap()[0].port(), port);
         assert!(allocate(second.path()).unwrap_err().to_string().contains("0 loopback ports"));
         first.close().unwrap();
