@@ -90,7 +90,7 @@ class Client:
         self.public_key = self.key.public_key().public_bytes_raw()
 
     def sign_message(self, name: str, data: bytes) -> bytes:
-        return self.key.sign(hash_tagged(name, self.network + data))
+        return self.key.sign(b"\x09bucketlog" + hash_tagged(name, self.network + data))
 
     def create_certificate(self) -> tuple[bytes, bytes]:
         """Returns a PEM key, and a self-signed certificate that binds it to this client's identity."""

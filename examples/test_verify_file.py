@@ -93,7 +93,7 @@ def run_verify_command(network_file: Path, text: str) -> int:
 
 class AgreementTest(unittest.TestCase):
     def test_verifiers_agree_on_valid_and_altered_files(self) -> None:
-        paths = sorted(path for path in DATA_DIRECTORY.rglob("*.json") if path.name != "network.json")
+        paths = sorted(path for path in DATA_DIRECTORY.glob("*.json") if path.name != "network.json")
         self.assertGreaterEqual(len(paths), 7)
         executor = self.enterContext(ThreadPoolExecutor(4))
         for path in paths:

@@ -89,7 +89,7 @@ def verify_consistency(old_size: int, old_root: bytes, new_size: int, new_root: 
 
 
 def verify_signature(key: str, digest: bytes, signature: str) -> None:
-    Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(bytes.fromhex(signature), digest)
+    Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(bytes.fromhex(signature), b"\x09bucketlog" + digest)
 
 
 def verify_checkpoint_conflict(conflict: Json) -> None:

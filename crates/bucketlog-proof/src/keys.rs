@@ -1,4 +1,4 @@
-//! Ed25519 signing and verification. Every signature covers a 32-byte domain-separated digest.
+//! Ed25519 signing and verification. Every signature covers a fixed prefix and a 32-byte domain-separated digest.
 //!
 //! Verification follows ZIP-215, under which batch and single verification accept the same signatures. It also
 //! rejects small-order public keys, for which anyone can sign. `journal/signatures.md` compares the libraries.
@@ -7,7 +7,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as batch;
+use commonware_parallel::Sequential;
+use ed25519_zebra::VerificationKey;
 use hex_literal::hex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
@@ -16,7 +20,12 @@ use crate::{Digest, PublicKey, Signature, VerifyError};
 
 /// Larger batches are no cheaper per signature, and one invalid signature wastes the work of its whole batch.
 const MAX_BATCH_SIGNATURES: usize = 256;
+/// Batch verification works on 8 signatures at once, so it is slower for fewer than this.
+const MIN_BATCH_SIGNATURES: usize = 4;
 const CACHE_SHARD_COUNT: usize = 8;
+/// A signed message starts with this text's length in one byte and the text, as the batch verifier requires.
+const NAMESPACE: &[u8] = b"bucketlog";
+const MESSAGE_BYTES: usize = 1 + NAMESPACE.len() + size_of::<Digest>();
 
 /// The y coordinates of the eight points of small order, and the two non-canonical encodings among them.
 const SMALL_ORDER_COORDINATES: [[u8; 32]; 7] = [
@@ -61,7 +70,7 @@ impl SigningKey {
     }
 
     pub fn sign_digest(&self, digest: &Digest) -> Signature {
-        Signature(self.pair.sign(&digest.0).as_ref().try_into().expect("a signature has 64 bytes"))
+        Signature(self.pair.sign(&encode_message(digest)).as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
 
@@ -69,6 +78,14 @@ impl fmt::Debug for SigningKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SigningKey({:?})", self.public_key)
     }
+}
+
+/// Returns the bytes that a signature of `digest` covers.
+pub fn encode_message(digest: &Digest) -> [u8; MESSAGE_BYTES] {
+    let mut message = [NAMESPACE.len() as u8; MESSAGE_BYTES];
+    message[1..=NAMESPACE.len()].copy_from_slice(NAMESPACE);
+    message[1 + NAMESPACE.len()..].copy_from_slice(&digest.0);
+    message
 }
 
 /// The inputs of one signature check.
@@ -92,7 +109,7 @@ impl SignatureVerifier for DirectVerifier {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
         let is_valid = !signed.signer.is_small_order()
             && VerificationKey::try_from(signed.signer.0)
-                .is_ok_and(|key| key.verify(&signed.signature.0.into(), &signed.digest.0).is_ok());
+                .is_ok_and(|key| key.verify(&signed.signature.0.into(), &encode_message(&signed.digest)).is_ok());
         if is_valid { Ok(()) } else { Err(VerifyError::InvalidSignature { signer: signed.signer }) }
     }
 }
@@ -148,20 +165,33 @@ impl SignatureVerifier for CachingVerifier {
     }
 }
 
-/// Returns true if all of `signatures` are valid. It costs 25% to 85% of checking each one.
+/// Returns true if all of `signatures` are valid. With AVX-512, a batch of 32 costs a quarter of checking each one.
 pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
-    if signatures.len() < 2 {
+    if signatures.len() < MIN_BATCH_SIGNATURES {
         return signatures.iter().all(|signed| DirectVerifier.verify_signature(signed).is_ok());
     }
-    let mut verifier = batch::Verifier::new();
-    for signed in signatures {
-        if signed.signer.is_small_order() {
-            return false;
-        }
-        let signature = ed25519_zebra::Signature::from(signed.signature.0);
-        verifier.queue((VerificationKeyBytes::from(signed.signer.0), signature, &signed.digest.0));
+    let items: Option<Vec<BatchItem>> = signatures.iter().map(BatchItem::new).collect();
+    items.is_some_and(|items| {
+        batch::VerifyingKey::verify_batch(&mut rand::rng(), &items, |_, item| item.to_entry(), &Sequential)
+    })
+}
+
+struct BatchItem {
+    key: batch::VerifyingKey,
+    signature: batch::Signature,
+    digest: Digest,
+}
+
+impl BatchItem {
+    fn new(signed: &SignedDigest) -> Option<Self> {
+        let key = batch::VerifyingKey::decode(Copying(&signed.signer.0[..])).ok()?;
+        let signature = batch::Signature::decode(Copying(&signed.signature.0[..])).ok()?;
+        (!signed.signer.is_small_order()).then_some(Self { key, signature, digest: signed.digest })
     }
-    verifier.verify(rand::rng()).is_ok()
+
+    fn to_entry(&self) -> BatchEntry<'_, batch::VerifyingKey> {
+        BatchEntry { namespace: NAMESPACE, message: &self.digest.0, public_key: &self.key, signature: &self.signature }
+    }
 }
 
 #[cfg(test)]

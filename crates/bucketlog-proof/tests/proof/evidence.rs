@@ -8,7 +8,7 @@ use bucketlog_proof::*;
 use serde_json::Value;
 
 use crate::audit::build_challenge_evidence;
-use crate::files::{list_alterations, verify_text};
+use crate::files::{list_alterations, verify_text, write_stored_file};
 use crate::fixture::{Fixture, TIME_MS};
 
 /// Files of format version 1. They must remain valid in every later release.
@@ -85,6 +85,15 @@ fn encoding_equals_stored_files() {
     for (file, stored) in build_files(&Fixture::new()).iter().zip(STORED_FILES) {
         let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap();
         assert_eq!(parse(&file.to_json()), parse(stored), "{}", file.to_json());
+    }
+}
+
+#[test]
+#[ignore = "replaces the committed files"]
+fn generate_stored_files() {
+    let names = ["lapsed-receipt", "conflicting-votes", "conflicting-checkpoints", "failed-challenge"];
+    for (name, file) in names.iter().zip(build_files(&Fixture::new())) {
+        write_stored_file(name, &file.to_json());
     }
 }
 

@@ -10,6 +10,7 @@ use crate::fixture::{ENTRY_COUNT, Fixture, TIME_MS, derive_key};
 const GENESIS: &str = include_str!("../data/network.json");
 const PROOF: &str = include_str!("../data/proof.json");
 const RECEIPT: &str = include_str!("../data/receipt.json");
+const CONTINUITY: &str = include_str!("../data/continuity.json");
 
 pub fn verify_text(text: &str) -> Result<FileSummary, VerifyError> {
     verify_file(text.as_bytes(), &serde_json::from_str(GENESIS).unwrap())
@@ -186,6 +187,7 @@ fn build_continuity_file(alter: fn(&mut Checkpoint, &mut Checkpoint)) -> file::C
 #[test]
 fn continuity_file_needs_the_exact_successor_of_a_seal() {
     let text = build_continuity_file(|_, _| ()).to_json();
+    assert_eq!(text, CONTINUITY);
     assert!(verify_text(&text).unwrap().to_string().contains("ended at size 7"));
     for variant in list_alterations(&serde_json::from_str(&text).unwrap()) {
         assert!(verify_text(&variant.to_string()).is_err(), "{variant}");
@@ -202,4 +204,17 @@ fn continuity_file_needs_the_exact_successor_of_a_seal() {
     for (index, alter) in signed_alterations.into_iter().enumerate() {
         assert!(verify_text(&build_continuity_file(alter).to_json()).is_err(), "alteration {index}");
     }
+}
+
+pub fn write_stored_file(name: &str, text: &str) {
+    std::fs::write(format!("{}/tests/data/{name}.json", env!("CARGO_MANIFEST_DIR")), text).unwrap();
+}
+
+#[test]
+#[ignore = "replaces the committed files"]
+fn generate_stored_files() {
+    let fixture = Fixture::new();
+    write_stored_file("proof", &fixture.build_proof_file(2).to_json());
+    write_stored_file("receipt", &fixture.build_receipt_file(2).to_json());
+    write_stored_file("continuity", &build_continuity_file(|_, _| ()).to_json());
 }

@@ -1,6 +1,6 @@
 //! All verifiers must accept exactly the same signatures, or honest nodes would disagree.
 
-use bucketlog_proof::keys::is_batch_valid;
+use bucketlog_proof::keys::{encode_message, is_batch_valid};
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{
     CachingVerifier, Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey,
@@ -19,7 +19,8 @@ fn sign_valid(index: usize) -> SignedDigest {
 
 /// Signs with the given encodings of the key and of `R`, whose prime-order parts are `secret * B` and `nonce * B`.
 fn sign_raw((secret, key): (Scalar, [u8; 32]), (nonce, r): (Scalar, [u8; 32])) -> SignedDigest {
-    let challenge = Scalar::from_hash(Sha512::new_with_prefix(r).chain_update(key).chain_update(DIGEST.0));
+    let challenge =
+        Scalar::from_hash(Sha512::new_with_prefix(r).chain_update(key).chain_update(encode_message(&DIGEST)));
     let signature = Signature([r, (nonce + challenge * secret).to_bytes()].concat().try_into().unwrap());
     SignedDigest { signer: PublicKey(key), digest: DIGEST, signature }
 }
@@ -48,9 +49,9 @@ fn list_small_order_encodings() -> Vec<[u8; 32]> {
 
 fn assert_validity(signed: SignedDigest, is_valid: bool) {
     assert_eq!(DirectVerifier.verify_signature(&signed).is_ok(), is_valid, "{signed:#?}");
-    assert_eq!(is_batch_valid(&[signed, signed]), is_valid, "{signed:#?}");
-    // The library changes its algorithm at 190 points.
-    for other_count in [0, 1, 7, 100] {
+    assert_eq!(is_batch_valid(&[signed; 4]), is_valid, "{signed:#?}");
+    // Batches use another library than single signatures. It works on groups of 8, and its algorithm depends on the size.
+    for other_count in [0, 1, 3, 7, 8, 100, 255] {
         let mut batch: Vec<SignedDigest> = (0..other_count).map(sign_valid).collect();
         batch.insert(other_count / 2, signed);
         assert_eq!(is_batch_valid(&batch), is_valid, "{signed:#?} with {other_count} others");
@@ -67,7 +68,7 @@ fn signatures_equal_those_of_another_library() {
     for seed in 0..20 {
         let (key, oracle) = (SigningKey::from_seed(&[seed; 32]), ed25519_zebra::SigningKey::from([seed; 32]));
         assert_eq!(key.public_key().0, <[u8; 32]>::from(oracle.verification_key()));
-        assert_eq!(key.sign_digest(&DIGEST).0, oracle.sign(&DIGEST.0).to_bytes());
+        assert_eq!(key.sign_digest(&DIGEST).0, oracle.sign(&[&b"\x09bucketlog"[..], &DIGEST.0].concat()).to_bytes());
     }
 }
 
@@ -76,7 +77,10 @@ fn small_order_keys_are_rejected() {
     for key in list_small_order_encodings() {
         let signed = sign_raw((Scalar::ZERO, key), encode_point(5, 0));
         let library_key = ed25519_zebra::VerificationKey::try_from(key).unwrap();
-        assert!(library_key.verify(&signed.signature.0.into(), &DIGEST.0).is_ok(), "ZIP-215 alone accepts it");
+        assert!(
+            library_key.verify(&signed.signature.0.into(), &encode_message(&DIGEST)).is_ok(),
+            "ZIP-215 alone accepts it"
+        );
         assert_validity(signed, false);
     }
 }
@@ -118,7 +122,20 @@ fn points_outside_the_curve_are_rejected() {
 #[test]
 fn errors_that_cancel_in_an_unweighted_sum_are_rejected() {
     let sign_with_nonces = |actual, claimed| sign_raw(encode_point(3, 0), (actual, encode_point(claimed, 0).1));
-    assert!(!is_batch_valid(&[sign_with_nonces(Scalar::from(5u8), 6), sign_with_nonces(Scalar::from(6u8), 5)]));
+    let forged = [sign_with_nonces(Scalar::from(5u8), 6), sign_with_nonces(Scalar::from(6u8), 5)];
+    assert!(!is_batch_valid(&[forged, [sign_valid(1), sign_valid(2)]].concat()));
+}
+
+#[test]
+fn flipped_bit_is_rejected_at_each_batch_index() {
+    let valid: Vec<SignedDigest> = (0..19).map(sign_valid).collect();
+    assert!(is_batch_valid(&valid));
+    for bit in 0..128 * 8 {
+        let mut batch = valid.clone();
+        let SignedDigest { signer, digest, signature } = &mut batch[bit % valid.len()];
+        *signer.0.iter_mut().chain(&mut digest.0).chain(&mut signature.0).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        assert!(!is_batch_valid(&batch), "bit {bit}");
+    }
 }
 
 #[test]
