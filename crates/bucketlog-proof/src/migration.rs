@@ -145,12 +145,16 @@ pub enum MigrationStep {
     Confirm { bucket: BucketId, epoch: u32 },
     /// The sender, a primary of the target `epoch`, has no space for the bucket.
     Decline { bucket: BucketId, epoch: u32 },
+    /// A checkpoint of the active epoch, which shows how long the open migration's copy may take.
+    ProveSize(Box<SignedCheckpoint>),
 }
 
 impl MigrationStep {
     pub fn bucket(&self) -> BucketId {
         match self {
-            Self::PostSeal(seal) | Self::Activate { seal, .. } => seal.checkpoint.bucket,
+            Self::PostSeal(signed) | Self::Activate { seal: signed, .. } | Self::ProveSize(signed) => {
+                signed.checkpoint.bucket
+            }
             Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } => *bucket,
         }
     }

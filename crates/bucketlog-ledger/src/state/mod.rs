@@ -36,7 +36,8 @@ pub use self::history::{AppendedRecord, Audience};
 pub use self::market::{MarketRejection, MarketSummary, Supply};
 use self::migration::CustodyTable;
 pub use self::migration::{
-    MAX_OPEN_REPAIRS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS, VerifiedMigrationRequest,
+    MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
+    VerifiedMigrationRequest,
 };
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};

@@ -6,3 +6,4 @@ mod cases;
 mod conservation;
 mod harness;
 mod migration;
+mod repair_timeouts;

@@ -36,17 +36,17 @@ pub fn create_seal(record: &BucketRecord) -> Box<SignedCheckpoint> {
 
 impl Harness {
     /// Bucket 0 is on providers 0, 1 and 2.
-    fn with_bucket() -> Self {
+    pub fn with_bucket() -> Self {
         let mut harness = Self::with_offers();
         assert_eq!(harness.create_buckets(PAYER, 0..1, [0, 1, 2]), [None]);
         harness
     }
 
-    fn get_entry(&self, bucket_index: u32) -> BucketEntry {
+    pub fn get_entry(&self, bucket_index: u32) -> BucketEntry {
         self.view().get_bucket(&get_bucket_id(bucket_index)).unwrap().unwrap()
     }
 
-    fn get_custody(&self, index: u8) -> Custody {
+    pub fn get_custody(&self, index: u8) -> Custody {
         self.view().get_custody(&get_provider(index)).unwrap()
     }
 
@@ -81,7 +81,7 @@ impl Harness {
         target
     }
 
-    fn finish_migration(&mut self, bucket_index: u32) {
+    pub fn finish_migration(&mut self, bucket_index: u32) {
         let BucketRecord { bucket, epoch, primaries, .. } = self.activate_target(bucket_index);
         self.report_step(primaries.0[0], MigrationStep::Confirm { bucket, epoch });
     }
@@ -130,7 +130,7 @@ impl Harness {
     }
 
     /// Moves bucket 0, with 100 bytes, to providers 3, 4 and 2, of which 3 has not signed. Returns the seal.
-    fn migrate_blobs(&mut self) -> SignedCheckpoint {
+    pub fn migrate_blobs(&mut self) -> SignedCheckpoint {
         let mut seal = create_seal(&self.get_entry(0).record);
         seal.checkpoint.byte_count = 100;
         self.challenge_provider(0, &seal).unwrap();
@@ -139,7 +139,7 @@ impl Harness {
         *seal
     }
 
-    fn start_exit(&mut self, index: u8) {
+    pub fn start_exit(&mut self, index: u8) {
         self.execute_action(get_operator(index), MarketAction::Exit { provider: get_provider(index) }).unwrap();
     }
 }

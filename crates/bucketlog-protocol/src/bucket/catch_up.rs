@@ -1,6 +1,6 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
-use bucketlog_proof::{Entry, ProviderId, RoundValue, SignedCheckpoint};
+use bucketlog_proof::{Entry, MigrationStep, ProviderId, RoundValue, SignedCheckpoint};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
@@ -16,6 +16,8 @@ const FETCH_INTERVAL_COUNT: u64 = 4;
 const MAX_READ_AHEAD_COUNT: usize = 16;
 /// How long a long copy pauses when the disk is behind.
 const SYNC_WAIT_US: u64 = 2_000;
+/// The interval at which a migration's copy proves the log's size to the ledger, whose timeout depends on it.
+const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
@@ -23,6 +25,7 @@ pub(super) struct CatchUp {
     deadline_us: u64,
     /// The end of a pause for the disk.
     resume_us: Option<u64>,
+    next_size_proof_us: u64,
     /// The peers' answers to `Recover`.
     pub reports: [Option<Report>; 3],
     /// A source that fails or brings nothing new is removed for the rest of the attempt.
@@ -85,6 +88,7 @@ impl Bucket {
             deadline_us: context.now_us() + context.get_retry_interval_us(),
             reports: Default::default(),
             resume_us: None,
+            next_size_proof_us: context.now_us() + SIZE_PROOF_INTERVAL_US / 2,
             window: FetchWindow::new(sources),
             reached_sources: Vec::new(),
             answered_sources: Vec::new(),
@@ -128,8 +132,13 @@ impl Bucket {
         if self.has_waiting_work() || self.round.is_some() || self.is_seal_known() {
             self.start_catch_up(context)?;
         }
+        let copy_target = self.target.as_ref().filter(|_| self.is_copying());
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.resume_us = None;
+            if let Some(target) = copy_target.filter(|_| catch_up.next_size_proof_us <= context.now_us()) {
+                catch_up.next_size_proof_us = context.now_us() + SIZE_PROOF_INTERVAL_US;
+                context.outputs.push(Output::Migrate(MigrationStep::ProveSize(target.clone())));
+            }
         }
         if needs_entries {
             self.fetch_entries(context);
@@ -188,7 +197,7 @@ impl Bucket {
             // One source alone could pretend that the log is short.
             if catch_up.reached_sources.len() == 2 {
                 self.catch_up = None;
-                self.send_ready(context);
+                self.finish_copy(context);
             }
         }
         if is_valid {

@@ -18,6 +18,8 @@ use crate::{Message, Output, Storage, StorageError};
 
 /// Retries slow down to this multiple of the retry interval, so that they do not swamp a slow ledger.
 const MAX_BACKOFF_FACTOR: u64 = 4;
+/// The pause between a complete copy's comparisons with its sources doubles up to this many times while nothing changes.
+const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
 
 /// Progress toward the open migration's activation. Repeated messages rebuild it after a restart.
 #[derive(Default)]
@@ -34,6 +36,10 @@ pub(super) struct Handover {
     /// The next primaries' co-signatures of the seal's successor.
     cosignatures: [Option<StatementSignature>; 3],
     is_submitted: bool,
+    /// How often this joining primary has found its copy complete and unchanged, and the log's size at the last time.
+    idle_copy: (u32, u64),
+    /// When this joining primary next compares its copy with the sources.
+    next_copy_us: Option<u64>,
 }
 
 impl Bucket {
@@ -45,6 +51,16 @@ impl Bucket {
         for peer in self.get_source().primaries.0.into_iter().filter(|peer| *peer != own_id) {
             context.send_message(peer, Message::Ready { bucket, epoch }, true);
         }
+    }
+
+    /// Reports a complete copy, and schedules the next attempt, which follows the tail and repeats the report.
+    pub(super) fn finish_copy(&mut self, context: &mut Context<impl Storage>) {
+        self.send_ready(context);
+        let (handover, size) = (self.handover.get_or_insert_default(), self.end.frontier.size());
+        let (count, previous_size) = handover.idle_copy;
+        let count = if size == previous_size { count } else { 0 };
+        handover.idle_copy = (MAX_COPY_PAUSE_DOUBLINGS.min(count + 1), size);
+        handover.next_copy_us = Some(context.now_us() + (context.get_vote_timeout_us() << count));
     }
 
     pub(super) fn handle_ready(
@@ -111,16 +127,19 @@ impl Bucket {
     }
 
     pub(super) fn get_handover_deadline_us(&self) -> Option<u64> {
-        self.handover.as_ref()?.retry_us
+        self.handover.as_ref().and_then(|handover| handover.retry_us.or(handover.next_copy_us))
     }
 
     /// Drives a sealed epoch to the next one's activation.
     pub(super) fn advance_handover(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        let retry_us = self.get_handover_deadline_us();
-        if !self.is_sealed() || retry_us.is_some_and(|retry_us| retry_us > context.now_us()) {
-            return Ok(());
+        if !self.is_sealed() {
+            return self.resume_copy(context);
         }
         let handover = self.handover.get_or_insert_default();
+        let retry_us = handover.retry_us;
+        if retry_us.is_some_and(|retry_us| retry_us > context.now_us()) {
+            return Ok(());
+        }
         handover.attempt_count += 1;
         let interval_us = context.get_retry_interval_us() * handover.attempt_count.min(MAX_BACKOFF_FACTOR);
         handover.retry_us = Some(context.now_us() + interval_us);
@@ -145,6 +164,14 @@ impl Bucket {
             self.sign_when_durable(context, Statement::Checkpoint(checkpoint));
         }
         Ok(())
+    }
+
+    /// Starts a joining primary's next attempt when it is due, and keeps a timer in case that attempt fails.
+    fn resume_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let next_copy_us = self.handover.as_mut().and_then(|handover| handover.next_copy_us.as_mut());
+        let Some(next_copy_us) = next_copy_us.filter(|time_us| **time_us <= context.now_us()) else { return Ok(()) };
+        *next_copy_us = context.now_us() + 2 * context.get_retry_interval_us();
+        self.start_catch_up(context)
     }
 
     /// Returns the next epoch's first checkpoint, once this provider holds the sealed log.

@@ -81,7 +81,7 @@ fn select_valid_steps(steps: &[MigrationStep], network: &NetworkId, verifier: &C
 /// Returns `None` if a signature is malformed.
 fn list_signatures(step: &MigrationStep, network: &NetworkId) -> Option<Vec<SignedDigest>> {
     let checkpoints = match step {
-        MigrationStep::PostSeal(seal) => vec![seal],
+        MigrationStep::PostSeal(signed) | MigrationStep::ProveSize(signed) => vec![signed],
         MigrationStep::Activate { seal, first_checkpoint } => vec![seal, first_checkpoint],
         MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } => Vec::new(),
     };

@@ -19,6 +19,10 @@ const MEMBERSHIPS: Table<(ProviderId, OrderedIndex), Vec<u64>> = Table::new(Tabl
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CustodyRow {
     pub counts: Custody,
+    /// Those of `counts.repair_count` that count against the limit on open repairs.
+    pub limited_repair_count: u64,
+    /// Those of `counts.primary_count` whose copy the provider has not confirmed.
+    pub unconfirmed_count: u64,
     pub scan: RepairScan,
 }
 
@@ -27,7 +31,7 @@ pub(super) struct CustodyRow {
 pub(crate) struct CustodyTable(BTreeMap<ProviderId, CustodyRow>);
 
 /// Selects one of a provider's counts.
-type Counter = fn(&mut Custody) -> &mut u64;
+type Counter = fn(&mut CustodyRow) -> &mut u64;
 
 impl CustodyTable {
     pub fn load(store: &impl Store) -> Result<Self, StoreError> {
@@ -58,12 +62,12 @@ impl CustodyTable {
     pub(super) fn replace_shares(&mut self, store: &mut impl Store, old: &Migration, new: &Migration) {
         let (mut removed, added) = (list_shares(old), list_shares(new));
         if old.active.epoch != new.active.epoch {
-            let counter: Counter = |counts| &mut counts.primary_count;
+            let counter: Counter = |row| &mut row.counts.primary_count;
             removed.extend(old.active.primaries.0.map(|provider| (provider, counter)));
         }
         for (shares, change) in [(&removed, -1), (&added, 1)] {
             for (provider, counter) in shares {
-                let count = counter(&mut self.0.entry(*provider).or_default().counts);
+                let count = counter(self.0.entry(*provider).or_default());
                 *count = count.wrapping_add_signed(change);
             }
         }
@@ -75,13 +79,19 @@ impl CustodyTable {
 fn list_shares(migration: &Migration) -> Vec<(ProviderId, Counter)> {
     let mut shares: Vec<(ProviderId, Counter)> = Vec::new();
     for provider in migration.list_joining() {
-        shares.push((provider, |counts| &mut counts.joining_count));
+        shares.push((provider, |row| &mut row.counts.joining_count));
     }
     for provider in &migration.row.retained {
-        shares.push((*provider, |counts| &mut counts.retained_count));
+        shares.push((*provider, |row| &mut row.counts.retained_count));
+    }
+    for provider in &migration.row.unconfirmed {
+        shares.push((*provider, |row| &mut row.unconfirmed_count));
     }
     if let Some(Cause::Repair(provider)) = migration.row.open.map(|open| open.cause) {
-        shares.push((provider, |counts| &mut counts.repair_count));
+        shares.push((provider, |row| &mut row.counts.repair_count));
+        if migration.row.timeout_count == 0 {
+            shares.push((provider, |row| &mut row.limited_repair_count));
+        }
     }
     shares
 }

@@ -1,7 +1,8 @@
 //! Moves buckets between sets of primaries.
 //!
 //! A bucket has one active epoch and at most one open migration. `requests` opens one for an owner and `repair` for a
-//! provider that is leaving. `steps` activates it on the primaries' reports, and `custody` counts each provider's share.
+//! provider that is leaving. `steps` activates it on the primaries' reports, `timeouts` ends each wait, and
+//! `custody` counts each provider's share.
 
 mod closure;
 mod command;
@@ -9,6 +10,7 @@ mod custody;
 mod repair;
 mod requests;
 mod steps;
+mod timeouts;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
@@ -19,17 +21,9 @@ pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
 pub(super) use self::custody::CustodyTable;
 pub use self::repair::MAX_OPEN_REPAIRS;
 pub use self::requests::MigrationRejection;
-use super::deadlines::Deadline;
+pub use self::timeouts::{MIN_REPAIR_TIMEOUT_MS, SEAL_TIMEOUT_MS};
 use super::store::{Table, TableId};
 use super::{Audience, Ledger, Outcome, Store, StoreError, View};
-
-/// The ledger uptime from a posted seal until the bucket resumes on its old primaries, unless the target is activated.
-pub const SEAL_TIMEOUT_MS: u64 = 3_000;
-/// A migration that has not reached its seal after this time is aborted.
-const COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
-/// The interval between checks of an open migration's destinations. It grows with the migration's age.
-const MIN_CHECK_INTERVAL_MS: u64 = 5_000;
-const MAX_CHECK_INTERVAL_MS: u64 = 60_000;
 
 /// Only buckets that have had a migration have a row.
 const MIGRATIONS: Table<BucketId, MigrationRow> = Table::new(TableId::Migrations);
@@ -42,6 +36,11 @@ struct MigrationRow {
     latest_epoch: u32,
     open: Option<OpenMigration>,
     last_abort: Option<(u32, AbortReason)>,
+    /// The destinations that may have caused the latest abort. A repair chooses them last.
+    suspects: Vec<ProviderId>,
+    /// The migrations from the active epoch whose copies timed out.
+    timeout_count: u8,
+    activation_uptime_ms: u64,
     /// True once the active epoch's seal has been posted.
     is_sealed: bool,
     /// The active primaries that have not confirmed their copy.
@@ -61,6 +60,8 @@ struct OpenMigration {
     primaries: Primaries,
     cause: Cause,
     start_uptime_ms: u64,
+    /// The largest size of the copy that a destination has proven.
+    byte_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,36 +112,6 @@ impl<S: Store> Ledger<S> {
         }
     }
 
-    /// Aborts the migration to `epoch` if a destination is gone or the copy has taken too long.
-    pub(super) fn check_migration(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
-        self.update_migration(bucket, |ledger, migration| {
-            let Some(open) = migration.row.open.filter(|_| migration.is_open(epoch)) else { return Ok(()) };
-            let uptime_ms = ledger.summary.clock.uptime_ms;
-            let age_ms = uptime_ms - open.start_uptime_ms;
-            if let Some(provider) = migration.list_joining().into_iter().find(|id| !ledger.can_stay(id)) {
-                ledger.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
-            } else if age_ms >= COPY_TIMEOUT_MS {
-                ledger.abort_migration(migration, AbortReason::CopyTimeout);
-            } else {
-                let interval_ms = (age_ms / 4).clamp(MIN_CHECK_INTERVAL_MS, MAX_CHECK_INTERVAL_MS);
-                ledger.schedule_deadline(uptime_ms + interval_ms, Deadline::MigrationCheck(*bucket, epoch));
-            }
-            Ok(())
-        })
-        .map(drop)
-    }
-
-    /// Aborts the migration to `epoch` if the seal is still waiting for it.
-    pub(super) fn expire_seal(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
-        self.update_migration(bucket, |ledger, migration| {
-            if migration.is_open(epoch) {
-                ledger.abort_migration(migration, AbortReason::SealTimeout);
-            }
-            Ok(())
-        })
-        .map(drop)
-    }
-
     /// Runs `update` on the bucket's state, takes the steps that follow from the result, and saves it.
     /// Returns `None` if the bucket does not exist.
     fn update_migration<T>(
@@ -170,19 +141,18 @@ impl<S: Store> Ledger<S> {
     fn open_migration(&mut self, migration: &mut Migration, primaries: Primaries, cause: Cause) -> BucketRecord {
         let (source, uptime_ms) = (migration.active, self.summary.clock.uptime_ms);
         migration.row.latest_epoch += 1;
-        migration.row.open = Some(OpenMigration { primaries, cause, start_uptime_ms: uptime_ms });
+        migration.row.open = Some(OpenMigration { primaries, cause, start_uptime_ms: uptime_ms, byte_count: 0 });
         let target = BucketRecord { epoch: migration.row.latest_epoch, primaries, ..source };
         self.append_handover_record(MigrationRecord::Opened { source, target }, source, target);
-        if cause != Cause::Resumption {
-            let deadline = Deadline::MigrationCheck(source.bucket, target.epoch);
-            self.schedule_deadline(uptime_ms + MIN_CHECK_INTERVAL_MS, deadline);
-        }
+        self.schedule_check(source.bucket, target.epoch, 0);
         target
     }
 
     fn abort_migration(&mut self, migration: &mut Migration, reason: AbortReason) {
         let Some(target) = migration.get_target() else { return };
         migration.row.abandoned = migration.list_joining();
+        migration.row.suspects =
+            reason.get_provider().map_or_else(|| migration.list_joining(), |provider| vec![provider]);
         (migration.row.open, migration.row.last_abort) = (None, Some((target.epoch, reason)));
         let record = MigrationRecord::Aborted { bucket: target.bucket, epoch: target.epoch, reason };
         self.append_handover_record(record, migration.active, target);

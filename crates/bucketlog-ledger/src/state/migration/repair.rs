@@ -12,6 +12,9 @@ use crate::state::providers::ProviderRow;
 use crate::state::{Ledger, MarketRejection, Rejection, Store, StoreError, split_error};
 
 /// The most repairs that are open at once. A slow ledger or slow providers then slow the repair down.
+///
+/// A repair that has timed out before does not count. Its bucket may have a second faulty primary, and then cannot be
+/// sealed; such buckets would otherwise take every slot.
 pub const MAX_OPEN_REPAIRS: u64 = 1024;
 /// The most buckets that one step examines, which bounds the delay to the next command.
 const MAX_STEP_BUCKETS: usize = 256;
@@ -49,8 +52,7 @@ impl<S: Store> Ledger<S> {
         let is_due = |scan: &RepairScan| scan.next_index > 0 || !scan.has_step_within(PASS_INTERVAL_MS, uptime_ms);
         let due_rows = rows.into_iter().filter(|(_, row)| is_due(&row.scan));
         let Some((provider, row)) = due_rows.min_by_key(|(_, row)| row.scan.last_step_uptime_ms) else { return Ok(()) };
-        let open_count: u64 = self.providers.keys().map(|id| self.custody.get_row(id).counts.repair_count).sum();
-        if open_count + MAX_STEP_REPAIRS > MAX_OPEN_REPAIRS {
+        if !self.can_open_repairs(MAX_STEP_REPAIRS) {
             return Ok(());
         }
         let indexes = self.view().list_memberships(provider, row.scan.next_index, MAX_STEP_BUCKETS)?;
@@ -72,6 +74,11 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    pub(super) fn can_open_repairs(&self, count: u64) -> bool {
+        let open_count: u64 = self.providers.keys().map(|id| self.custody.get_row(id).limited_repair_count).sum();
+        open_count + count <= MAX_OPEN_REPAIRS
+    }
+
     /// Returns true if the provider's buckets must move to others.
     pub(super) fn needs_repair(&self, row: &ProviderRow) -> bool {
         let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
@@ -83,7 +90,7 @@ impl<S: Store> Ledger<S> {
     /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.
     ///
     /// An expensive replacement shortens the bucket's paid term without its owner's consent, so it is the last choice.
-    fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
+    pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
         self.try_repair(migration, provider, true)?;
         if migration.row.open.is_none() { self.try_repair(migration, provider, false) } else { Ok(()) }
     }
@@ -94,8 +101,8 @@ impl<S: Store> Ledger<S> {
         provider: ProviderId,
         is_price_limited: bool,
     ) -> Result<(), StoreError> {
-        let mut ineligible = Vec::new();
-        while let Some(primaries) = self.plan_repair(migration, &ineligible) {
+        let mut ineligible = vec![provider];
+        while let Some(primaries) = self.plan_repair(migration, provider, &ineligible) {
             match split_error(self.reserve_target(&migration.active, &primaries, is_price_limited))? {
                 Ok(()) => {
                     self.open_migration(migration, primaries, Cause::Repair(provider));
@@ -112,9 +119,9 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Returns the primaries with each leaving one replaced, as far as replacements exist. Returns `None` if there is
-    /// none, or if too few primaries are online to seal the epoch.
-    fn plan_repair(&self, migration: &Migration, ineligible: &[ProviderId]) -> Option<Primaries> {
+    /// Returns the primaries with `provider` and each leaving one replaced, as far as replacements exist. Returns
+    /// `None` if there is none, or if too few primaries are online to seal the epoch.
+    fn plan_repair(&self, migration: &Migration, provider: ProviderId, ineligible: &[ProviderId]) -> Option<Primaries> {
         let rows = migration.active.primaries.0.each_ref().map(|provider| self.providers.get(provider));
         let mut rows = [rows[0]?, rows[1]?, rows[2]?];
         if rows.iter().filter(|row| row.is_offline).count() > 1 {
@@ -122,14 +129,14 @@ impl<S: Store> Ledger<S> {
         }
         for index in 0..rows.len() {
             let other_operators = [1, 2].map(|offset| rows[(index + offset) % 3].record.operator);
-            if self.needs_repair(rows[index]) {
+            if rows[index].record.provider == provider || self.needs_repair(rows[index]) {
                 rows[index] = self.select_replacement(migration, &other_operators, ineligible).unwrap_or(rows[index]);
             }
         }
         Some(Primaries(rows.map(|row| row.record.provider))).filter(|target| *target != migration.active.primaries)
     }
 
-    /// Prefers the provider with the fewest copies in progress, so one that is slow or stalls gets few.
+    /// Prefers the provider with the fewest copies in progress or unconfirmed, so one that is slow or stalls gets few.
     fn select_replacement(
         &self,
         migration: &Migration,
@@ -137,7 +144,6 @@ impl<S: Store> Ledger<S> {
         ineligible: &[ProviderId],
     ) -> Option<&ProviderRow> {
         let seed = hash_tagged("bucketlog/repair/1", &(migration.active.bucket, migration.row.latest_epoch));
-        let failed_provider = migration.row.last_abort.and_then(|(_, reason)| reason.get_provider());
         let candidates = self.providers.values().filter(|row| {
             row.record.status == ProviderStatus::Active
                 && !excluded_operators.contains(&row.record.operator)
@@ -146,7 +152,9 @@ impl<S: Store> Ledger<S> {
         candidates.min_by_key(|row| {
             let provider: ProviderId = row.record.provider;
             let distance: [u8; 8] = std::array::from_fn(|index| provider.0[index] ^ seed.0[index]);
-            (Some(provider) == failed_provider, self.custody.get_row(&provider).counts.joining_count, distance)
+            let custody = self.custody.get_row(&provider);
+            let copy_count = custody.counts.joining_count + custody.unconfirmed_count;
+            (migration.row.suspects.contains(&provider), copy_count, distance)
         })
     }
 }

@@ -34,7 +34,10 @@ impl<S: Store> Ledger<S> {
                 {
                     ledger.abort_migration(migration, AbortReason::DestinationFull(*sender));
                 }
-                MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } => {}
+                MigrationStep::ProveSize(signed) if is_checkpoint_of(&migration.active, signed) => {
+                    migration.row.open.iter_mut().for_each(|open| open.record_size(&signed.checkpoint));
+                }
+                MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } | MigrationStep::ProveSize(_) => {}
             }
             Ok(())
         })
@@ -81,7 +84,8 @@ impl<S: Store> Ledger<S> {
         self.replace_active_epoch(&target, migration.active_index, decision);
 
         let row = &mut migration.row;
-        (row.open, row.is_sealed) = (None, false);
+        (row.open, row.is_sealed, row.timeout_count) = (None, false, 0);
+        row.activation_uptime_ms = self.summary.clock.uptime_ms;
         let has_signed = |provider: &ProviderId| first.signatures.iter().any(|item| item.signer == *provider);
         row.unconfirmed = primaries.0.into_iter().filter(|provider| !has_signed(provider)).collect();
         row.retained.extend(source.primaries.0);
@@ -127,7 +131,11 @@ impl<S: Store> Ledger<S> {
 }
 
 fn is_seal_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
-    signed.checkpoint.is_sealed && signed.checkpoint.epoch == record.epoch && is_signed_by(record, signed)
+    signed.checkpoint.is_sealed && is_checkpoint_of(record, signed)
+}
+
+fn is_checkpoint_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
+    signed.checkpoint.epoch == record.epoch && is_signed_by(record, signed)
 }
 
 fn is_signed_by(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {

@@ -116,6 +116,34 @@ fn destination_that_claims_to_be_ready_and_never_signs_costs_one_timeout() {
     assert_eq!((script.list_members(), script.get_abort_reason()), ([A, B, C], Some(AbortReason::SealTimeout)));
 }
 
+#[test]
+fn repair_replaces_a_destination_that_posts_heartbeats_and_never_copies() {
+    let mut script = Script::start_for_migration();
+    script.set_repair_delay(6_000);
+    script.cut_power(X);
+    let (bucket, idle_provider) = (script.bucket, script.wait_for_repair());
+    script.drop_packets(move |envelope| {
+        envelope.sender == Node::Provider(idle_provider) && matches!(envelope.packet, Packet::Fetch { .. })
+    });
+    assert!(script.run_until(2 * PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != X));
+    assert_ne!(script.list_members()[0], idle_provider);
+    script.check_writes();
+}
+
+#[test]
+fn repair_replaces_a_destination_that_never_confirms_its_copy() {
+    let mut script = Script::start_for_migration();
+    script.set_repair_delay(6_000);
+    script.drop_packets(|envelope| {
+        let is_proof = matches!(envelope.packet, Packet::Migrate(_) | Packet::Peer(Message::Cosign { .. }));
+        envelope.sender == Node::Provider(C) && is_proof
+    });
+    script.migrate_to([C, A, B]);
+    let bucket = script.bucket;
+    assert!(script.run_until(3 * PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != C));
+    script.check_final_state();
+}
+
 /// Schedule 4.
 #[test]
 fn submissions_of_an_earlier_epoch_do_not_let_a_rival_win_the_current_round() {

@@ -195,15 +195,44 @@ fn provider_that_stays_offline_is_replaced_without_the_owner() {
 }
 
 #[test]
+fn repair_that_cannot_be_sealed_polls_rarely_and_finishes_when_it_can() {
+    let mut script = Script::start_for_migration();
+    script.set_repair_delay(6_000);
+    script.cut_power(X);
+    let fetch_count = Rc::new(Cell::new(0));
+    let filter_count = fetch_count.clone();
+    script.drop_packets(move |envelope| {
+        filter_count.set(filter_count.get() + usize::from(matches!(envelope.packet, Packet::Fetch { .. })));
+        envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_))
+    });
+    script.run_for(200 * SECOND_US);
+    assert!(fetch_count.get() < 200, "{} fetches", fetch_count.get());
+    script.heal_network();
+    let bucket = script.bucket;
+    assert!(script.run_until(10 * SECOND_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != X));
+    script.check_writes();
+}
+
+#[test]
+fn slow_repair_of_a_large_bucket_is_not_aborted() {
+    let mut script = Script::start_for_migration();
+    script.fill_with_large_blobs();
+    script.set_repair_delay(6_000);
+    script.cut_power(X);
+    let destination = script.wait_for_repair();
+    script.env.network.inbound_delays_us.insert(Node::Provider(destination), 1_500_000);
+    let (bucket, start_us) = (script.bucket, script.env.now_us);
+    assert!(script.run_until(4 * PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != X));
+    assert!(script.env.now_us - start_us > 40 * SECOND_US, "the copy must outlast the shortest timeout");
+    assert_eq!((script.list_members()[0], script.get_abort_reason()), (destination, None));
+}
+
+#[test]
 fn repair_chooses_another_destination_after_a_full_one() {
     let mut script = Script::start_for_migration();
     script.set_repair_delay(6_000);
     script.cut_power(X);
-    let bucket = script.bucket;
-    while script.get_history().target.is_none() {
-        script.run_for(100);
-    }
-    let full_provider = script.env.topology.get_provider_index(&script.get_history().target.unwrap().primaries.0[0]);
+    let (bucket, full_provider) = (script.bucket, script.wait_for_repair());
     script.providers[full_provider].disk.0.borrow_mut().is_full = true;
     assert!(script.run_until(PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket)[0] != X));
     assert_ne!(script.list_members()[0], full_provider);

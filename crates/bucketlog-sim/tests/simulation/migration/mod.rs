@@ -61,6 +61,14 @@ impl Script {
         assert!(self.run_until(PROGRESS_TIMEOUT_US, |cluster| cluster.env.checker.list_members(&bucket) == members));
     }
 
+    /// Returns the provider that replaces `X`, as soon as the ledger has chosen it.
+    fn wait_for_repair(&mut self) -> usize {
+        while self.get_history().target.is_none() {
+            self.run_for(100);
+        }
+        self.env.topology.get_provider_index(&self.get_history().target.unwrap().primaries.0[0])
+    }
+
     fn get_abort_reason(&self) -> Option<AbortReason> {
         self.ledger.get_bucket(&self.bucket).migration.last_abort.map(|(_, reason)| reason)
     }

@@ -1,0 +1,107 @@
+//! Ends every wait of a migration: for the copies, for the activation and for the last confirmation.
+//!
+//! A provider can post heartbeats and do nothing else, so being online does not show that a wait will end.
+
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{BucketId, Checkpoint};
+
+use super::{Cause, Migration, OpenMigration};
+use crate::state::deadlines::Deadline;
+use crate::state::{Ledger, Store, StoreError};
+
+/// The ledger uptime from a posted seal until the bucket resumes on its old primaries, unless the target is activated.
+pub const SEAL_TIMEOUT_MS: u64 = 3_000;
+/// The uptime in which the first attempt to repair an empty bucket must be activated.
+pub const MIN_REPAIR_TIMEOUT_MS: u64 = 30_000;
+/// A repair gets this much longer per byte of the bucket, which is 250 KB/s.
+const REPAIR_US_PER_BYTE: u64 = 4;
+/// What an entry adds to a copy besides its blob.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+/// The timeout of an owner's migration, and the longest of a repair.
+const MAX_COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+/// A primary has the genesis file's `repair_delay_ms` to confirm its copy, and at least this long.
+const MIN_CONFIRMATION_TIMEOUT_MS: u64 = 60_000;
+/// The interval between checks of an unfinished migration. It grows with the migration's age.
+const MIN_CHECK_INTERVAL_MS: u64 = 5_000;
+const MAX_CHECK_INTERVAL_MS: u64 = 60_000;
+
+impl OpenMigration {
+    /// Extends a repair's timeout to the size of the log at `checkpoint`, whose signatures are valid.
+    pub(super) fn record_size(&mut self, checkpoint: &Checkpoint) {
+        let byte_count =
+            checkpoint.size.saturating_mul(ENTRY_OVERHEAD_BYTES).saturating_add(checkpoint.live_byte_count);
+        self.byte_count = self.byte_count.max(byte_count);
+    }
+
+    /// Each earlier timeout doubles the result, so a repair finishes however slow the network is.
+    fn get_timeout_ms(&self, timeout_count: u8) -> u64 {
+        let Cause::Repair(_) = self.cause else { return MAX_COPY_TIMEOUT_MS };
+        let first_timeout_ms = MIN_REPAIR_TIMEOUT_MS + self.byte_count.saturating_mul(REPAIR_US_PER_BYTE) / 1000;
+        first_timeout_ms.saturating_mul(2u64.saturating_pow(timeout_count.into())).min(MAX_COPY_TIMEOUT_MS)
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Examines the migration to `epoch`, and does so again later until it is aborted, finished or superseded.
+    pub(in crate::state) fn check_migration(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
+        self.update_migration(bucket, |ledger, migration| match migration.row.open {
+            Some(open) if migration.is_open(epoch) => {
+                ledger.check_destinations(migration, open);
+                Ok(())
+            }
+            _ if migration.active.epoch == epoch => ledger.check_copies(migration),
+            _ => Ok(()),
+        })
+        .map(drop)
+    }
+
+    /// Aborts the migration to `epoch` if the seal is still waiting for it.
+    pub(in crate::state) fn expire_seal(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
+        self.update_migration(bucket, |ledger, migration| {
+            if migration.is_open(epoch) {
+                ledger.abort_migration(migration, AbortReason::SealTimeout);
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Schedules the next check of the migration to `epoch`, whose current wait has lasted `age_ms`.
+    pub(super) fn schedule_check(&mut self, bucket: BucketId, epoch: u32, age_ms: u64) {
+        let interval_ms = (age_ms / 4).clamp(MIN_CHECK_INTERVAL_MS, MAX_CHECK_INTERVAL_MS);
+        self.schedule_deadline(self.summary.clock.uptime_ms + interval_ms, Deadline::MigrationCheck(bucket, epoch));
+    }
+
+    /// Aborts `open` if a destination is gone or the copy has taken too long.
+    fn check_destinations(&mut self, migration: &mut Migration, open: OpenMigration) {
+        let age_ms = self.summary.clock.uptime_ms - open.start_uptime_ms;
+        if let Some(provider) = migration.list_joining().into_iter().find(|id| !self.can_stay(id)) {
+            self.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
+        } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count) {
+            migration.row.timeout_count = migration.row.timeout_count.saturating_add(1);
+            self.abort_migration(migration, AbortReason::CopyTimeout);
+        } else {
+            self.schedule_check(migration.active.bucket, migration.row.latest_epoch, age_ms);
+        }
+    }
+
+    /// Replaces an active primary that does not confirm its copy. Until then no challenge may test a joining one.
+    fn check_copies(&mut self, migration: &mut Migration) -> Result<(), StoreError> {
+        if migration.row.unconfirmed.is_empty() && migration.row.unproven.is_empty() {
+            return Ok(());
+        }
+        let age_ms = self.summary.clock.uptime_ms - migration.row.activation_uptime_ms;
+        self.schedule_check(migration.active.bucket, migration.active.epoch, age_ms);
+        if !self.is_bucket_kept(&migration.active.bucket)? {
+            // The ledger cancels an expired bucket's challenges, and only a settled bucket can be closed.
+            (migration.row.unconfirmed, migration.row.unproven) = Default::default();
+        }
+        let is_overdue = age_ms >= self.summary.market.config.repair_delay_ms.max(MIN_CONFIRMATION_TIMEOUT_MS);
+        match migration.row.unconfirmed.first() {
+            Some(&provider) if is_overdue && migration.row.open.is_none() && self.can_open_repairs(1) => {
+                self.open_repair(migration, provider)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! No provider that is online and idle can stall a repair or a release.
+
+use bucketlog_ledger::state::{MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS};
+use bucketlog_proof::market::MarketAction;
+use bucketlog_proof::migration::AbortReason;
+use bucketlog_proof::{Checkpoint, MigrationStep, ProviderId};
+
+use crate::harness::*;
+use crate::migration::label_checkpoint;
+
+impl Harness {
+    /// Returns the epoch of bucket 0's open migration, and the provider that replaces its first primary.
+    fn get_destination(&self) -> (u32, ProviderId) {
+        self.get_entry(0).migration.target.map(|target| (target.epoch, target.primaries.0[0])).unwrap()
+    }
+}
+
+#[test]
+fn buckets_that_cannot_be_sealed_do_not_block_the_repair_of_others() {
+    const STALLED_COUNT: u32 = MAX_OPEN_REPAIRS as u32 + 100;
+    let mut harness = Harness::with_offers();
+    for index in 0..PROVIDER_COUNT {
+        let stake = MarketAction::Stake { provider: get_provider(index), amount: MIN_STAKE * 5 };
+        harness.execute_action(get_operator(index), stake).unwrap();
+        harness.publish_offer(index, create_offer(1, 1500)).unwrap();
+    }
+    assert!(harness.create_buckets(PAYER, 0..STALLED_COUNT + 1, [0, 1, 2]).iter().all(Option::is_none));
+    harness.start_exit(0);
+    harness.run_heartbeats(2 * MIN_REPAIR_TIMEOUT_MS, &[]);
+    harness.finish_migration(STALLED_COUNT);
+    harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS + 15_000, &[]);
+    assert!(harness.get_custody(0).repair_count > 0, "the stalled buckets are tried again");
+}
+
+#[test]
+fn each_timeout_changes_the_destination_and_doubles_the_next_timeout() {
+    let mut harness = Harness::with_bucket();
+    harness.start_exit(0);
+    let (_, first_destination) = harness.get_destination();
+    harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS + 10_000, &[]);
+    assert_eq!(harness.get_entry(0).migration.last_abort, Some((1, AbortReason::CopyTimeout)));
+    let (epoch, second_destination) = harness.get_destination();
+    assert!(epoch == 2 && second_destination != first_destination);
+    harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS + 15_000, &[]);
+    assert_eq!(harness.get_destination().0, 2);
+    harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS, &[]);
+    assert_eq!(harness.get_destination().0, 3);
+}
+
+#[test]
+fn only_a_checkpoint_of_the_active_primaries_extends_a_repair() {
+    for (epoch, signers, expected_epoch) in [(0, [1, 2], 1), (0, [1, 3], 2), (1, [1, 2], 2)] {
+        let mut harness = Harness::with_bucket();
+        harness.start_exit(0);
+        let checkpoint = Checkpoint { epoch, live_byte_count: 10_000_000, ..Checkpoint::initial(get_bucket_id(0)) };
+        let signed = label_checkpoint(checkpoint, signers.map(get_provider));
+        harness.report_step(harness.get_destination().1, MigrationStep::ProveSize(signed));
+        harness.run_heartbeats(2 * MIN_REPAIR_TIMEOUT_MS, &[]);
+        assert_eq!(harness.get_destination().0, expected_epoch);
+        harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS, &[]);
+        assert!(harness.get_destination().0 > 1);
+    }
+}
+
+#[test]
+fn expired_bucket_releases_its_former_primaries_without_a_challenge() {
+    let mut harness = Harness::with_bucket();
+    harness.migrate_blobs();
+    harness.advance_days(400);
+    harness.run_heartbeats(10_000, &[]);
+    assert_eq!(harness.get_entry(0).migration.retained_count, 0);
+}
