@@ -15,20 +15,24 @@ use crate::storage::tree::TreeStore;
 /// A feed that is at most this many records behind is served from memory.
 const RECENT_RECORD_COUNT: usize = 65_536;
 
-/// The state after entry `id`. Rows of `store` may be more recent, and are committed too.
+/// The state after entry `id`.
 pub struct AppliedState {
+    /// The tree, which later commands continue to change.
     pub store: TreeStore,
+    /// The rows at `id`. A query that saw part of a later command would take a missing row for corruption.
+    pinned_store: TreeStore,
     pub summary: Summary,
     pub id: LogId,
 }
 
 impl AppliedState {
     fn new(ledger: &Ledger<PrefetchingStore>, id: LogId) -> Arc<Self> {
-        Arc::new(Self { store: ledger.view().store.tree.clone(), summary: ledger.view().summary.clone(), id })
+        let View { store, summary } = ledger.view();
+        Arc::new(Self { store: store.tree.clone(), pinned_store: store.tree.pin_rows(), summary: summary.clone(), id })
     }
 
     pub fn view(&self) -> View<'_, TreeStore> {
-        View { store: &self.store, summary: &self.summary }
+        View { store: &self.pinned_store, summary: &self.summary }
     }
 }
 

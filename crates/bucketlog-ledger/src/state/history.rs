@@ -117,7 +117,6 @@ impl<S: Store> View<'_, S> {
             })?;
         }
         let size = self.summary.frontier.size();
-        indexes.retain(|index| *index < size);
         indexes.sort_unstable();
         let next_index = indexes.get(max_count).copied().unwrap_or(size.max(from_index));
         let records = indexes.into_iter().take(max_count).map(|index| get_record(self.store, index));

@@ -116,6 +116,23 @@ async fn an_interrupted_write_is_dropped_and_the_files_stay_original() {
 }
 
 #[tokio::test]
+async fn pinned_rows_outlast_flushes_and_compactions() {
+    let directory = tempfile::tempdir().unwrap();
+    let check_pins = async |storage: Storage| {
+        let store = &storage.ledger.view().store.tree;
+        let mut pinned_stores = Vec::new();
+        for index in 1..=12 {
+            flush_state(&storage, index);
+            pinned_stores.extend((index % 4 == 2).then(|| store.pin_rows()));
+            while store.compact_tables().unwrap() {}
+        }
+        let read_index = |store: &tree::TreeStore| store.get_applied_id().unwrap().index;
+        assert_eq!(pinned_stores.iter().chain([store]).map(read_index).collect::<Vec<_>>(), [2, 6, 10, 12]);
+    };
+    open_storage(directory.path(), check_pins).await.unwrap();
+}
+
+#[tokio::test]
 async fn segments_are_purged_and_a_missing_one_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     let fill_storage = async |mut storage: Storage| {

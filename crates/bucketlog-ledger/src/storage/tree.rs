@@ -3,11 +3,12 @@
 //! Writes go to a memtable. Sealing it between two log entries and flushing it is a Raft snapshot. Each installed
 //! snapshot is a new tree in its own numbered directory, and the file `current` names the tree in use.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use bucketlog_proof::encode;
 use lsm_tree::compaction::Leveled;
@@ -36,13 +37,19 @@ pub struct TreeDirectory {
     pub monitor: Monitor,
 }
 
-/// A handle to one tree. Clones see each other's writes at once.
+/// A handle to one tree. Clones see each other's writes at once, unless they come from [`Self::pin_rows`].
 #[derive(Clone)]
-pub struct TreeStore(Arc<Tree>);
+pub struct TreeStore {
+    shared: Arc<Tree>,
+    /// Reads ignore the writes from this sequence number on.
+    pinned_sequence: Option<Arc<SeqNo>>,
+}
 
 struct Tree {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
+    /// The `pinned_sequence` of each handle that has one, in ascending order.
+    pins: Mutex<VecDeque<Weak<SeqNo>>>,
     files: TreeFiles,
 }
 
@@ -99,7 +106,10 @@ impl TreeDirectory {
             .index_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
             .open()?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        Ok(TreeStore(Arc::new(Tree { tree, sequence, files })))
+        Ok(TreeStore {
+            shared: Arc::new(Tree { tree, sequence, pins: Mutex::default(), files }),
+            pinned_sequence: None,
+        })
     }
 }
 
@@ -111,47 +121,56 @@ impl TreeStore {
     }
 
     pub fn get_monitor(&self) -> &Monitor {
-        &self.0.files.directory.monitor
+        &self.shared.files.directory.monitor
     }
 
     pub fn put_applied_id(&self, id: LogId) {
         self.clone().put(APPLIED_KEY, &encode(&id));
     }
 
+    /// Returns a handle that keeps reading the current rows. No command may be in progress.
+    pub fn pin_rows(&self) -> Self {
+        let mut pins = self.shared.pins.lock();
+        while pins.pop_front_if(|pin| pin.strong_count() == 0).is_some() {}
+        let sequence = Arc::new(self.shared.sequence.get());
+        pins.push_back(Arc::downgrade(&sequence));
+        Self { shared: self.shared.clone(), pinned_sequence: Some(sequence) }
+    }
+
     /// Selects the writes so far for the next [`Self::flush_memtables`]. No command may be in progress.
     pub fn seal_memtable(&self) {
-        self.0.tree.rotate_memtable();
+        self.shared.tree.rotate_memtable();
     }
 
     /// Makes the sealed memtables durable, atomically.
     pub fn flush_memtables(&self) -> Result<(), StoreError> {
-        self.0.tree.flush(&self.0.tree.get_flush_lock(), self.0.sequence.get())?;
+        self.shared.tree.flush(&self.shared.tree.get_flush_lock(), self.get_lowest_read_sequence())?;
         Ok(())
     }
 
     /// Runs one compaction step, and returns false if there was nothing to do.
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
-        let version_id = self.0.tree.current_version().id();
-        self.0.tree.compact(Arc::new(Leveled::default()), self.0.sequence.get())?;
-        Ok(self.0.tree.current_version().id() != version_id)
+        let version_id = self.shared.tree.current_version().id();
+        self.shared.tree.compact(Arc::new(Leveled::default()), self.get_lowest_read_sequence())?;
+        Ok(self.shared.tree.current_version().id() != version_id)
     }
 
     /// Returns a cursor over the current rows. No command may be in progress.
     pub fn create_cursor(&self) -> RowCursor {
-        let rows = self.0.tree.iter(self.0.sequence.get(), None).map(Guard::into_inner);
+        let rows = self.shared.tree.iter(self.shared.sequence.get(), None).map(Guard::into_inner);
         RowCursor { rows: Mutex::new(Box::new(rows)), _store: self.clone() }
     }
 
     /// Durably adds `rows`, whose keys must be strictly increasing.
     pub fn ingest_rows(&self, rows: Vec<Row>) -> Result<(), StoreError> {
-        let mut ingestion = self.0.tree.ingestion()?;
+        let mut ingestion = self.shared.tree.ingestion()?;
         rows.into_iter().try_for_each(|(key, value)| ingestion.write(key, value))?;
         Ok(ingestion.finish()?)
     }
 
     /// Durably selects this tree as the one to open after a restart.
     pub fn make_current(&self) -> io::Result<()> {
-        let TreeFiles { directory, number, is_current } = &self.0.files;
+        let TreeFiles { directory, number, is_current } = &self.shared.files;
         sync_directory(&directory.path)?;
         // If the replacement fails, either tree may be current, so both are kept.
         is_current.store(true, Ordering::Relaxed);
@@ -162,28 +181,38 @@ impl TreeStore {
 
     /// Deletes the trees that an earlier process left beside this one.
     pub fn delete_other_trees(&self) -> io::Result<()> {
-        let TreeFiles { directory, number, .. } = &self.0.files;
+        let TreeFiles { directory, number, .. } = &self.shared.files;
         let mut others = list_numbered_files(&directory.path)?.into_iter().filter(|other| other != number);
         others.try_for_each(|other| fs::remove_dir_all(directory.path.join(other.to_string())))
     }
 
     /// Deletes this tree once its last handle is dropped.
     pub fn retire(&self) {
-        self.0.files.is_current.store(false, Ordering::Relaxed);
+        self.shared.files.is_current.store(false, Ordering::Relaxed);
+    }
+
+    fn get_read_sequence(&self) -> SeqNo {
+        self.pinned_sequence.as_deref().copied().unwrap_or(SeqNo::MAX)
+    }
+
+    /// Returns the watermark of a flush or compaction. lsm-tree panics on a read below an earlier watermark.
+    fn get_lowest_read_sequence(&self) -> SeqNo {
+        let pins = self.shared.pins.lock();
+        pins.iter().find_map(Weak::upgrade).map_or_else(|| self.shared.sequence.get(), |sequence| *sequence)
     }
 }
 
 impl Store for TreeStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.0.tree.get(key, SeqNo::MAX)?.map(|value| value.to_vec()))
+        Ok(self.shared.tree.get(key, self.get_read_sequence())?.map(|value| value.to_vec()))
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.0.tree.insert(key, value, self.0.sequence.next());
+        self.shared.tree.insert(key, value, self.shared.sequence.next());
     }
 
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
-        for row in self.0.tree.range(first_key..=last_key, SeqNo::MAX, None) {
+        for row in self.shared.tree.range(first_key..=last_key, self.get_read_sequence(), None) {
             let (key, value) = row.into_inner()?;
             if visit_row(&key, &value)?.is_break() {
                 break;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use bucketlog_ledger::state::{HEARTBEAT_TIMEOUT_MS, Outcome};
-use bucketlog_proof::{Digest, DirectVerifier, Operation, ProviderStatus, Record};
+use bucketlog_proof::market::{MarketAnswer, MarketQuery, Plan, Purchase};
+use bucketlog_proof::{Credits, Digest, DirectVerifier, Operation, ProviderStatus, Record};
 use bucketlog_rpc::{LedgerError, RaftClient, TlsIdentity, connect};
+use futures::future::join_all;
 
 use crate::cluster::{Cluster, wait_until};
 use crate::workload::Workload;
@@ -45,6 +47,32 @@ async fn proofs_verify_with_the_genesis_file_and_missing_records_are_reported() 
     let mut forged = parties.sign_creation(100..101);
     forged.signature.0[0] ^= 1;
     assert!(matches!(client.submit(&forged).await, Err(LedgerError::Rejected(_))));
+}
+
+/// `CreateBuckets` writes its agreements after all of its buckets, and a cost query reads both rows.
+#[tokio::test]
+async fn a_query_never_sees_part_of_a_command() {
+    const BATCH_LENGTH: u32 = 2048;
+    let cluster = Cluster::start(1).await;
+    let (client, parties) = (&cluster.client.with_timeout(Duration::from_secs(30)), &cluster.parties);
+    client.submit(&parties.sign_creation(0..BATCH_LENGTH)).await.unwrap();
+    for first_index in (1..5).map(|batch_index| batch_index * BATCH_LENGTH) {
+        let creation = parties.sign_creation(first_index..first_index + BATCH_LENGTH);
+        // The query reads buckets in the order of their IDs. The lower ones delay it until the command is in progress.
+        let new_bucket = (first_index..first_index + 16).map(|index| parties.get_bucket_id(index)).max().unwrap();
+        let old_buckets = (0..BATCH_LENGTH).map(|index| parties.get_bucket_id(index));
+        let buckets = old_buckets.filter(|bucket| *bucket < new_bucket).chain([new_bucket]).collect();
+        let purchase = Purchase { buckets, min_plan: Plan::default(), min_paid_until_ms: 0, max_cost: Credits::ZERO };
+        let query = MarketQuery::Cost(parties.owner.public_key(), purchase);
+        let query_until_created = async |_| {
+            while let MarketAnswer::Cost(Err(reason)) = client.query_market(&query).await.unwrap() {
+                assert!(reason.contains("does not exist"), "{reason}");
+            }
+        };
+        let (outcome, _) = tokio::join!(client.submit(&creation), join_all((0..16).map(query_until_created)));
+        outcome.unwrap();
+    }
+    assert!(!cluster.read_output(0).contains("corrupt"));
 }
 
 #[tokio::test]

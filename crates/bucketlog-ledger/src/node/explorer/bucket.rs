@@ -77,7 +77,6 @@ fn render_bucket(
         Vec::from_iter(entry.migration.target.map(|target| render_epoch(&target, "warning", "copying", html! {})));
     for epoch in (0..=active.epoch).rev().take(MAX_ROW_COUNT) {
         let Some((record, index)) = view.find_epoch(&active.bucket, epoch)? else { continue };
-        // The store can be ahead of the summary that bounds `list_records`.
         let records = view.list_records(index..index + 2)?;
         let started = records.first().map_or(html! {}, |item| render_age(item.time_ms, now_ms));
         let (tone, state) = if epoch == active.epoch { ("good", "active") } else { ("neutral", "sealed") };
