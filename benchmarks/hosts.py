@@ -7,6 +7,9 @@ exchange no files. Anyone who knows the secret can act as any node: do not use t
     hosts.py start --host "$(hostname)" --ledgers a,b,c,d,e --providers f,g,h,h --secret test --dir /var/tmp/net
 
 A host runs one node for each time that it is listed. Every host, listed or not, gets DIR/network.json.
+
+A provider that is started with --fault-dir runs inside bucketlog-bench, and cheats from the action `withhold`,
+`equivocate` or `drop_blobs` (a tenth of them) until `behave`.
 """
 
 import argparse
@@ -24,6 +27,21 @@ from pathlib import Path
 
 START_TIMEOUT_SECONDS = 120
 SIGNALS = {"stop": signal.SIGTERM, "kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
+# The forms of crates/bucketlog-bench/src/node/state.rs.
+HEALTHY_STATE: dict[str, object] = {
+    "behavior": "Honest",
+    "discard": None,
+    "clock_offset_ms": 0,
+    "delay_ms": 0,
+    **{f"is_{name}": False for name in ["outsourcing", "inbound_blocked", "outbound_blocked"]},
+    **{f"is_{name}": False for name in ["disk_full", "sync_failing", "sync_skipped"]},
+}
+BEHAVIORS: dict[str, dict[str, object]] = {
+    "withhold": {"behavior": "Withhold"},
+    "equivocate": {"behavior": "Equivocate"},
+    "drop_blobs": {"discard": {"parts_per_million": 100_000, "is_oldest_first": False}},
+    "behave": {},
+}
 
 
 @dataclass(frozen=True)
@@ -37,7 +55,8 @@ class Node:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=["start", "wait", "metrics", *SIGNALS], help="applies to this host's nodes")
+    actions = ["start", "wait", "metrics", *SIGNALS, *BEHAVIORS]
+    parser.add_argument("action", choices=actions, help="applies to this host's nodes")
     parser.add_argument("--host", required=True, help="this host, as the lists name it")
     parser.add_argument("--ledgers", required=True, help="comma-separated hosts of ledger-0, ledger-1, ...")
     parser.add_argument("--providers", required=True, help="comma-separated hosts of provider-0, provider-1, ...")
@@ -46,11 +65,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--log-dir", type=Path, help="receives NAME.log and NAME.pid [default: --dir]")
     parser.add_argument("--only", help="comma-separated node names or roles to which the action is limited")
     parser.add_argument("--executable", default="bucketlog")
+    parser.add_argument("--bench-executable", default="bucketlog-bench")
+    parser.add_argument("--fault-dir", type=Path, help="lets this host's providers cheat, and receives their state")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--window", default="60s", help="the length of a leader's window")
     for role in ["provider", "ledger"]:
         parser.add_argument(f"--{role}-setting", action="append", default=[], help="a TOML line, such as threads=2")
     arguments = parser.parse_args()
+    if arguments.action in BEHAVIORS and not arguments.fault_dir:
+        parser.error(f"{arguments.action} needs the --fault-dir with which the provider was started")
     arguments.log_dir = arguments.log_dir or arguments.dir
     return arguments
 
@@ -106,6 +129,19 @@ def find_process(arguments: argparse.Namespace, node: Node) -> int | None:
     return process_id if f"/{node.name}/{node.role}.toml" in command_line else None
 
 
+def set_behavior(directory: Path, action: str) -> None:
+    """Replaces the state file atomically, because the provider polls it."""
+    write_file(directory / "state.tmp", json.dumps(HEALTHY_STATE | BEHAVIORS[action]).encode())
+    (directory / "state.tmp").replace(directory / "state.json")
+
+
+def create_fault_directory(directory: Path) -> None:
+    (directory / "statements").mkdir(parents=True, exist_ok=True)
+    write_file(directory / "setup.json", json.dumps({"is_target": True}).encode())
+    if not (directory / "state.json").exists():
+        set_behavior(directory, "behave")
+
+
 def start_node(arguments: argparse.Namespace, node: Node) -> None:
     directory = arguments.dir.resolve() / node.name
     config_file = directory / f"{node.role}.toml"
@@ -116,6 +152,9 @@ def start_node(arguments: argparse.Namespace, node: Node) -> None:
         write_file(config_file, settings.encode() + config_file.read_bytes())
     if find_process(arguments, node) is None:
         command = [arguments.executable, node.role, "run", "--config", config_file]
+        if arguments.fault_dir and node.role == "provider":
+            create_fault_directory(arguments.fault_dir / node.name)
+            command = [arguments.bench_executable, *command[1:], "--fault-directory", arguments.fault_dir / node.name]
         with open(arguments.log_dir / f"{node.name}.log", "ab") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         (arguments.log_dir / f"{node.name}.pid").write_text(str(process.pid))
@@ -170,6 +209,9 @@ def main() -> None:
             wait_for_node(node)
         elif arguments.action == "metrics":
             print_metrics(arguments, node)
+        elif arguments.action in BEHAVIORS:
+            if node.role == "provider":
+                set_behavior(arguments.fault_dir / node.name, arguments.action)
         elif process_id := find_process(arguments, node):
             os.kill(process_id, SIGNALS[arguments.action])
 

@@ -4,6 +4,7 @@ mod checker;
 mod cluster;
 mod evidence;
 mod faults;
+mod findings;
 mod history;
 mod load;
 mod migration;
@@ -131,7 +132,7 @@ fn print_report(mut output: RunOutput, scenario: Option<ScenarioOptions>, is_jso
         report_progress!(
             "error: {} violations, such as {:#?}",
             report.violation_count,
-            report.checks.violations.examples
+            report.checks.violations.list_examples()
         );
         return Ok(EXIT_VIOLATION);
     }

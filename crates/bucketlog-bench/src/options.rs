@@ -31,6 +31,9 @@ pub struct CommonOptions {
     /// Write every operation to FILE as JSON Lines
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Write every violation, verdict and change of a provider's status to FILE as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    pub findings: Option<PathBuf>,
     /// Number of ledger nodes
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u16).range(1..=9))]
     pub ledger_nodes: u16,
@@ -131,6 +134,9 @@ pub struct RunOptions {
     /// CSV time_ms,action,target,argument
     #[arg(long, value_name = "FILE", conflicts_with = "network")]
     pub faults: Option<PathBuf>,
+    /// CSV start_ms,end_ms,action,address,argument: the faults that you injected. The checks wait until FILE exists
+    #[arg(long, value_name = "FILE", requires = "network")]
+    pub external_faults: Option<PathBuf>,
     /// Inject random faults, chosen by --seed, within the fault model
     #[arg(long, conflicts_with_all = ["network", "faults"])]
     pub random_faults: bool,

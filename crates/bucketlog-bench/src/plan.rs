@@ -1,6 +1,7 @@
 //! A validated description of one run. Every input file is read before any process starts.
 
 use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -22,7 +23,7 @@ const DEFAULT_RATE: u32 = 1000;
 const DEFAULT_DURATION: Duration = Duration::from_secs(10);
 
 pub enum Network {
-    Existing(Genesis),
+    Existing { genesis: Genesis, faults_file: Option<PathBuf> },
     New { provider_count: usize, window: WindowConfig },
 }
 
@@ -46,10 +47,24 @@ pub fn create_window(length: Duration, is_aligned: bool) -> WindowConfig {
 }
 
 impl Plan {
+    /// Returns the path of `--external-faults`.
+    pub fn get_external_faults_file(&self) -> Option<&Path> {
+        match &self.network {
+            Network::Existing { faults_file, .. } => faults_file.as_deref(),
+            Network::New { .. } => None,
+        }
+    }
+
+    pub fn has_faults(&self) -> bool {
+        !self.faults.is_empty() || self.get_external_faults_file().is_some()
+    }
+
     pub fn from_options(options: RunOptions) -> Result<Self> {
         let provider_count = usize::from(options.providers);
         let network = match &options.network {
-            Some(path) => Network::Existing(load_genesis(path)?),
+            Some(path) => {
+                Network::Existing { genesis: load_genesis(path)?, faults_file: options.external_faults.clone() }
+            }
             None => Network::New { provider_count, window: create_window(options.window, options.aligned_windows) },
         };
         // The providers of an existing network are counted once its ledger has listed them.

@@ -15,7 +15,9 @@ use tokio::sync::oneshot;
 use crate::checker::statements::SignedStatement;
 use crate::cluster::{TestCluster, get_fault_directory};
 use crate::evidence::EvidenceCollector;
+use crate::faults::external::wait_for_external_faults;
 use crate::faults::injector::{InjectionResult, Injector};
+use crate::findings::write_findings;
 use crate::history::{Operation, write_history};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
@@ -46,10 +48,11 @@ pub struct RunOutput {
 pub async fn execute_plan(plan: Plan, available_cpus: &[usize]) -> Result<RunOutput> {
     let [mut interrupt, mut terminate, mut hangup] =
         [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
-    let create_history = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
-    let history_file = plan.common.history.as_ref().map(create_history).transpose()?;
+    let create_file = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
+    let history_file = plan.common.history.as_ref().map(create_file).transpose()?;
+    let findings_file = plan.common.findings.as_ref().map(create_file).transpose()?;
     let (cluster, genesis) = match &plan.network {
-        Network::Existing(genesis) => (None, genesis.clone()),
+        Network::Existing { genesis, .. } => (None, genesis.clone()),
         Network::New { provider_count, window } => {
             let cluster = TestCluster::create(*provider_count, *window, &plan.faults, &plan.common, available_cpus)?;
             let genesis = cluster.cluster.genesis().clone();
@@ -60,7 +63,7 @@ pub async fn execute_plan(plan: Plan, available_cpus: &[usize]) -> Result<RunOut
         tokio::select! { _ = interrupt.recv() => "SIGINT", _ = terminate.recv() => "SIGTERM", _ = hangup.recv() => "SIGHUP" }
     };
     let result = tokio::select! {
-        result = run_phases(plan, cluster.as_ref(), genesis, history_file) => result,
+        result = run_phases(plan, cluster.as_ref(), genesis, history_file, findings_file) => result,
         name = wait_for_signal => Err(anyhow::anyhow!("interrupted by {name}")),
     };
     if let Some(cluster) = cluster {
@@ -74,6 +77,7 @@ async fn run_phases(
     cluster: Option<&TestCluster>,
     genesis: Genesis,
     history_file: Option<File>,
+    findings_file: Option<File>,
 ) -> Result<RunOutput> {
     if let Some(TestCluster { cluster, .. }) = cluster {
         report_progress!("starting {} nodes", cluster.nodes().len());
@@ -98,7 +102,7 @@ async fn run_phases(
     let repair = first_provider.zip(plan.migrations.destruction_us).map(|(provider, destruction_us)| {
         tokio::spawn(watch_repair(client.clone(), generator.clone(), provider, destruction_us))
     });
-    let (measurement, injection) = run_load(&plan, cluster, &client, &generator, &collector).await?;
+    let (measurement, mut injection) = run_load(&plan, cluster, &client, &generator, &collector).await?;
     let repair = OptionFuture::from(repair).await.transpose()?.transpose()?;
     let statistics = client.get_statistics();
     generator.recorder.take_operations(&mut operations);
@@ -107,8 +111,12 @@ async fn run_phases(
         write_history(file, &operations, &plan.bucket_numbers).context("cannot write the history")?;
     }
 
+    if let Some(path) = plan.get_external_faults_file() {
+        injection = wait_for_external_faults(path, client.genesis(), buckets.providers()).await;
+    }
+
     report_progress!("checking {} operations", operations.len());
-    let default_limit = if plan.faults.is_empty() { DEFAULT_READ_BACK_LIMIT } else { usize::MAX };
+    let default_limit = if plan.has_faults() { usize::MAX } else { DEFAULT_READ_BACK_LIMIT };
     let verification = Verification {
         buckets: buckets.clone(),
         bucket_numbers: plan.bucket_numbers.as_slice().into(),
@@ -117,11 +125,16 @@ async fn run_phases(
         equivocators: injection.equivocators,
         outages: injection.outages.clone(),
         read_back_limit: plan.common.read_back_limit.unwrap_or(default_limit),
+        thread_count: plan.common.get_thread_count(),
         catch_up_timeout: 2 * plan.common.timeout,
     };
     let mut checks = verification.check_buckets().await?;
     checks.violations.merge(injection.violations, "");
-    let evidence = collector.judge_evidence(&operations, &mut checks.violations).await?;
+    let evidence = collector.judge_evidence(&buckets, &operations, &injection.faults, &mut checks).await?;
+    if let Some(file) = findings_file {
+        write_findings(file, buckets.providers(), &checks.violations, &evidence)
+            .context("cannot write the findings")?;
+    }
 
     let measured = || operations.iter().filter(|operation| operation.start_us >= plan.warm_up_us);
     let migration_times = MigrationTimes::from_operations(&operations);

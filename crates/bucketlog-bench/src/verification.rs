@@ -17,6 +17,7 @@ use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
     LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
+    list_unhonored_receipts,
 };
 use crate::faults::outages::Outages;
 use crate::history::{Operation, OperationKind, Outcome};
@@ -27,10 +28,11 @@ use crate::node::tap::truncate_hash;
 use crate::progress::create_progress_bar;
 use crate::retry::retry_for;
 
-const TASK_COUNT: usize = 128;
+const TASK_COUNT_PER_THREAD: usize = 128;
 
-/// After this many buckets with violations, the others are not read back, so that a broken provider ends the run.
-const MAX_FAILED_BUCKET_COUNT: usize = 100;
+/// Once this many buckets per task have waited for a timeout, the others are not read back, so that a broken provider
+/// ends the run.
+const MAX_TIMEOUT_COUNT_PER_TASK: usize = 2;
 
 pub struct Verification {
     pub buckets: Arc<BucketTable>,
@@ -42,6 +44,7 @@ pub struct Verification {
     pub equivocators: BTreeSet<usize>,
     pub outages: Outages,
     pub read_back_limit: usize,
+    pub thread_count: usize,
     /// The time that a primary has to return a bucket.
     pub catch_up_timeout: Duration,
 }
@@ -50,6 +53,8 @@ pub struct Verification {
 pub struct CheckSummary {
     pub checked_bucket_count: u64,
     pub read_back_bucket_count: u64,
+    /// Replicas that were not read back because their provider was still faulty.
+    pub skipped_replica_count: u64,
     pub checked_statement_count: u64,
     /// Includes those that lapsed while their bucket had no quorum, which are not violations.
     pub lapsed_receipt_count: u64,
@@ -57,13 +62,26 @@ pub struct CheckSummary {
     pub equivocated_bucket_count: u64,
     pub check_seconds: f64,
     pub violations: Violations,
+    /// The writes that have a receipt and are not in the final log. Each needs evidence.
+    #[serde(skip)]
+    pub unhonored_receipts: Vec<Operation>,
+}
+
+/// What the ledger and the primaries hold of one bucket after the run.
+#[derive(Default)]
+struct FinalState {
+    /// Empty if the ledger does not list them.
+    epochs: Vec<Epoch>,
+    /// Empty if the bucket was not read back.
+    replicas: Vec<ReplicaLog>,
+    violations: Violations,
 }
 
 #[derive(Default)]
 struct Progress {
     /// The index of the first operation that no task has claimed.
     next_index: usize,
-    failed_bucket_count: usize,
+    timed_out_bucket_count: usize,
     summary: CheckSummary,
 }
 
@@ -71,6 +89,7 @@ impl Verification {
     pub async fn check_buckets(self) -> Result<CheckSummary> {
         let start = Instant::now();
         let bucket_count = self.operations.chunk_by(Operation::has_same_bucket).count();
+        let task_count = self.get_task_count();
         let shared = Arc::new((self, Mutex::new(Progress::default())));
         let progress_bar = create_progress_bar("checking buckets", bucket_count);
         let spawn_task = |_| {
@@ -83,21 +102,25 @@ impl Verification {
                 }
             })
         };
-        try_join_all((0..TASK_COUNT).map(spawn_task)).await?;
+        try_join_all((0..task_count).map(spawn_task)).await?;
         let summary = std::mem::take(&mut shared.1.lock().summary);
         Ok(CheckSummary { check_seconds: start.elapsed().as_secs_f64(), ..summary })
     }
 
+    fn get_task_count(&self) -> usize {
+        TASK_COUNT_PER_THREAD * self.thread_count
+    }
+
     /// Returns the operations of the next bucket, and whether it belongs to the evenly spaced read-back sample.
     fn claim_bucket(&self, bucket_count: usize, progress: &Mutex<Progress>) -> Option<(&[Operation], bool)> {
-        let Progress { next_index, failed_bucket_count, summary } = &mut *progress.lock();
+        let Progress { next_index, timed_out_bucket_count, summary } = &mut *progress.lock();
         let operations = self.operations[*next_index..].chunk_by(Operation::has_same_bucket).next()?;
         *next_index += operations.len();
         summary.checked_bucket_count += 1;
         let sample_size = self.read_back_limit.min(bucket_count) as u64;
         let is_read_back = summary.read_back_bucket_count
             < summary.checked_bucket_count * sample_size / bucket_count as u64
-            && *failed_bucket_count < MAX_FAILED_BUCKET_COUNT;
+            && *timed_out_bucket_count < MAX_TIMEOUT_COUNT_PER_TASK * self.get_task_count();
         summary.read_back_bucket_count += u64::from(is_read_back);
         Some((operations, is_read_back))
     }
@@ -114,15 +137,11 @@ impl Verification {
         // A repair moves a bucket without any client noticing.
         let may_have_moved = honest.iter().any(|statement| statement.epoch > 0)
             || operations.iter().any(|operation| operation.epoch > 0 || operation.kind == OperationKind::Migrate);
-        let mut violations = Violations::default();
-        let epochs =
-            self.list_epochs(&bucket, bucket_index, is_read_back || may_have_moved).await.unwrap_or_else(|error| {
-                violations.add(ViolationKind::BrokenMigration, format!("{error:#}"));
-                Vec::new()
-            });
+        let start = Instant::now();
+        let FinalState { epochs, replicas, mut violations } =
+            self.fetch_final_state(&bucket, operations, is_read_back, may_have_moved).await;
         let first_indexes = self.buckets.get_provider_indexes(bucket_index);
         let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
-        let is_read_back = !epochs.is_empty() && (is_read_back || epochs.len() > 1);
 
         check_operations(operations, &mut violations);
         check_statements(&honest, &mut violations);
@@ -136,16 +155,7 @@ impl Verification {
         let mut equivocations = Violations::default();
         check_statements(&cheating, &mut equivocations);
 
-        if is_read_back {
-            let size = operations.iter().map(|operation| operation.size).max().unwrap_or(0);
-            let record = bucket.record();
-            let read_replica = |(provider, provider_index)| async move {
-                let entries =
-                    retry_for(self.catch_up_timeout, || self.read_log((bucket_index, record), provider, size)).await;
-                ReplicaLog { provider_index, entries: entries.map_err(|error| error.to_string()) }
-            };
-            let replicas =
-                join_all(bucket.record().primaries.0.into_iter().zip(provider_indexes).map(read_replica)).await;
+        if !replicas.is_empty() {
             check_replicas(&bucket.id().0, &replicas, operations, &honest, &epochs, &mut violations);
             let is_suspect = epochs.len() > 1
                 || self.outages.is_affected(provider_indexes, u64::MAX)
@@ -155,8 +165,12 @@ impl Verification {
             }
         }
 
-        let Progress { failed_bucket_count, summary, .. } = &mut *progress.lock();
-        *failed_bucket_count += usize::from(!violations.counts.is_empty());
+        let unhonored_receipts = list_unhonored_receipts(&replicas, operations);
+        let Progress { timed_out_bucket_count, summary, .. } = &mut *progress.lock();
+        let has_timed_out = !violations.counts.is_empty() && start.elapsed() >= self.catch_up_timeout / 2;
+        *timed_out_bucket_count += usize::from(has_timed_out);
+        summary.unhonored_receipts.extend(unhonored_receipts);
+        summary.skipped_replica_count += if replicas.is_empty() { 0 } else { 3 - replicas.len() as u64 };
         summary.checked_statement_count += honest.len() as u64;
         summary.lapsed_receipt_count += lapsed_count;
         summary.equivocated_bucket_count += u64::from(!equivocations.counts.is_empty());
@@ -166,14 +180,61 @@ impl Verification {
             .merge(violations, format_args!("bucket {number} ({:?}) on {provider_indexes:?}: ", bucket.id()));
     }
 
-    /// Without `should_ask_ledger`, assumes that the bucket is still in its first epoch.
-    async fn list_epochs(&self, bucket: &Bucket, bucket_index: u32, should_ask_ledger: bool) -> Result<Vec<Epoch>> {
-        if !should_ask_ledger {
-            let provider_indexes = self.buckets.get_provider_indexes(bucket_index);
-            return Ok(vec![Epoch { number: 0, provider_indexes, first: None, seal: None }]);
+    /// Reads back a bucket that is in the sample or has moved. One that neither is nor `may_have_moved` is assumed to be
+    /// in its first epoch.
+    async fn fetch_final_state(
+        &self,
+        bucket: &Bucket,
+        operations: &[Operation],
+        is_sampled: bool,
+        may_have_moved: bool,
+    ) -> FinalState {
+        let provider_indexes = self.buckets.get_provider_indexes(operations[0].bucket_index);
+        let epochs = vec![Epoch { number: 0, provider_indexes, first: None, seal: None }];
+        let mut state = FinalState { epochs, ..FinalState::default() };
+        if !is_sampled && !may_have_moved {
+            return state;
         }
-        wait_until_settled(self.buckets.client(), bucket.id(), self.catch_up_timeout).await?;
-        retry_for(self.catch_up_timeout, || fetch_epochs(&self.buckets, bucket)).await
+        loop {
+            let settled_epoch = wait_until_settled(self.buckets.client(), bucket.id(), self.catch_up_timeout).await;
+            if let Err(error) = &settled_epoch {
+                state.violations.add(ViolationKind::StalledMigration, format!("{error:#}"));
+            }
+            if !matches!(settled_epoch, Ok(0)) {
+                match retry_for(self.catch_up_timeout, || fetch_epochs(&self.buckets, bucket)).await {
+                    Ok(epochs) => state.epochs = epochs,
+                    Err(error) => {
+                        state.violations.add(ViolationKind::BrokenMigration, format!("{error:#}"));
+                        return FinalState { epochs: Vec::new(), ..state };
+                    }
+                }
+            }
+            let Some(epoch) = state.epochs.last().filter(|epoch| is_sampled || epoch.number > 0) else { return state };
+            if let Some(replicas) = self.read_replicas(bucket, epoch, operations).await {
+                return FinalState { replicas, ..state };
+            }
+        }
+    }
+
+    /// Returns `None` if a repair ends `epoch` meanwhile, after which its primaries owe no answer.
+    async fn read_replicas(&self, bucket: &Bucket, epoch: &Epoch, operations: &[Operation]) -> Option<Vec<ReplicaLog>> {
+        let size = operations.iter().map(|operation| operation.size).max().unwrap_or(0);
+        let (bucket_index, record) = (operations[0].bucket_index, bucket.record());
+        let read_replica = async |(provider, provider_index)| {
+            let attempt_read = || async {
+                let result = self.read_log((bucket_index, record), provider, size).await;
+                let has_moved =
+                    result.is_err() && bucket.refresh_record().await.is_ok_and(|record| record.epoch > epoch.number);
+                if has_moved { Ok(None) } else { result.map(Some).map_err(|error| error.to_string()) }
+            };
+            let entries = retry_for(self.catch_up_timeout, attempt_read).await.transpose()?;
+            Some(ReplicaLog { provider_index, entries })
+        };
+        // One faulty primary is within the fault model. More excuse nothing.
+        let faulty_index = epoch.provider_indexes.into_iter().find(|index| self.outages.is_still_faulty(*index));
+        let primaries = record.primaries.0.into_iter().zip(epoch.provider_indexes);
+        let primaries = primaries.filter(|(_, index)| Some(*index) != faulty_index);
+        join_all(primaries.map(read_replica)).await.into_iter().collect()
     }
 
     /// Reads all that `provider` holds, which must be at least `min_size` entries, through a handle with no state.

@@ -39,13 +39,14 @@ pub fn check_replicas(
     epochs: &[Epoch],
     violations: &mut Violations,
 ) {
-    let logs = replicas.iter().filter_map(|replica| replica.entries.as_deref().ok());
-    let log = logs.max_by_key(|entries| entries.len()).unwrap_or_default();
+    let log = get_longest_log(replicas).unwrap_or_default();
     let observed_size = get_observed_size(operations);
+    let is_readable = get_longest_log(replicas).is_some_and(|log| log.len() as u64 >= observed_size);
     for ReplicaLog { provider_index, entries } in replicas {
         match entries {
             Err(reason) => {
-                violations.add(ViolationKind::LostWrite, format!("provider-{provider_index} returns no log: {reason}"));
+                let kind = if is_readable { ViolationKind::UnreadableReplica } else { ViolationKind::LostWrite };
+                violations.add(kind, format!("provider-{provider_index} returns no log: {reason}"));
             }
             Ok(entries) if (entries.len() as u64) < observed_size => {
                 let description = format!("provider-{provider_index} has {} of {observed_size} entries", entries.len());
@@ -79,6 +80,21 @@ pub fn check_replicas(
             violations.add(ViolationKind::Equivocation, description);
         }
     }
+}
+
+fn get_longest_log(replicas: &[ReplicaLog]) -> Option<&[LogEntry]> {
+    replicas.iter().filter_map(|replica| replica.entries.as_deref().ok()).max_by_key(|entries| entries.len())
+}
+
+/// Lists the writes that have a receipt and are not in the final log.
+pub fn list_unhonored_receipts(replicas: &[ReplicaLog], operations: &[Operation]) -> Vec<Operation> {
+    let Some(log) = get_longest_log(replicas) else { return Vec::new() };
+    let is_unhonored = |operation: &&Operation| {
+        operation.receipt_latency_us.is_some()
+            && !operation.is_saved()
+            && log.iter().all(|entry| entry.blob_hash != operation.blob_hash)
+    };
+    operations.iter().filter(is_unhonored).copied().collect()
 }
 
 fn check_entries(log: &[LogEntry], operations: &[Operation], violations: &mut Violations) {

@@ -12,12 +12,13 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
-pub use self::log::{LogEntry, ReplicaLog, check_replicas};
+pub use self::log::{LogEntry, ReplicaLog, check_replicas, list_unhonored_receipts};
 pub use self::operations::{check_operations, check_receipts};
 
-/// The most violations whose description is kept.
+/// The most descriptions of one kind that are kept, and that a report shows.
+const MAX_DESCRIPTION_COUNT: usize = 100_000;
 const MAX_EXAMPLE_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -27,8 +28,10 @@ pub enum ViolationKind {
     Gap,
     /// One sequence number with two blobs, or a write that is in the log twice.
     Duplicate,
-    /// A saved write that a primary does not return.
+    /// A saved write that no primary returns, or that is missing from the log that one returns.
     LostWrite,
+    /// A correct primary that returns no log, while another one returns every saved write.
+    UnreadableReplica,
     /// Two roots of which neither extends the other.
     Fork,
     /// A read whose checkpoint omits a write that it must reflect.
@@ -41,8 +44,12 @@ pub enum ViolationKind {
     LapsedReceipt,
     /// Two first votes in one round and incarnation, or two conflicting co-signatures, by honest providers.
     Equivocation,
-    /// Epochs that do not form one chain, anything signed or saved outside it, or a migration that never ends.
+    /// Epochs that do not form one chain, or anything signed or saved outside it.
     BrokenMigration,
+    /// A migration that does not end after all faults have, or a former primary that is not released.
+    StalledMigration,
+    /// A receipt whose entry is not in the final log, and for which the client obtained no evidence.
+    MissingEvidence,
     /// A provider that dropped blobs and was not evicted, or whose buckets were not repaired.
     UndetectedLoss,
     /// A verdict against a provider that did not commit the fault.
@@ -54,15 +61,24 @@ pub enum ViolationKind {
 #[derive(Debug, Default, Serialize)]
 pub struct Violations {
     pub counts: BTreeMap<ViolationKind, u64>,
-    pub examples: Vec<String>,
+    #[serde(rename = "examples", serialize_with = "serialize_examples")]
+    pub descriptions: Descriptions,
+}
+
+type Descriptions = BTreeMap<ViolationKind, Vec<String>>;
+
+fn select_examples(descriptions: &Descriptions) -> BTreeMap<ViolationKind, &[String]> {
+    descriptions.iter().map(|(kind, texts)| (*kind, &texts[..texts.len().min(MAX_EXAMPLE_COUNT)])).collect()
+}
+
+fn serialize_examples<S: Serializer>(descriptions: &Descriptions, serializer: S) -> Result<S::Ok, S::Error> {
+    select_examples(descriptions).serialize(serializer)
 }
 
 impl Violations {
     pub fn add(&mut self, kind: ViolationKind, description: String) {
         *self.counts.entry(kind).or_default() += 1;
-        if self.examples.len() < MAX_EXAMPLE_COUNT {
-            self.examples.push(format!("{kind:?}: {description}"));
-        }
+        self.keep_description(kind, description);
     }
 
     /// Adds `other`, and starts each of its descriptions with `subject`.
@@ -70,8 +86,20 @@ impl Violations {
         for (kind, count) in other.counts {
             *self.counts.entry(kind).or_default() += count;
         }
-        let free_count = MAX_EXAMPLE_COUNT.saturating_sub(self.examples.len());
-        self.examples.extend(other.examples.into_iter().take(free_count).map(|example| format!("{subject}{example}")));
+        for (kind, descriptions) in other.descriptions {
+            descriptions.iter().for_each(|description| self.keep_description(kind, format!("{subject}{description}")));
+        }
+    }
+
+    fn keep_description(&mut self, kind: ViolationKind, description: String) {
+        let descriptions = self.descriptions.entry(kind).or_default();
+        if descriptions.len() < MAX_DESCRIPTION_COUNT {
+            descriptions.push(description);
+        }
+    }
+
+    pub fn list_examples(&self) -> BTreeMap<ViolationKind, &[String]> {
+        select_examples(&self.descriptions)
     }
 
     pub fn get_total_count(&self) -> u64 {

@@ -170,7 +170,11 @@ fn entry_that_nobody_wrote_is_a_wrong_answer() {
 #[test]
 fn one_short_or_silent_replica_is_a_lost_write() {
     assert_eq!(list_violations(|history| history.get_log(1).truncate(2)), [LostWrite]);
-    assert_eq!(list_violations(|history| history.replicas[2].entries = Err("timeout".into())), [LostWrite]);
+    assert_eq!(list_violations(|history| history.replicas[2].entries = Err("timeout".into())), [UnreadableReplica]);
+    let refuse_all = |history: &mut History| {
+        history.replicas.iter_mut().for_each(|replica| replica.entries = Err("timeout".into()));
+    };
+    assert_eq!(list_violations(refuse_all), [LostWrite]);
 }
 
 #[test]
@@ -256,4 +260,16 @@ fn conflicting_cosignature_is_equivocation_in_any_incarnation() {
     assert_eq!(sign_again(1, 2, false), [Equivocation]);
     assert_eq!(sign_again(2, 1, false), [Equivocation]);
     assert_eq!(sign_again(2, 2, true), [Equivocation]);
+}
+
+#[test]
+fn frequent_kind_does_not_displace_the_examples_of_a_rare_one() {
+    let (mut violations, mut rare) = (Violations::default(), Violations::default());
+    (0..1000).for_each(|index| violations.add(LapsedReceipt, index.to_string()));
+    rare.add(LostWrite, "entry 3".into());
+    violations.merge(rare, "bucket 7: ");
+    let report = serde_json::to_value(&violations).unwrap();
+    assert_eq!(report["examples"]["lost_write"], serde_json::json!(["bucket 7: entry 3"]));
+    assert_eq!(report["examples"]["lapsed_receipt"].as_array().unwrap().len(), 20);
+    assert_eq!(violations.descriptions[&LapsedReceipt].len(), 1000);
 }

@@ -137,7 +137,7 @@ impl AbandonedWrites {
 /// Returns `None` if the write gets no receipt. `bucket` is empty.
 async fn follow_write(bucket: Bucket, reader: Bucket, log: EvidenceLog) -> Result<Option<Resolution>> {
     let entry = bucket.sign_blob(generate_write_id(), rand::random::<[u8; 32]>().to_vec().into())?;
-    let blob_hash = entry.entry.header.blob_hash;
+    let key = (bucket.id(), entry.entry.header.blob_hash);
     let mut pending = bucket.submit(entry).await?;
     if pending.wait_for_receipt().await.is_none() {
         return Ok(None);
@@ -149,9 +149,9 @@ async fn follow_write(bucket: Bucket, reader: Bucket, log: EvidenceLog) -> Resul
         is_honored = reader.head().await?.checkpoint.size > 0;
     }
     // The wait goes on past the deadline, so that the report shows by how much it was missed.
-    while !is_honored && log.get_arrival_time(&blob_hash).is_none() && receipt_time.elapsed() < 2 * EVIDENCE_DEADLINE {
+    while !is_honored && log.get_arrival_time(&key).is_none() && receipt_time.elapsed() < 2 * EVIDENCE_DEADLINE {
         sleep(POLL_INTERVAL).await;
     }
-    let evidence_delay = log.get_arrival_time(&blob_hash).map(|time| time - receipt_time);
+    let evidence_delay = log.get_arrival_time(&key).map(|time| time - receipt_time);
     Ok(Some(Resolution { is_honored, evidence_delay }))
 }

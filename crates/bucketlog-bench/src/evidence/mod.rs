@@ -1,6 +1,7 @@
 //! Collects the evidence of a run, verifies it as a stranger would, and judges it against the fault schedule.
 
 pub mod abandoned;
+mod statuses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,16 +12,20 @@ use bucketlog_client::Client;
 use bucketlog_proof::file::{Evidence, EvidenceFile, verify_file};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::verdict::{Fault as ProviderFault, Sanction, Verdict};
-use bucketlog_proof::{Credits, Digest, ProviderId, ProviderRecord, Record};
+use bucketlog_proof::{BucketId, Credits, Digest, ProviderRecord, ProviderStatus, Record};
+use bucketlog_rpc::ledger::FeedRecord;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::abandoned::{AbandonedReport, AbandonedWrites};
+use self::statuses::{StatusChange, StatusWatcher};
 use crate::checker::{ViolationKind, Violations};
 use crate::faults::schedule::{Action, Fault, NodeName};
 use crate::history::Operation;
+use crate::load::buckets::BucketTable;
 use crate::plan::{Network, Plan};
+use crate::verification::CheckSummary;
 
 /// The time after its receipt within which a write that is not saved must have evidence.
 const EVIDENCE_DEADLINE: Duration = Duration::from_secs(45);
@@ -35,13 +40,28 @@ pub struct EvidenceReport {
     /// The evidence files that passed verification with the genesis file alone.
     pub verified_evidence_file_count: u64,
     pub slashed_provider_count: usize,
+    /// The times that a provider became suspended. Only a run with faults counts them.
+    pub suspension_count: usize,
+    /// Receipts whose entry is not in the final log. Each one without evidence is a violation.
+    pub unhonored_receipt_count: usize,
+    #[serde(skip)]
+    pub status_changes: Vec<StatusChange>,
+    #[serde(skip)]
+    pub verdicts: Vec<FeedRecord>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub abandoned_writes: Option<AbandonedReport>,
 }
 
 /// The evidence of lapsed receipts that clients obtained by themselves.
 #[derive(Clone, Default)]
-struct EvidenceLog(Arc<Mutex<HashMap<Digest, (EvidenceFile, Instant)>>>);
+struct EvidenceLog(Arc<Mutex<HashMap<WriteKey, (EvidenceFile, Instant)>>>);
+
+/// A write's bucket and blob hash. The hash alone is ambiguous, because all deletions of one sequence number share it.
+type WriteKey = (BucketId, Digest);
+
+fn get_write_key(buckets: &BucketTable, operation: &Operation) -> WriteKey {
+    (buckets.get_bucket_id(operation.bucket_index), Digest(operation.blob_hash))
+}
 
 /// Follows the disputes and verdicts of one run.
 pub struct EvidenceCollector {
@@ -49,8 +69,9 @@ pub struct EvidenceCollector {
     log: EvidenceLog,
     /// The size of the ledger's history before the run.
     first_index: u64,
-    /// The providers in the order of their indexes, and their faults. `None` if the run does not control them.
-    schedule: Option<(Vec<ProviderId>, Vec<Fault>)>,
+    /// False for a running network without `--external-faults`.
+    are_faults_known: bool,
+    status_watcher: Option<StatusWatcher>,
     abandoned_writes: Option<AbandonedWrites>,
     abandoned_result: Mutex<Option<(AbandonedReport, Violations)>>,
 }
@@ -60,14 +81,14 @@ impl EvidenceLog {
         let log = self.clone();
         client.set_evidence_handler(move |file| {
             if let Evidence::LapsedReceipt(evidence) = &file.evidence {
-                log.0.lock().entry(evidence.entry.blob_hash).or_insert((file, Instant::now()));
+                log.0.lock().entry((evidence.entry.bucket, evidence.entry.blob_hash)).or_insert((file, Instant::now()));
             }
         });
     }
 
-    /// Returns the time at which evidence arrived for the write with `blob_hash`.
-    fn get_arrival_time(&self, blob_hash: &Digest) -> Option<Instant> {
-        self.0.lock().get(blob_hash).map(|(_, time)| *time)
+    /// Returns the time at which evidence arrived for the write with `key`.
+    fn get_arrival_time(&self, key: &WriteKey) -> Option<Instant> {
+        self.0.lock().get(key).map(|(_, time)| *time)
     }
 }
 
@@ -79,14 +100,13 @@ impl EvidenceCollector {
             Some(abandoned) => Some(AbandonedWrites::create(abandoned, client.genesis(), providers, &log).await?),
             None => None,
         };
-        let ids = providers.iter().map(|record| record.provider).collect();
-        let schedule = matches!(plan.network, Network::New { .. }).then(|| (ids, plan.faults.clone()));
         let first_index = client.ledger().get_status().await?.history_size;
         Ok(Self {
             client: client.clone(),
             log,
             first_index,
-            schedule,
+            are_faults_known: plan.has_faults() || matches!(plan.network, Network::New { .. }),
+            status_watcher: plan.has_faults().then(|| StatusWatcher::start(client.clone())),
             abandoned_writes,
             abandoned_result: Mutex::default(),
         })
@@ -103,15 +123,30 @@ impl EvidenceCollector {
     /// Waits for the disputes of the receipts that a fault has left open, and then judges every verdict.
     pub async fn judge_evidence(
         &self,
+        buckets: &BucketTable,
         operations: &[Operation],
-        violations: &mut Violations,
+        faults: &[Fault],
+        CheckSummary { violations, unhonored_receipts, .. }: &mut CheckSummary,
     ) -> Result<EvidenceReport> {
-        let has_faults = self.schedule.as_ref().is_some_and(|(_, faults)| !faults.is_empty());
+        let has_faults = !faults.is_empty() || !unhonored_receipts.is_empty();
         let deadline = Instant::now() + EVIDENCE_DEADLINE;
         while has_faults && self.client.get_statistics().watched_receipt_count > 0 && Instant::now() < deadline {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        let mut report = EvidenceReport::default();
+        let status_changes = self.status_watcher.as_ref().map(StatusWatcher::list_changes).unwrap_or_default();
+        let mut report = EvidenceReport {
+            suspension_count: status_changes.iter().filter(|change| change.status == ProviderStatus::Suspended).count(),
+            unhonored_receipt_count: unhonored_receipts.len(),
+            status_changes,
+            ..EvidenceReport::default()
+        };
+        for operation in unhonored_receipts {
+            let key = get_write_key(buckets, operation);
+            if self.log.get_arrival_time(&key).is_none() {
+                let description = format!("the write to {:?} at {} us has only a receipt", key.0, operation.start_us);
+                violations.add(ViolationKind::MissingEvidence, description);
+            }
+        }
         if let Some((abandoned, abandoned_violations)) = self.abandoned_result.lock().take() {
             report.abandoned_writes = Some(abandoned);
             violations.merge(abandoned_violations, "");
@@ -126,12 +161,16 @@ impl EvidenceCollector {
             for item in &records {
                 let Record::Verdict(verdict) = &item.record else { continue };
                 report.evidence_count += 1;
-                false_reasons.extend(self.find_false_blame(verdict).map(|reason| (item.index, reason)));
+                if self.are_faults_known {
+                    let reason = find_false_blame(verdict, buckets.providers(), faults);
+                    false_reasons.extend(reason.map(|reason| (item.index, reason)));
+                }
                 slashed_providers.extend(is_slash(verdict).then_some(verdict.provider));
                 if matches!(verdict.fault, ProviderFault::Equivocation(_)) {
                     files.extend(self.client.fetch_equivocation_evidence(&verdict.provider).await?);
                 }
             }
+            report.verdicts.extend(records);
         }
         for file in &files {
             match verify_file(file.to_json().as_bytes(), self.client.genesis()) {
@@ -141,7 +180,7 @@ impl EvidenceCollector {
                 }
             }
         }
-        false_reasons.extend(self.list_contradicted_lapses(operations));
+        false_reasons.extend(self.list_contradicted_lapses(buckets, operations));
         report.false_evidence_count = false_reasons.len() as u64;
         for (index, reason) in false_reasons {
             violations.add(ViolationKind::FalseEvidence, format!("verdict {index} {reason}"));
@@ -151,27 +190,15 @@ impl EvidenceCollector {
         Ok(EvidenceReport { slashed_provider_count: slashed_providers.len(), ..report })
     }
 
-    fn find_false_blame(&self, verdict: &Verdict) -> Option<String> {
-        let (providers, faults) = self.schedule.as_ref()?;
-        let node = NodeName::Provider(providers.iter().position(|provider| *provider == verdict.provider)?);
-        let mut actions = faults.iter().filter(|fault| fault.may_affect(node)).map(|fault| fault.action);
-        let is_justified = match &verdict.fault {
-            _ if is_slash(verdict) => actions.any(is_slashable),
-            ProviderFault::LapsedReceipt(lapse) if lapse.exemption.is_some() => !faults.is_empty(),
-            _ => actions.any(|action| !matches!(action, Action::ClockOffset { .. })),
-        };
-        (!is_justified).then(|| format!("blames {node}, whose faults do not explain {verdict:?}"))
-    }
-
     /// Lists the verdicts on receipts whose writes the history shows saved in time.
-    fn list_contradicted_lapses(&self, operations: &[Operation]) -> Vec<(u64, String)> {
+    fn list_contradicted_lapses(&self, buckets: &BucketTable, operations: &[Operation]) -> Vec<(u64, String)> {
         let log = self.log.0.lock();
         let is_timely = |operation: &&Operation| {
             !log.is_empty()
                 && operation.is_saved()
                 && operation.end_us - operation.start_us < RECEIPT_DEADLINE_MS * 1000
         };
-        let find_verdict = |operation: &Operation| match &log.get(&Digest(operation.blob_hash))?.0.evidence {
+        let find_verdict = |operation: &Operation| match &log.get(&get_write_key(buckets, operation))?.0.evidence {
             Evidence::LapsedReceipt(evidence) => {
                 Some((evidence.verdict.index, "is about a write that was saved in time".into()))
             }
@@ -179,6 +206,17 @@ impl EvidenceCollector {
         };
         operations.iter().filter(is_timely).filter_map(find_verdict).collect()
     }
+}
+
+fn find_false_blame(verdict: &Verdict, providers: &[ProviderRecord], faults: &[Fault]) -> Option<String> {
+    let node = NodeName::Provider(providers.iter().position(|record| record.provider == verdict.provider)?);
+    let mut actions = faults.iter().filter(|fault| fault.may_affect(node)).map(|fault| fault.action);
+    let is_justified = match &verdict.fault {
+        _ if is_slash(verdict) => actions.any(is_slashable),
+        ProviderFault::LapsedReceipt(lapse) if lapse.exemption.is_some() => !faults.is_empty(),
+        _ => actions.any(|action| !matches!(action, Action::ClockOffset { .. })),
+    };
+    (!is_justified).then(|| format!("blames {node}, whose faults do not explain {verdict:?}"))
 }
 
 /// Returns true if `action` makes a provider cheat in a way that may cost it its stake.

@@ -43,6 +43,8 @@ pub struct Injector<'a> {
 
 #[derive(Default)]
 pub struct InjectionResult {
+    /// Every fault that was applied.
+    pub faults: Vec<Fault>,
     pub outages: Outages,
     pub violations: Violations,
     /// The indexes of the providers that were told to equivocate.
@@ -98,6 +100,7 @@ impl<'a> Injector<'a> {
 
     /// Applies `faults`, which are in order of time.
     pub async fn run_schedule(&mut self, faults: &[Fault]) -> Result<()> {
+        self.result.faults.extend(faults);
         for group in faults.chunk_by(|left, right| left.time_ms == right.time_ms) {
             tokio::time::sleep_until((self.start + Duration::from_millis(group[0].time_ms)).into()).await;
             // Consecutive kills or power losses at one time stop all of their nodes before any is waited for.

@@ -2,6 +2,7 @@
 
 pub mod detection;
 pub mod disk;
+pub mod external;
 pub mod injector;
 pub mod outages;
 pub mod random;

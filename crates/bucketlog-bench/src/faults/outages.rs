@@ -33,6 +33,21 @@ impl Outages {
         }
     }
 
+    /// Records a fault whose whole `interval` is known. It may overlap others.
+    pub fn add_interval(&mut self, node: NodeName, interval: Range<u64>) {
+        if let NodeName::Provider(index) = node {
+            let first_us = self.first_fault_times.entry(index).or_insert(interval.start);
+            *first_us = interval.start.min(*first_us);
+        }
+        self.intervals.entry(node).or_default().push(interval);
+    }
+
+    /// Returns true if a fault of the provider has no end.
+    pub fn is_still_faulty(&self, provider_index: usize) -> bool {
+        let mut intervals = self.intervals.get(&NodeName::Provider(provider_index)).into_iter().flatten();
+        intervals.any(|interval| interval.end == u64::MAX)
+    }
+
     /// Returns true if one of `primaries` had been the target of a fault by `time_us`.
     pub fn is_affected(&self, primaries: [usize; 3], time_us: u64) -> bool {
         primaries.iter().any(|index| self.first_fault_times.get(index).is_some_and(|first_us| *first_us <= time_us))

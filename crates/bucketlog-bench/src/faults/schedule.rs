@@ -152,7 +152,7 @@ fn parse_fault(row: &Row, nodes: &[NodeName]) -> Result<Fault> {
     Ok(fault)
 }
 
-fn parse_action(row: &Row) -> Result<Action> {
+pub(super) fn parse_action(row: &Row) -> Result<Action> {
     let name: String = row.parse_field("action")?;
     let argument = row.get_text("argument").to_ascii_lowercase();
     Ok(match name.as_str() {

@@ -64,8 +64,16 @@ impl BucketTable {
         let key = self.keys[index as usize].clone();
         let owner = key.public_key();
         let primaries = self.get_primaries(index as usize);
-        let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };
+        let record = BucketRecord { bucket: self.get_bucket_id(index), owner, epoch: 0, primaries };
         self.client.attach_bucket(record, key, known)
+    }
+
+    pub fn get_bucket_id(&self, index: u32) -> BucketId {
+        BucketId::derive(&self.keys[index as usize].public_key(), 0)
+    }
+
+    pub fn providers(&self) -> &[ProviderRecord] {
+        &self.providers
     }
 
     pub fn client(&self) -> &Client {

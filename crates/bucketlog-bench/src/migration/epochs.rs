@@ -12,11 +12,13 @@ use crate::load::buckets::BucketTable;
 use crate::retry::retry_for;
 
 /// Waits until the bucket has exactly one set: no migration is open, and every former primary is released.
-pub async fn wait_until_settled(client: &Client, bucket: BucketId, timeout: Duration) -> Result<()> {
+/// Returns its epoch.
+pub async fn wait_until_settled(client: &Client, bucket: BucketId, timeout: Duration) -> Result<u32> {
     let check_entry = || async {
-        let status = client.ledger().get_bucket(bucket).await?.context("the ledger has lost the bucket")?.migration;
+        let entry = client.ledger().get_bucket(bucket).await?.context("the ledger has lost the bucket")?;
+        let status = entry.migration;
         ensure!(status.target.is_none() && status.retained_count == 0, "its migration does not end: {status:?}");
-        Ok(())
+        Ok(entry.record.epoch)
     };
     retry_for(timeout, check_entry).await
 }
