@@ -23,3 +23,16 @@ reviewer (a model) that had not written it. The verdicts come from reading the d
 | Benchmark `check_replicas` | Compares logs without `is_deleted` | As strict. Each replica's flags are checked against the clients' deletions. Replicas may differ on a deletion whose outcome is unknown. |
 | Benchmark `list_epochs` | Asks the ledger if a vote names a later epoch | As strict. Votes are checked against the ledger's epochs instead of an assumed one. |
 | End-to-end `disputes.rs` | Pauses the followers, not any two primaries | The assertions are unchanged. The old setup expected a receipt within 4 s without a quorum, which nothing promises. |
+
+## The load generator's checker
+
+The checker's owner made these changes. Each former violation is still one, except where the row says otherwise.
+
+| Change | Effect on strictness |
+|---|---|
+| `lost_write` is split into `lost_write` and `unreadable_replica`, and `broken_migration` into that and `stalled_migration`. | None. A bucket whose migration is stalled is now read back too. |
+| The read-back starts again if a repair ends the epoch that it is reading. | A released primary that returns no log is no longer a violation. The new primaries are read instead. |
+| Evidence is matched to a write by bucket and blob hash, not by the hash alone. | Deletions of one sequence number in two buckets no longer cause a `false_evidence`. |
+| Only buckets that waited for a timeout count toward the limit that ends the read-back. | Stricter. 100 lapsed receipts used to end it. |
+| New: `missing_evidence`. | Stricter. |
+| New: `--external-faults`. | A `--network` run gets the rules of `--faults`. It used to judge no verdict against the faults, and to count every lapsed receipt. |
