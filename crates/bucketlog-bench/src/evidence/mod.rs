@@ -25,10 +25,13 @@ use crate::faults::schedule::{Action, Fault, NodeName};
 use crate::history::Operation;
 use crate::load::buckets::BucketTable;
 use crate::plan::{Network, Plan};
+use crate::retry::retry_for;
 use crate::verification::CheckSummary;
 
 /// The time after its receipt within which a write that is not saved must have evidence.
 const EVIDENCE_DEADLINE: Duration = Duration::from_secs(45);
+/// How long the ledger may be unavailable before the run ends without a report.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default, Serialize)]
@@ -154,7 +157,7 @@ impl EvidenceCollector {
         let mut false_reasons = BTreeMap::new();
         let mut files: Vec<_> = self.log.0.lock().values().map(|(file, _)| file.clone()).collect();
         let (mut next_index, mut slashed_providers) = (self.first_index, Vec::new());
-        while let records = self.client.ledger().list_verdicts(next_index).await?
+        while let records = retry_for(LEDGER_TIMEOUT, || self.client.ledger().list_verdicts(next_index)).await?
             && let Some(last) = records.last()
         {
             next_index = last.index + 1;
@@ -167,7 +170,8 @@ impl EvidenceCollector {
                 }
                 slashed_providers.extend(is_slash(verdict).then_some(verdict.provider));
                 if matches!(verdict.fault, ProviderFault::Equivocation(_)) {
-                    files.extend(self.client.fetch_equivocation_evidence(&verdict.provider).await?);
+                    let fetch_files = || self.client.fetch_equivocation_evidence(&verdict.provider);
+                    files.extend(retry_for(LEDGER_TIMEOUT, fetch_files).await?);
                 }
             }
             report.verdicts.extend(records);
