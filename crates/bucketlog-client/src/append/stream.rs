@@ -1,14 +1,17 @@
-//! One provider's append stream. Whatever is queued when the connection can send forms one message.
+//! One provider's append stream. Whatever is queued when the stream can send forms one message.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest, AppendResponse};
-use futures::{TryStreamExt, stream};
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 
 use super::job::Job;
 use super::replies::ReplyMessage;
@@ -23,6 +26,15 @@ const _: () = assert!(
     TARGET_BATCH_BYTES + bucketlog_proof::limits::MAX_BLOB_BYTES + 4 * APPEND_OVERHEAD_BYTES
         <= bucketlog_rpc::provider::MAX_APPEND_BATCH_BYTES
 );
+
+/// A small message delays the next by the provider's append latency over this divisor, so that appends share a packet.
+/// A caller that waits for each result is never delayed. See journal/client-send-interval.md.
+const SEND_INTERVAL_DIVISOR: u32 = 16;
+const MAX_SEND_INTERVAL: Duration = Duration::from_millis(4);
+/// The resolution of the runtime's timer. A shorter interval is not applied.
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// A message of this size fills its packets, and delays no other.
+const LARGE_BATCH_BYTES: usize = 64 << 10;
 
 /// The most bytes of one provider's replies that wait for verification, unless they are one message. It bounds the
 /// memory and the share of a verifier task that a provider can take.
@@ -126,9 +138,7 @@ async fn run_stream(shared: Arc<Shared>, provider: Arc<Provider>, generation: u6
 
 async fn receive_replies(shared: &Shared, provider: &Arc<Provider>, generation: u64) -> Result<(), Failure> {
     let connections = provider.get_connections(shared).await?;
-    let source = provider.clone();
-    let batches = stream::poll_fn(move |context| source.append_stream.poll_batch(generation, context));
-    let mut messages = connections.append.append(batches).await?;
+    let mut messages = connections.append.append(stream_batches(provider.clone(), generation)).await?;
     // One verifier task handles all replies of a provider, which keeps their order and checks its signatures once.
     let senders = &shared.appender.reply_senders;
     let sender = &senders[provider.index % senders.len()];
@@ -145,6 +155,24 @@ async fn receive_replies(shared: &Shared, provider: &Arc<Provider>, generation: 
     Ok(())
 }
 
+fn stream_batches(provider: Arc<Provider>, generation: u64) -> impl Stream<Item = Vec<AppendRequest>> {
+    stream::unfold((provider, None), move |(provider, send_time)| async move {
+        if let Some(time) = send_time {
+            sleep_until(time).await;
+        }
+        let batch = poll_fn(|context| provider.append_stream.poll_batch(generation, context)).await?;
+        let (now, byte_count) = (Instant::now(), batch.iter().map(|request| request.entry.entry.blob.len()).sum());
+        let interval = get_send_interval(provider.get_health().get_recent_append_latency(now), byte_count);
+        Some((batch, (provider, interval.map(|interval| now + interval))))
+    })
+}
+
+/// Returns the least time from a message with `byte_count` blob bytes until the next one.
+fn get_send_interval(append_latency: Option<Duration>, byte_count: usize) -> Option<Duration> {
+    let interval = (append_latency? / SEND_INTERVAL_DIVISOR).min(MAX_SEND_INTERVAL);
+    (interval >= MIN_SEND_INTERVAL && byte_count < LARGE_BATCH_BYTES).then_some(interval)
+}
+
 fn estimate_reply_bytes(response: &AppendResponse) -> usize {
     let variable_bytes = match &response.reply {
         AppendReply::Acknowledged(receipt) => {
@@ -158,4 +186,19 @@ fn estimate_reply_bytes(response: &AppendResponse) -> usize {
         AppendReply::Refused(_) => 0,
     };
     size_of::<AppendResponse>() + variable_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_small_message_to_a_slow_provider_delays_the_next() {
+        let get_interval_ms = |latency_ms: Option<u64>, byte_count| {
+            get_send_interval(latency_ms.map(Duration::from_millis), byte_count).map(|interval| interval.as_millis())
+        };
+        let intervals_ms = [None, Some(15), Some(32), Some(5000)].map(|latency_ms| get_interval_ms(latency_ms, 4096));
+        assert_eq!(intervals_ms, [None, None, Some(2), Some(4)]);
+        assert_eq!(get_interval_ms(Some(5000), LARGE_BATCH_BYTES), None);
+    }
 }
