@@ -18,8 +18,8 @@ use quick_cache::{OptionsBuilder, UnitWeighter};
 
 use crate::{Digest, PublicKey, Signature, VerifyError};
 
-/// Larger batches are no cheaper per signature, and one invalid signature wastes the work of its whole batch.
-const MAX_BATCH_SIGNATURES: usize = 256;
+/// A batch needs 10 KB of tables per signature, so a larger one evicts the CPU's cache and is no cheaper per signature.
+const MAX_BATCH_SIGNATURES: usize = 31;
 /// Batch verification works on 8 signatures at once, so it is slower for fewer than this.
 const MIN_BATCH_SIGNATURES: usize = 4;
 const CACHE_SHARD_COUNT: usize = 8;
@@ -143,7 +143,9 @@ impl CachingVerifier {
         signatures.retain(|signed| !self.valid.contains_key(signed));
         signatures.sort_unstable();
         signatures.dedup();
-        for batch in signatures.chunks(MAX_BATCH_SIGNATURES).filter(|batch| is_batch_valid(batch)) {
+        let batch_count = signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1);
+        let batch_length = signatures.len().div_ceil(batch_count).max(1);
+        for batch in signatures.chunks(batch_length).filter(|batch| is_batch_valid(batch)) {
             batch.iter().for_each(|signed| self.insert_valid(*signed));
         }
         signatures.clear();

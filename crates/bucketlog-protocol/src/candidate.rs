@@ -49,28 +49,25 @@ impl EntryList {
 #[derive(Clone, Default)]
 pub(crate) struct Supports {
     pub votes: [Option<StatementSignature>; 3],
-    yields: [Option<StatementSignature>; 3],
+    /// Boxed because few rounds have any.
+    yields: [Option<Box<StatementSignature>>; 3],
 }
 
 impl Supports {
     pub fn insert(&mut self, index: usize, support: Support) {
-        let slot = match support.kind {
-            SupportKind::Vote => &mut self.votes[index],
-            SupportKind::Yield => &mut self.yields[index],
-        };
-        if get_incarnation(slot) < Some(support.signature.position.incarnation) {
-            *slot = Some(support.signature);
+        if self.get_incarnation(support.kind, index) < Some(support.signature.position.incarnation) {
+            match support.kind {
+                SupportKind::Vote => self.votes[index] = Some(support.signature),
+                SupportKind::Yield => self.yields[index] = Some(Box::new(support.signature)),
+            }
         }
     }
 
     /// Returns primary `index`'s latest statement.
     pub fn get_support(&self, index: usize) -> Option<Support> {
-        let (kind, signature) = if get_incarnation(&self.yields[index]) > get_incarnation(&self.votes[index]) {
-            (SupportKind::Yield, &self.yields[index])
-        } else {
-            (SupportKind::Vote, &self.votes[index])
-        };
-        Some(Support { kind, signature: signature.clone()? })
+        let is_yield = self.get_incarnation(SupportKind::Yield, index) > self.get_incarnation(SupportKind::Vote, index);
+        let kind = if is_yield { SupportKind::Yield } else { SupportKind::Vote };
+        Some(Support { kind, signature: self.get_signature(kind, index)?.clone() })
     }
 
     pub fn to_tally(
@@ -80,20 +77,21 @@ impl Supports {
         proposer_index: usize,
         incarnations: [u32; 3],
     ) -> Tally<Digest> {
-        let votes = self.votes.each_ref().map(get_incarnation);
-        Tally {
-            value,
-            own_index,
-            proposer_index,
-            votes,
-            yields: self.yields.each_ref().map(get_incarnation),
-            incarnations,
+        let votes = std::array::from_fn(|index| self.get_incarnation(SupportKind::Vote, index));
+        let yields = std::array::from_fn(|index| self.get_incarnation(SupportKind::Yield, index));
+        Tally { value, own_index, proposer_index, votes, yields, incarnations }
+    }
+
+    fn get_signature(&self, kind: SupportKind, index: usize) -> Option<&StatementSignature> {
+        match kind {
+            SupportKind::Vote => self.votes[index].as_ref(),
+            SupportKind::Yield => self.yields[index].as_deref(),
         }
     }
-}
 
-fn get_incarnation(signature: &Option<StatementSignature>) -> Option<u32> {
-    signature.as_ref().map(|signature| signature.position.incarnation)
+    fn get_incarnation(&self, kind: SupportKind, index: usize) -> Option<u32> {
+        self.get_signature(kind, index).map(|signature| signature.position.incarnation)
+    }
 }
 
 pub(crate) struct Candidate {

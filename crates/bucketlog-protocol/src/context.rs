@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{CachingVerifier, MigrationStep, ProviderId, Statement, StatementSignature, VerifyError};
+use bucketlog_proof::{
+    CachingVerifier, MigrationStep, ProviderId, RoundValue, Statement, StatementSignature, Support, VerifyError,
+};
 
 use crate::api::{AppendReply, Refusal};
 use crate::bucket::Equivocations;
@@ -145,6 +147,10 @@ impl<S: Storage> Context<S> {
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
         signature.verify(statement, &self.identity.network, &*self.verifier)
+    }
+
+    pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {
+        self.verify_statement(&support.kind.to_statement(value), &support.signature).is_ok()
     }
 
     /// Counts and drops a peer's invalid message, and passes a storage error on.

@@ -1,35 +1,52 @@
 //! Finds the signatures that an input will need, so that a shard can verify them in batches.
 
-use bucketlog_proof::{NetworkId, SignedCheckpoint, SignedDigest, SignedEntry, Statement, StatementSignature};
+use bucketlog_proof::{
+    CachingVerifier, NetworkId, Signature, SignedCheckpoint, SignedDigest, SignedEntry, Statement, StatementSignature,
+};
+use foldhash::HashSet;
 
 use crate::Message;
 use crate::message::RelayedVote;
 
 /// Collects signature checks. Malformed ones are left out, and fail when their handler verifies them.
-pub(crate) struct SignatureCollector<'a> {
-    pub network: NetworkId,
-    pub signatures: &'a mut Vec<SignedDigest>,
+pub(crate) struct SignatureCollector {
+    network: NetworkId,
+    signatures: Vec<SignedDigest>,
+    /// One signature covers many statements or entries, and the path of the first is enough to find its digest.
+    seen: HashSet<Signature>,
 }
 
-impl SignatureCollector<'_> {
+impl SignatureCollector {
+    pub fn new(network: NetworkId) -> Self {
+        Self { network, signatures: Vec::new(), seen: HashSet::default() }
+    }
+
+    pub fn count_signatures(&self) -> usize {
+        self.signatures.len()
+    }
+
+    /// Verifies the collected signatures into `verifier`'s cache, and starts a new collection.
+    pub fn preload_cache(&mut self, verifier: &CachingVerifier) {
+        verifier.preload_signatures(&mut self.signatures);
+        self.seen.clear();
+    }
+
     pub fn add_message(&mut self, message: &Message) {
         match message {
             Message::Propose(offer) => {
-                self.add_statement(
-                    offer.support.kind.to_statement(offer.proposal.to_value()),
-                    &offer.support.signature,
-                );
+                let build_statement = || offer.support.kind.to_statement(offer.proposal.to_value());
+                self.add_statement(build_statement, &offer.support.signature);
                 self.add_entries(&offer.entries);
             }
 
             Message::Commit(commit) => {
-                self.add_statement(Statement::Checkpoint(commit.checkpoint), &commit.cosignature);
+                self.add_statement(|| Statement::Checkpoint(commit.checkpoint), &commit.cosignature);
                 if let RelayedVote::Signed(vote) = &commit.vote {
-                    self.add_statement(Statement::Vote(commit.value), vote);
+                    self.add_statement(|| Statement::Vote(commit.value), vote);
                 }
             }
             Message::Cosign { checkpoint, cosignature, .. } => {
-                self.add_statement(Statement::Checkpoint(*checkpoint), cosignature);
+                self.add_statement(|| Statement::Checkpoint(*checkpoint), cosignature);
             }
             Message::Checkpoint(signed) => self.add_checkpoint(signed),
             Message::Forward { entries, .. } => self.add_entries(entries),
@@ -46,16 +63,19 @@ impl SignatureCollector<'_> {
 
     pub fn add_entries(&mut self, entries: &[SignedEntry]) {
         let entries = entries.iter().take(bucketlog_proof::limits::MAX_ROUND_ENTRIES);
+        let entries = entries.filter(|entry| self.seen.insert(entry.signature.signature));
         self.signatures.extend(entries.filter_map(|entry| entry.to_signed_digest(&self.network).ok()));
     }
 
     fn add_checkpoint(&mut self, signed: &SignedCheckpoint) {
         for signature in &signed.signatures {
-            self.add_statement(Statement::Checkpoint(signed.checkpoint), signature);
+            self.add_statement(|| Statement::Checkpoint(signed.checkpoint), signature);
         }
     }
 
-    fn add_statement(&mut self, statement: Statement, signature: &StatementSignature) {
-        self.signatures.extend(signature.to_signed_digest(&statement, &self.network).ok());
+    fn add_statement(&mut self, build_statement: impl FnOnce() -> Statement, signature: &StatementSignature) {
+        if self.seen.insert(signature.signature) {
+            self.signatures.extend(signature.to_signed_digest(&build_statement(), &self.network).ok());
+        }
     }
 }

@@ -63,6 +63,10 @@ impl EntryQueue {
 
     /// Returns the queued entry with `id`, after adding `entry` at the end if there is none.
     pub fn insert(&mut self, id: Digest, entry: SignedEntry, arrival_us: u64, arrival_round: u64) -> &mut QueuedEntry {
+        if self.entries.is_empty() {
+            // Most queues never hold a second entry.
+            self.entries.reserve_exact(1);
+        }
         self.entries.entry(id).or_insert_with(|| {
             self.byte_count += entry.entry.blob.len();
             QueuedEntry {

@@ -30,7 +30,8 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn new(now_us: u64) -> Box<Self> {
-        Box::new(Self { attempt_us: now_us, ..Self::default() })
+        // A candidate is large, and few rounds have a second one.
+        Box::new(Self { attempt_us: now_us, candidates: Vec::with_capacity(1), ..Self::default() })
     }
 
     pub fn find_candidate(&self, value: &RoundValue) -> Option<usize> {

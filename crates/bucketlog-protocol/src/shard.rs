@@ -5,8 +5,7 @@ use std::vec::Drain;
 
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::{
-    BatchPosition, BucketId, BucketRecord, CachingVerifier, MigrationRecord, SignedDigest, Statement,
-    StatementSignature,
+    BatchPosition, BucketId, BucketRecord, CachingVerifier, MigrationRecord, Statement, StatementSignature,
 };
 
 use crate::api::Refusal;
@@ -43,7 +42,7 @@ pub struct ShardStatistics {
 pub struct Shard<S> {
     context: Context<S>,
     table: BucketTable,
-    signatures: Vec<SignedDigest>,
+    collector: SignatureCollector,
 }
 
 impl<S: Storage> Shard<S> {
@@ -53,8 +52,8 @@ impl<S: Storage> Shard<S> {
 
     /// Like `new`, but with a cache of valid signatures that the shard shares with others.
     pub fn with_verifier(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
-        let context = Context::new(config, identity, storage, verifier);
-        Self { context, table: BucketTable::default(), signatures: Vec::new() }
+        let collector = SignatureCollector::new(identity.network);
+        Self { context: Context::new(config, identity, storage, verifier), table: BucketTable::default(), collector }
     }
 
     /// Drains `inputs`, fires due timers, and signs every statement whose records are durable.
@@ -125,8 +124,7 @@ impl<S: Storage> Shard<S> {
 
     /// Verifies the signatures of a prefix of `inputs` as one batch, and returns the prefix's length.
     fn preload_signatures(&mut self, inputs: &[Input]) -> usize {
-        let context = &self.context;
-        let mut collector = SignatureCollector { network: context.identity.network, signatures: &mut self.signatures };
+        let Self { context, table, collector } = self;
         let mut admissible_count = context.config.max_queued_entries.saturating_sub(context.usage.queued_entries);
         let mut length = 0;
         for input in inputs {
@@ -135,15 +133,15 @@ impl<S: Storage> Shard<S> {
                     admissible_count -= 1;
                     collector.add_entries(std::slice::from_ref(entry));
                 }
-                Input::Message { message, .. } if !self.table.is_obsolete(message) => collector.add_message(message),
+                Input::Message { message, .. } if !table.is_obsolete(message) => collector.add_message(message),
                 _ => {}
             }
             length += 1;
-            if collector.signatures.len() >= PRELOAD_SIGNATURE_COUNT {
+            if collector.count_signatures() >= PRELOAD_SIGNATURE_COUNT {
                 break;
             }
         }
-        context.verifier.preload_signatures(&mut self.signatures);
+        collector.preload_cache(&context.verifier);
         length
     }
 

@@ -1,6 +1,6 @@
 //! Finishes a round that is not decided directly: submits it to the ledger, and repeats lost messages.
 
-use bucketlog_proof::Submission;
+use bucketlog_proof::{Submission, Support};
 
 use super::Bucket;
 use crate::context::Context;
@@ -112,7 +112,8 @@ impl Bucket {
             let tally = candidate.to_tally(self.own_index, incarnations);
             // Each peer's statement is tried, because the ledger may know a later incarnation of one of them.
             for peer_index in peer_indexes.into_iter().filter(|index| tally.has_current_support(*index)) {
-                let Some(peer_support) = self.get_verified_support(context, candidate, peer_index) else { continue };
+                let is_valid = |support: &Support| context.is_support_valid(candidate.value, support);
+                let Some(peer_support) = candidate.supports.get_support(peer_index).filter(is_valid) else { continue };
                 let submission = Submission { value: candidate.value, supports: [own_support.clone(), peer_support] };
                 context.outputs.push(Output::Submit(Box::new(submission)));
                 is_submitted = true;

@@ -19,6 +19,7 @@ mod proposing;
 mod quota;
 mod recovery;
 mod reservation;
+mod sending;
 mod settle;
 mod validation;
 mod voting;

@@ -59,11 +59,15 @@ impl Bucket {
         if !self.has_unproposed_work() || !self.is_active() || self.is_sealed() {
             return Ok(());
         }
-        let leader_index = self.select_leader(context);
         let is_overdue = self.has_overdue_work(context);
         if is_overdue {
             self.spread_overdue_entries(context);
         }
+        if self.round.as_ref().is_some_and(|round| round.get_own_proposal().is_some()) {
+            return Ok(());
+        }
+        let leader_index = self.select_leader(context);
+
         let should_propose =
             leader_index == self.own_index || is_overdue || self.should_take_over(context, leader_index);
         if should_propose && self.is_round_open(context) {
@@ -72,8 +76,7 @@ impl Bucket {
             }
             self.request_reservation(context);
         }
-        let is_proposing = self.round.as_ref().is_some_and(|round| round.get_own_proposal().is_some());
-        if leader_index != self.own_index && !is_proposing {
+        if leader_index != self.own_index {
             self.forward_entries(context, leader_index);
         }
         Ok(())

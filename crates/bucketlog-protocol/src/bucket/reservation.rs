@@ -1,6 +1,6 @@
 //! Keeps two primaries from proposing in one round while the ledger, which alone decides between them, is silent.
 //!
-//! A primary that has not heard from the ledger proposes only with a grant from both peers. Granting cancels the
+//! A primary that has not heard from the ledger proposes only with a grant from each connected peer. Granting cancels the
 //! primary's own request, so two primaries never hold each other's grants. None of this affects safety.
 
 use super::Bucket;

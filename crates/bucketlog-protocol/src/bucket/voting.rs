@@ -7,14 +7,14 @@ use bucketlog_proof::{Checkpoint, ProviderId, RoundValue, Statement, StatementSi
 
 use super::Bucket;
 use super::persistence::Change;
-use crate::api::AppendReply;
+
 use crate::ballot::{Ballot, get_third_index};
 use crate::candidate::{Candidate, EntryList, Supports};
 use crate::context::{Context, HandlerError};
 use crate::leader::has_precedence;
 use crate::message::{Commit, Offer, RelayedVote};
 use crate::round::Round;
-use crate::{Message, Storage, StorageError, VoteTag};
+use crate::{Storage, StorageError, VoteTag};
 
 /// Bounds what a cheating peer can make a primary store in one round. An honest peer offers at most three values.
 const MAX_CANDIDATES_PER_SENDER: usize = 4;
@@ -183,7 +183,7 @@ impl Bucket {
         let own_value = self.round.as_ref().and_then(|round| round.get_own_proposal()).map(|own| own.value);
         let is_vote_for_own = support.kind == SupportKind::Vote && own_value == Some(value);
         if is_vote_for_own {
-            // The link authenticates the vote. `get_verified_support` checks its signature before it is passed on.
+            // The link authenticates the vote. Its signature is verified before it is passed on.
             check_field("signer", self.get_primary(sender_index), support.signature.signer)?;
             self.detect_equivocation(context, sender_index, &Statement::Vote(value), &support.signature);
         } else {
@@ -327,142 +327,5 @@ impl Bucket {
         (round.attempt_us, round.retry_count) = (context.now_us(), 0);
         let statement = Statement::Checkpoint(round.candidates[index].checkpoint);
         self.sign_when_durable(context, statement);
-    }
-
-    /// Sends a statement that the shard has signed. Its round or epoch may have ended meanwhile.
-    pub fn handle_signed(
-        &mut self,
-        context: &mut Context<impl Storage>,
-        statement: Statement,
-        signature: StatementSignature,
-    ) -> Result<(), HandlerError> {
-        match statement {
-            Statement::Checkpoint(checkpoint) if Some(checkpoint) == self.get_first_checkpoint() => {
-                return self.handle_first_cosignature(context, checkpoint, signature);
-            }
-            _ => self.handle_signed_in_round(context, statement, signature),
-        }
-        Ok(())
-    }
-
-    fn handle_signed_in_round(
-        &mut self,
-        context: &mut Context<impl Storage>,
-        statement: Statement,
-        signature: StatementSignature,
-    ) {
-        let next_round = self.get_next_round();
-        let Some(round) = &mut self.round else { return };
-        let (kind, value) = match statement {
-            Statement::Vote(value) => (SupportKind::Vote, value),
-            Statement::Yield(value) => (SupportKind::Yield, value),
-            Statement::Checkpoint(checkpoint) => {
-                if checkpoint.round == next_round {
-                    round.cosignatures[self.own_index] = Some((checkpoint, signature));
-                    self.send_cosignature(context, false);
-                }
-                return;
-            }
-        };
-        let Some(index) = round.find_candidate(&value) else { return };
-        let candidate = &mut round.candidates[index];
-        candidate.supports.insert(self.own_index, Support { kind, signature });
-        let sender_index = candidate.sender_index;
-        if sender_index != self.own_index {
-            return self.send_support(context, index, sender_index);
-        }
-        round.attempt_us = context.now_us();
-        self.list_peer_indexes().into_iter().for_each(|peer_index| self.send_offer(context, index, peer_index));
-        self.send_receipts(context, index);
-    }
-
-    pub(super) fn send_offer(&self, context: &mut Context<impl Storage>, index: usize, peer_index: usize) {
-        let Some(candidate) = self.round.as_ref().map(|round| &round.candidates[index]) else { return };
-        let Some(support) = candidate.supports.get_support(self.own_index) else { return };
-        let third_vote = self.get_verified_vote(context, candidate, get_third_index(self.own_index, peer_index));
-        let offer =
-            Offer { proposal: candidate.proposal, entries: candidate.list.entries.clone(), support, third_vote };
-        context.send_message(self.get_primary(peer_index), Message::Propose(offer), true);
-    }
-
-    pub(super) fn send_support(&self, context: &mut Context<impl Storage>, index: usize, peer_index: usize) {
-        let Some(candidate) = self.round.as_ref().map(|round| &round.candidates[index]) else { return };
-        let Some(support) = candidate.supports.get_support(self.own_index) else { return };
-        let (value, voter) = (candidate.value, self.get_primary(self.own_index));
-        let follower = self.get_primary(get_third_index(self.own_index, peer_index));
-        let is_tagged = support.kind == SupportKind::Vote && peer_index == candidate.proposer_index;
-        let secret = context.peers.link_secrets.get(&follower).filter(|_| is_tagged);
-        let tag = secret.map(|secret| VoteTag::new(secret, &voter, support.signature.position.incarnation, &value));
-        context.send_message(self.get_primary(peer_index), Message::Support { value, support, tag }, true);
-    }
-
-    /// Returns primary `index`'s latest statement for `candidate`, if its signature is valid.
-    pub(super) fn get_verified_support(
-        &self,
-        context: &Context<impl Storage>,
-        candidate: &Candidate,
-        index: usize,
-    ) -> Option<Support> {
-        let support = candidate.supports.get_support(index)?;
-        context.verify_statement(&support.kind.to_statement(candidate.value), &support.signature).ok()?;
-        Some(support)
-    }
-
-    fn get_verified_vote(
-        &self,
-        context: &Context<impl Storage>,
-        candidate: &Candidate,
-        index: usize,
-    ) -> Option<StatementSignature> {
-        let vote = candidate.supports.votes[index].as_ref()?;
-        context.verify_statement(&Statement::Vote(candidate.value), vote).ok().map(|()| vote.clone())
-    }
-
-    /// Sends this primary's co-signature. A proposer that decided directly adds the votes that followers need.
-    pub(super) fn send_cosignature(&self, context: &mut Context<impl Storage>, is_retry: bool) {
-        let Some(round) = &self.round else { return };
-        let Some((index, (checkpoint, cosignature))) =
-            round.decided_index.zip(round.cosignatures[self.own_index].as_ref())
-        else {
-            return;
-        };
-        let candidate = &round.candidates[index];
-        let is_direct_proposer = matches!(round.ballot, Ballot::Proposed { has_cosigned: true, .. });
-        let (checkpoint, value) = (*checkpoint, candidate.value);
-        for peer_index in self.list_peer_indexes() {
-            let peer = self.get_primary(peer_index);
-            let voter_index = get_third_index(self.own_index, peer_index);
-            let vote = match round.vote_tags[voter_index] {
-                _ if !is_direct_proposer => None,
-                Some(tag) if !is_retry => Some(RelayedVote::Tagged(tag)),
-                _ => self.get_verified_vote(context, candidate, voter_index).map(RelayedVote::Signed),
-            };
-            if let Some(vote) = vote {
-                // One reply completes the checkpoint, so the slower follower's copy shares a later packet.
-                let is_urgent = is_retry || round.first_vote.is_none_or(|(index, _)| index == peer_index);
-                let commit = Commit { value, checkpoint, cosignature: cosignature.clone(), vote, is_urgent };
-                context.send_message(peer, Message::Commit(commit), is_urgent);
-                if !is_retry {
-                    continue;
-                }
-            }
-            if round.is_commit_urgent.is_none() || peer_index == candidate.proposer_index {
-                let message = Message::Cosign { checkpoint, cosignature: cosignature.clone(), is_retry };
-                context.send_message(peer, message, round.is_commit_urgent.unwrap_or(true));
-            }
-        }
-    }
-
-    /// Sends candidate `index`'s receipts to the clients that wait here for its entries.
-    fn send_receipts(&self, context: &mut Context<impl Storage>, index: usize) {
-        let Some(round) = self.round.as_ref().filter(|_| !self.queue.is_empty()) else { return };
-        let candidate = &round.candidates[index];
-        for (entry_index, id) in candidate.list.ids.iter().enumerate() {
-            for token in self.queue.get(id).iter().flat_map(|queued| &queued.tokens) {
-                if let Some(receipt) = candidate.create_receipt(entry_index) {
-                    context.send_reply(*token, AppendReply::Acknowledged(receipt));
-                }
-            }
-        }
     }
 }
