@@ -8,6 +8,7 @@ mod job;
 mod replies;
 mod slow;
 mod stream;
+mod sweep;
 mod table;
 mod timer;
 
@@ -20,8 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use self::job::Job;
 pub(crate) use self::stream::AppendStream;
+pub(crate) use self::sweep::reroute_appends;
 use self::table::Table;
-pub(crate) use self::table::reroute_appends;
 use crate::client::Shared;
 use crate::state::BucketState;
 use crate::{Client, ClientConfig, Error};
@@ -116,6 +117,7 @@ pub(crate) struct Submission {
 
 pub(crate) struct Appender {
     table: Table,
+    sweeps: sweep::SweepQueue,
     /// One permit per pending blob byte.
     capacity: Arc<Semaphore>,
     /// The fewest permits that an append takes, which bounds the number of appends.
@@ -130,6 +132,7 @@ impl AppenderTasks {
     pub fn spawn_tasks(self, shared: &Arc<Shared>) {
         self.0.into_iter().for_each(|receiver| shared.spawn_task(replies::run_verifier(shared.clone(), receiver)));
         shared.spawn_task(slow::watch_slow_appends(shared.clone()));
+        shared.spawn_task(sweep::run_sweeps(shared.clone()));
         tokio::spawn(timer::run_timer(shared.clone()));
     }
 }
@@ -140,6 +143,7 @@ impl Appender {
             (0..config.verifier_task_count).map(|_| mpsc::channel(REPLY_QUEUE_CAPACITY)).unzip();
         let appender = Self {
             table: Table::default(),
+            sweeps: sweep::SweepQueue::default(),
             capacity: Arc::new(Semaphore::new(config.max_pending_bytes)),
             min_permit_count: (config.max_pending_bytes / config.max_pending_appends).max(1),
             reply_senders,

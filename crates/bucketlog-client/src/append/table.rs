@@ -16,7 +16,6 @@ use crate::Error;
 use crate::client::Shared;
 use crate::failure::{Failure, FailureLog, get_backoff};
 use crate::provider::Provider;
-use crate::state::BucketState;
 
 const SHARD_COUNT: usize = 32;
 /// A request ID is the append's ID followed by these bits of the attempt's number.
@@ -139,7 +138,7 @@ impl PendingEntry {
     }
 
     /// Starts over at the primaries of the bucket's latest known epoch. Returns false if it has them already.
-    fn follow_epoch(&mut self, shared: &Arc<Shared>, append_id: u64, now: Instant) -> bool {
+    pub fn follow_epoch(&mut self, shared: &Arc<Shared>, append_id: u64, now: Instant) -> bool {
         let record = self.job.bucket.get_record();
         if record.epoch == self.epoch {
             return false;
@@ -212,16 +211,6 @@ pub(super) fn insert_jobs(shared: &Arc<Shared>, record: &BucketRecord, jobs: imp
     }
 }
 
-/// Sends the appends of `bucket` that wait for an earlier epoch to the current primaries, in submission order.
-pub(crate) fn reroute_appends(shared: &Arc<Shared>, bucket: &Arc<BucketState>) {
-    let (table, now) = (&shared.appender.table, Instant::now());
-    for append_id in table.filter_appends(|pending| Arc::ptr_eq(&pending.job.bucket, bucket)) {
-        if let Some(pending) = table.lock_shard(append_id).get_mut(&append_id) {
-            pending.follow_epoch(shared, append_id, now);
-        }
-    }
-}
-
 fn select_first_rank(providers: &[Arc<Provider>; 3]) -> usize {
     providers.iter().position(|provider| provider.get_health().is_available()).unwrap_or(0)
 }
@@ -232,10 +221,8 @@ pub(super) fn fail_request(shared: &Arc<Shared>, provider: &Provider, request_id
 }
 
 /// Handles the loss of `provider`'s stream, which fails every attempt that waits for it.
-pub(super) fn fail_provider(shared: &Arc<Shared>, provider: &Provider, failure: &Failure) {
-    for append_id in shared.appender.table.filter_appends(|pending| pending.get_attempt(provider).is_some()) {
-        fail_attempt(shared, provider, append_id, None, failure.clone());
-    }
+pub(super) fn fail_provider(shared: &Shared, provider: &Provider, failure: &Failure) {
+    shared.appender.sweeps.add_lost_stream(provider, failure.clone());
 }
 
 /// Ends an append with the error that `build_error` returns.
@@ -245,7 +232,8 @@ pub(super) fn fail_append(shared: &Arc<Shared>, append_id: u64, build_error: imp
     }
 }
 
-fn fail_attempt(shared: &Arc<Shared>, provider: &Provider, append_id: u64, number: Option<u8>, failure: Failure) {
+/// Fails the attempt at `provider`, unless `number` names another one.
+pub(super) fn fail_attempt(shared: &Arc<Shared>, provider: &Provider, append_id: u64, number: Option<u8>, failure: Failure) {
     let mut shard = shared.appender.table.lock_shard(append_id);
     let Some(pending) = shard.get_mut(&append_id) else { return };
     let Some(rank) = pending.get_rank(provider) else { return };

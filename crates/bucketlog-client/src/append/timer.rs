@@ -46,7 +46,12 @@ pub(super) async fn run_timer(shared: Arc<Shared>) {
 }
 
 fn get_pause(tick_duration: Duration) -> Duration {
-    (IDLE_RATIO * tick_duration).clamp(TICK_INTERVAL, MAX_TICK_INTERVAL)
+    get_scan_pause(tick_duration).max(TICK_INTERVAL)
+}
+
+/// Returns the pause after a scan of all pending appends.
+pub(super) fn get_scan_pause(scan_duration: Duration) -> Duration {
+    (IDLE_RATIO * scan_duration).min(MAX_TICK_INTERVAL)
 }
 
 /// Every provider's state at the start of a tick.
