@@ -7,8 +7,8 @@ use std::time::Duration;
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, Digest, Genesis, LedgerNode, ProviderId, ProviderRecord, PublicKey, Record, RecordProof, RoundValue,
-    SigningKey, Transaction,
+    BucketId, Digest, Genesis, LedgerNode, NetworkId, Operation, ProviderId, ProviderRecord, PublicKey, Record,
+    RecordProof, RoundValue, SigningKey, Transaction,
 };
 use bucketlog_rpc::ledger::{
     BucketEntry, FeedBatch, FeedRecord, LedgerStatus, Outcome, ProviderEntry, create_ledger_server,
@@ -23,6 +23,8 @@ enum Behavior {
     Leader,
     Redirect(u32),
     Reject,
+    /// Reports overload to its first call.
+    Overloaded,
     /// Accepts calls and never answers.
     Silent,
     /// Closes every connection.
@@ -36,9 +38,10 @@ struct ScriptedNode {
 
 impl ScriptedNode {
     async fn answer_call<T>(&self, value: T) -> Result<T, LedgerError> {
-        self.call_count.fetch_add(1, Ordering::Relaxed);
+        let is_first_call = self.call_count.fetch_add(1, Ordering::Relaxed) == 0;
         match self.behavior {
-            Behavior::Leader => Ok(value),
+            Behavior::Overloaded if is_first_call => Err(LedgerError::Overloaded("the queue is full".into())),
+            Behavior::Leader | Behavior::Overloaded => Ok(value),
             Behavior::Redirect(index) => Err(LedgerError::NotLeader { leader_index: Some(index) }),
             Behavior::Reject => Err(LedgerError::Rejected("invalid\nrequest".into())),
             Behavior::Silent | Behavior::Dead => std::future::pending().await,
@@ -140,12 +143,25 @@ fn start_nodes(behaviors: &[Behavior]) -> (LedgerClient, Vec<Arc<ScriptedNode>>)
     (client.with_timeout(Duration::from_secs(60)), nodes)
 }
 
+fn sign_transaction() -> Transaction {
+    Transaction::sign(Operation::SubmitRounds(Vec::new()), &SigningKey::generate(), &NetworkId([0; 32]))
+}
+
 #[tokio::test]
 async fn call_passes_dead_and_silent_nodes_and_follows_a_redirect() {
     use Behavior::*;
     let (client, nodes) = start_nodes(&[Dead, Silent, Redirect(4), Silent, Leader]);
-    assert_eq!(client.get_bucket(BUCKET).await, Ok(None));
+    assert_eq!(client.submit(&sign_transaction()).await, Ok(Outcome::Applied));
     assert_eq!(nodes[4].call_count.load(Ordering::Relaxed), 1);
+    assert_eq!(client.get_bucket(BUCKET).await, Ok(None));
+    assert_eq!(nodes[4].call_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn transaction_is_repeated_at_an_overloaded_leader() {
+    let (client, nodes) = start_nodes(&[Behavior::Overloaded, Behavior::Redirect(0)]);
+    assert_eq!(client.submit(&sign_transaction()).await, Ok(Outcome::Applied));
+    assert_eq!(nodes[0].call_count.load(Ordering::Relaxed), 2);
 }
 
 #[tokio::test]
@@ -156,7 +172,9 @@ async fn call_escapes_nodes_that_redirect_to_each_other_or_to_a_dead_node() {
         [Dead, Redirect(0), Redirect(0), Redirect(0), Leader],
         [Silent, Redirect(0), Redirect(0), Redirect(9), Leader],
     ] {
-        assert_eq!(start_nodes(&behaviors).0.list_providers().await, Ok(Vec::new()));
+        let (client, _) = start_nodes(&behaviors);
+        assert_eq!(client.submit(&sign_transaction()).await, Ok(Outcome::Applied));
+        assert_eq!(client.list_providers().await, Ok(Vec::new()));
     }
 }
 

@@ -76,7 +76,9 @@ pub(super) async fn run_sweeps(shared: Arc<Shared>) {
             }
             let failures: Vec<_> = events.list_failures(pending).collect();
             drop(shard);
-            failures.into_iter().for_each(|(provider, failure)| fail_attempt(&shared, &provider, append_id, None, failure));
+            failures
+                .into_iter()
+                .for_each(|(provider, failure)| fail_attempt(&shared, &provider, append_id, None, failure));
         }
         sleep(get_scan_pause(scan_duration)).await;
     }

@@ -233,7 +233,13 @@ pub(super) fn fail_append(shared: &Arc<Shared>, append_id: u64, build_error: imp
 }
 
 /// Fails the attempt at `provider`, unless `number` names another one.
-pub(super) fn fail_attempt(shared: &Arc<Shared>, provider: &Provider, append_id: u64, number: Option<u8>, failure: Failure) {
+pub(super) fn fail_attempt(
+    shared: &Arc<Shared>,
+    provider: &Provider,
+    append_id: u64,
+    number: Option<u8>,
+    failure: Failure,
+) {
     let mut shard = shared.appender.table.lock_shard(append_id);
     let Some(pending) = shard.get_mut(&append_id) else { return };
     let Some(rank) = pending.get_rank(provider) else { return };

@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::dispute::{DISPUTE_WINDOW_MS, DismissalReason, Dispute, DisputeOperation, DisputeRecord};
+use bucketlog_proof::dispute::{
+    ANSWER_TIMEOUT_MS, DISPUTE_WINDOW_MS, DismissalReason, Dispute, DisputeOperation, DisputeRecord,
+};
 use bucketlog_proof::file::{Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Operation, Record, RecordProof, SigningKey, Transaction};
@@ -15,7 +17,7 @@ use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::ledger::Outcome;
 use bucketlog_rpc::provider::EntryKey;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::equivocation::Witness;
 pub(crate) use self::watcher::{WATCH_DELAY, Watcher, watch_receipt};
@@ -29,7 +31,11 @@ use crate::{Bucket, Client, Error, KeptReceipt};
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A receipt whose time is further ahead of this client's clock is post-dated.
 const CLOCK_TOLERANCE_MS: u64 = 2_000;
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// When a dispute's result is first requested: after an answer of the accused primary, and after one of its peers.
+const ANSWER_POLL_AGES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// A verdict is requested this long after it is due, and then at intervals that double up to the maximum.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(15);
 const CONCURRENT_SEARCH_COUNT: usize = 64;
 
 /// What became of a receipt.
@@ -105,6 +111,7 @@ impl Bucket {
             self.client.submit_dispute_operation(DisputeOperation::Open(vec![dispute]), &self.key).await?;
         }
         drop(permit);
+        let start_time = Instant::now();
         loop {
             match proof {
                 Some(RecordProof { record: Record::Dispute(DisputeRecord::Dismissed { reason, .. }), .. }) => {
@@ -116,7 +123,7 @@ impl Bucket {
                 Some(verdict @ RecordProof { record: Record::Verdict(_), .. }) => {
                     return self.build_evidence(kept, verdict).await.map(Box::new).map(ReceiptOutcome::Lapsed);
                 }
-                _ => sleep(POLL_INTERVAL).await,
+                _ => sleep(get_poll_delay(start_time.elapsed())).await,
             }
             let _permit = self.shared().watcher.acquire_permit().await;
             proof = ledger.prove_case(case).await?;
@@ -188,5 +195,28 @@ impl KeptReceipt {
         let delay =
             if is_post_dated { WATCH_DELAY } else { Duration::from_millis(RECEIPT_DEADLINE_MS) - SEARCH_TIMEOUT };
         delay.saturating_sub(Duration::from_millis(self.get_age_ms()))
+    }
+}
+
+/// Returns the wait before the next request for the result of a dispute that has been open for `age`.
+///
+/// An outage opens many disputes at once, so their requests must not keep the ledger busy.
+fn get_poll_delay(age: Duration) -> Duration {
+    let verdict_age = Duration::from_millis(ANSWER_TIMEOUT_MS);
+    match ANSWER_POLL_AGES.into_iter().chain([verdict_age + MIN_POLL_INTERVAL]).find(|poll_age| *poll_age > age) {
+        Some(poll_age) => poll_age - age,
+        None => (age - verdict_age).min(MAX_POLL_INTERVAL),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn result_is_requested_when_it_is_due_and_then_ever_less_often() {
+        let ages = std::iter::successors(Some(Duration::ZERO), |age| Some(*age + get_poll_delay(*age)));
+        let ages_ms: Vec<_> = ages.skip(1).take(9).map(|age| age.as_millis()).collect();
+        assert_eq!(ages_ms, [1_000, 4_000, 10_500, 11_000, 12_000, 14_000, 18_000, 26_000, 41_000]);
     }
 }

@@ -1,30 +1,33 @@
 //! Bounds the work in progress, and moves signature checks and reads to blocking threads.
 //!
-//! The limits keep most of the runtime's 512 blocking threads free for the state machine.
+//! Raft commits and applies in order, so a transaction waits for everything that entered the log before it. Each class
+//! of work therefore has its own queue and a small share of the log, and a flood of one class delays the others by at
+//! most that share. The thread limits keep most of the runtime's 512 blocking threads free for the state machine.
+//! See journal/ledger-overload.md.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use bucketlog_proof::audit::AuditOperation;
-use bucketlog_proof::{CachingVerifier, MigrationOperation, NetworkId, Operation, Transaction};
+use bucketlog_proof::{CachingVerifier, NetworkId, Transaction};
 use bucketlog_rpc::LedgerError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use super::classes::{ReadClass, TransactionClass};
 use super::config::count_cores;
 use super::publisher::AppliedState;
 use crate::state::{Command, StoreError, View};
 use crate::storage::tree::TreeStore;
 
 const MAX_FEED_COUNT: usize = 8192;
-const MAX_READ_COUNT: usize = 16_384;
-/// The most submissions and small transactions in progress.
-const MAX_REGULAR_ITEM_COUNT: usize = 65_536;
-/// The most bucket requests of bulk transactions in progress.
-const MAX_BULK_ITEM_COUNT: usize = 1 << 20;
+/// The most reads of one class in progress.
+const MAX_READ_COUNT: usize = 8192;
 /// The most bulk transactions in Raft at once, and so ahead of a decision.
 const MAX_BULK_PROPOSAL_COUNT: usize = 2;
-/// A transaction with more bucket or migration requests than this is a bulk transaction.
-const MAX_REGULAR_CREATION_COUNT: usize = 16;
+/// A transaction that has waited this long for its share of the log is refused, well before its sender's timeout.
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(3);
 /// The most threads for each kind of blocking work.
 const MAX_THREAD_COUNT: usize = 8;
 const SIGNATURE_CACHE_CAPACITY: usize = 65_536;
@@ -35,85 +38,97 @@ pub trait Query<T>: FnOnce(View<'_, TreeStore>) -> Result<T, StoreError> + Send 
 impl<T, F: FnOnce(View<'_, TreeStore>) -> Result<T, StoreError> + Send + 'static> Query<T> for F {}
 
 pub struct Admission {
-    regular_queue: TransactionQueue,
-    bulk_queue: TransactionQueue,
+    /// By [`TransactionClass`].
+    transaction_queues: [TransactionQueue; TransactionClass::ALL.len()],
+    bulk_proposals: Arc<Semaphore>,
+    /// By [`ReadClass`].
+    read_queues: [ReadQueue; 2],
     feeds: Arc<Semaphore>,
     feed_threads: ThreadLimit,
-    reads: Arc<Semaphore>,
-    read_threads: ThreadLimit,
     verifier: Arc<CachingVerifier>,
+    refused_count: AtomicU64,
 }
 
 struct TransactionQueue {
+    /// One permit for each item that waits or is active.
     items: Arc<Semaphore>,
+    /// One permit for each item that is being verified, committed or applied.
+    active_items: Arc<Semaphore>,
     threads: ThreadLimit,
-    proposals: Arc<Semaphore>,
+}
+
+struct ReadQueue {
+    reads: Arc<Semaphore>,
+    threads: ThreadLimit,
 }
 
 struct ThreadLimit(Arc<Semaphore>);
 
 impl Admission {
     pub fn new() -> Self {
-        let create_queue = |item_count, proposal_count| TransactionQueue {
-            items: Arc::new(Semaphore::new(item_count)),
-            threads: ThreadLimit::new(),
-            proposals: Arc::new(Semaphore::new(proposal_count)),
+        let core_count = count_cores();
+        let create_transaction_queue = |class: TransactionClass| TransactionQueue {
+            items: Arc::new(Semaphore::new(class.get_limits().item_count)),
+            active_items: Arc::new(Semaphore::new(class.get_limits().active_item_count)),
+            threads: ThreadLimit::new(core_count),
+        };
+        let create_read_queue = |thread_count| ReadQueue {
+            reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
+            threads: ThreadLimit::new(thread_count),
         };
         Self {
-            regular_queue: create_queue(MAX_REGULAR_ITEM_COUNT, MAX_REGULAR_ITEM_COUNT),
-            bulk_queue: create_queue(MAX_BULK_ITEM_COUNT, MAX_BULK_PROPOSAL_COUNT),
+            transaction_queues: TransactionClass::ALL.map(create_transaction_queue),
+            bulk_proposals: Arc::new(Semaphore::new(MAX_BULK_PROPOSAL_COUNT)),
+            read_queues: [core_count, core_count / 4].map(create_read_queue),
             feeds: Arc::new(Semaphore::new(MAX_FEED_COUNT)),
-            feed_threads: ThreadLimit::new(),
-            reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
-            read_threads: ThreadLimit::new(),
+            feed_threads: ThreadLimit::new(core_count / 2),
             verifier: Arc::new(CachingVerifier::new(SIGNATURE_CACHE_CAPACITY)),
+            refused_count: AtomicU64::new(0),
         }
     }
 
+    /// Returns the number of calls that were refused because of overload.
+    pub fn get_refused_count(&self) -> u64 {
+        self.refused_count.load(Ordering::Relaxed)
+    }
+
     pub fn admit_feed(&self) -> Result<OwnedSemaphorePermit, LedgerError> {
-        acquire_permits(&self.feeds, 1, "feeds")
+        self.feeds.clone().try_acquire_owned().map_err(|_| self.refuse_call("feeds"))
     }
 
-    pub fn admit_read(&self) -> Result<OwnedSemaphorePermit, LedgerError> {
-        acquire_permits(&self.reads, 1, "reads")
+    pub fn admit_read(&self, class: ReadClass) -> Result<OwnedSemaphorePermit, LedgerError> {
+        self.read_queues[class as usize].reads.clone().try_acquire_owned().map_err(|_| self.refuse_call("reads"))
     }
 
-    /// Verifies `transaction` and waits for its turn. The caller keeps the permits until the command is applied.
+    /// Waits for the turn of `transaction` and verifies it. The caller keeps the permits until the command is applied.
     pub async fn admit_transaction(
         &self,
         transaction: Transaction,
         network: NetworkId,
-    ) -> Result<(Command, [OwnedSemaphorePermit; 2]), LedgerError> {
-        let (queue, item_count) = match &transaction.operation {
-            Operation::CreateBuckets(requests) if requests.len() > MAX_REGULAR_CREATION_COUNT => {
-                (&self.bulk_queue, requests.len())
-            }
-            Operation::SubmitRounds(submissions) => (&self.regular_queue, submissions.len().max(1)),
-            Operation::Migration(MigrationOperation::Request(requests))
-                if requests.len() > MAX_REGULAR_CREATION_COUNT =>
-            {
-                (&self.bulk_queue, requests.len())
-            }
-            Operation::Migration(MigrationOperation::Report(steps)) => (&self.regular_queue, steps.len().max(1)),
-            Operation::Audit(AuditOperation::OpenChallenges(requests)) => (&self.regular_queue, requests.len().max(1)),
-            Operation::Market(operation) if operation.action.buckets().len() > MAX_REGULAR_CREATION_COUNT => {
-                (&self.bulk_queue, operation.action.buckets().len())
-            }
-            _ => (&self.regular_queue, 1),
-        };
-        let items = acquire_permits(&queue.items, item_count, "transactions")?;
+    ) -> Result<(Command, Vec<OwnedSemaphorePermit>), LedgerError> {
+        let (class, item_count) = TransactionClass::classify_operation(&transaction.operation);
+        let (queue, limits) = (&self.transaction_queues[class as usize], class.get_limits());
+        // A transaction that is larger than its class's share takes all of it. Verification enforces its own limit.
+        let item_count = item_count.clamp(1, limits.active_item_count) as u32;
+        let items =
+            queue.items.clone().try_acquire_many_owned(item_count).map_err(|_| self.refuse_call(limits.name))?;
+        let active_items = timeout(MAX_QUEUE_WAIT, acquire_permits(&queue.active_items, item_count)).await;
+        let mut permits = vec![items, active_items.map_err(|_| self.refuse_call(limits.name))?];
         let verifier = self.verifier.clone();
         let command = queue.threads.run_blocking(move || Command::verify(&transaction, &network, &verifier)).await??;
-        let proposal = queue.proposals.clone().acquire_owned().await.expect("the semaphore is never closed");
-        Ok((command, [items, proposal]))
+        if class == TransactionClass::Bulk {
+            permits.push(acquire_permits(&self.bulk_proposals, 1).await);
+        }
+        Ok((command, permits))
     }
 
     pub async fn read_state<T: Send + 'static>(
         &self,
+        class: ReadClass,
         state: Arc<AppliedState>,
         query: impl Query<T>,
     ) -> Result<T, LedgerError> {
-        self.read_threads.run_query(state, query).await
+        self.read_queues[class as usize].threads.run_query(state, query).await
     }
 
     /// Like [`Self::read_state`], on other threads, so that feeds that catch up do not delay short reads.
@@ -124,18 +139,23 @@ impl Admission {
     ) -> Result<T, LedgerError> {
         self.feed_threads.run_query(state, query).await
     }
+
+    fn refuse_call(&self, name: &str) -> LedgerError {
+        self.refused_count.fetch_add(1, Ordering::Relaxed);
+        LedgerError::Overloaded(format!("too many {name} are in progress"))
+    }
 }
 
 impl ThreadLimit {
-    fn new() -> Self {
-        Self(Arc::new(Semaphore::new(count_cores().min(MAX_THREAD_COUNT))))
+    fn new(thread_count: usize) -> Self {
+        Self(Arc::new(Semaphore::new(thread_count.clamp(1, MAX_THREAD_COUNT))))
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, LedgerError> {
-        let permit = self.0.clone().acquire_owned().await;
+        let permit = acquire_permits(&self.0, 1).await;
         let task = spawn_blocking(move || {
             let _permit = permit;
             work()
@@ -153,7 +173,38 @@ impl ThreadLimit {
     }
 }
 
-fn acquire_permits(semaphore: &Arc<Semaphore>, count: usize, name: &str) -> Result<OwnedSemaphorePermit, LedgerError> {
-    let result = semaphore.clone().try_acquire_many_owned(count as u32);
-    result.map_err(|_| LedgerError::Unavailable(format!("the node is overloaded: too many {name} are in progress")))
+async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_many_owned(count).await.expect("the semaphore is never closed")
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::audit::AuditOperation;
+    use bucketlog_proof::dispute::DisputeOperation;
+    use bucketlog_proof::{MigrationOperation, Operation, SigningKey};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn full_class_is_refused_and_the_others_are_admitted() {
+        let (admission, key, network) = (Admission::new(), SigningKey::generate(), NetworkId([0; 32]));
+        let admit = |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network);
+        let open_disputes = || Operation::Dispute(DisputeOperation::Open(Vec::new()));
+        let mut active = Vec::new();
+        for _ in 0..TransactionClass::Client.get_limits().active_item_count {
+            active.push(admit(open_disputes()).await.unwrap());
+        }
+        for operation in [
+            Operation::Audit(AuditOperation::DeclareLag),
+            Operation::SubmitRounds(Vec::new()),
+            Operation::Migration(MigrationOperation::Report(Vec::new())),
+            Operation::Dispute(DisputeOperation::Answer(Vec::new())),
+        ] {
+            admit(operation).await.unwrap();
+        }
+        assert!(matches!(admit(open_disputes()).await, Err(LedgerError::Overloaded(_))));
+        assert_eq!(admission.get_refused_count(), 1);
+        active.pop();
+        admit(open_disputes()).await.unwrap();
+    }
 }

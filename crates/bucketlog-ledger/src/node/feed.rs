@@ -1,12 +1,13 @@
 //! Streams a provider's feed.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
 use bucketlog_rpc::LedgerError;
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Node;
 use super::publisher::RecentFeed;
@@ -16,6 +17,8 @@ use crate::state::FeedBatch;
 const MAX_BATCH_RECORDS: usize = 2048;
 /// The longest that a feed is silent. Providers notice an outage after two intervals.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
+/// The shortest interval between two messages of a current feed, so that their cost does not grow with the commit rate.
+const MESSAGE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns the feed from `from_index` on. It ends with an error as soon as this node is not current.
 pub fn stream_feed(
@@ -27,12 +30,16 @@ pub fn stream_feed(
         Ok(permit) => permit,
         Err(error) => return stream::iter([Err(error)]).boxed(),
     };
-    let read_next = move |(node, permit, from_index, deadline): (Arc<Node>, _, _, _)| async move {
-        let batch = read_batch(&node, provider, from_index, deadline).await?;
-        let next_index = batch.next_index;
-        Ok(Some((batch, (node, permit, next_index, Instant::now() + KEEPALIVE_INTERVAL))))
+    let read_next = move |(node, permit, from_index, period): (Arc<Node>, _, _, Range<Instant>)| async move {
+        if Instant::now() < period.start {
+            sleep_until(period.start).await;
+        }
+        let batch = read_batch(&node, provider, from_index, period.end).await?;
+        let (next_index, now) = (batch.next_index, Instant::now());
+        let pause = if batch.is_current && !batch.records.is_empty() { MESSAGE_INTERVAL } else { Duration::ZERO };
+        Ok(Some((batch, (node, permit, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
     };
-    stream::try_unfold((node, permit, from_index, Instant::now()), read_next).boxed()
+    stream::try_unfold((node, permit, from_index, Instant::now()..Instant::now()), read_next).boxed()
 }
 
 /// Returns the next records, or an empty batch at `deadline`. A waiting feed does not keep the storage open.

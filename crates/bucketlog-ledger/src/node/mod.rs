@@ -1,6 +1,7 @@
 //! The ledger process. It keeps its listeners open, and restarts its [`Replica`] after any storage failure.
 
 mod admission;
+mod classes;
 mod config;
 mod explorer;
 mod feed;
@@ -8,6 +9,7 @@ mod maintenance;
 mod monitoring;
 mod peer_service;
 pub(crate) mod publisher;
+mod read_barrier;
 mod recovery;
 mod replica;
 mod service;

@@ -46,6 +46,7 @@ impl Monitor for Node {
         let replica = self.get_replica();
         let is_voter = replica.as_ref().is_some_and(|replica| replica.is_voter());
         metrics.add_gauge("ledger_is_voter", "1 once the node has caught up", is_voter.into());
+        metrics.add_counter("ledger_refused_calls", "Calls refused by overload", self.admission.get_refused_count());
         let Some(replica) = replica else { return };
         let (bounds, state) = (replica.log.get_bounds().0, replica.publisher.get_state());
         metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.raft.is_leader().into());

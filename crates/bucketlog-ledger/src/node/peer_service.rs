@@ -9,6 +9,7 @@ use bytes::Bytes;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::storage::Snapshot;
 
+use super::read_barrier::confirm_read_index;
 use super::replica::Replica;
 use super::{Node, Phase};
 use crate::raft::MAX_LOG_BYTES;
@@ -50,6 +51,7 @@ impl Node {
             }
             Request::Snapshot(chunk) => encode_reply(self.handle_snapshot_chunk(&replica, chunk).await?),
             Request::Report | Request::Fence { .. } => encode_reply(replica.create_report()),
+            Request::ReadIndex => encode_reply(confirm_read_index(&replica.raft).await?),
             Request::Barrier => encode_reply(replica.propose_command(Command::Tick).await.map_err(io::Error::other)?.0),
         })
     }

@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketlog_rpc::LedgerError;
+use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Node;
 use super::publisher::Publisher;
+use super::read_barrier::ReadBarrier;
 use super::recovery::Floor;
 use crate::raft::clock::ClusterClock;
 use crate::raft::machine::StateMachine;
@@ -42,6 +43,7 @@ pub struct Replica {
     pub proposal_time: Mutex<Instant>,
     /// When a leader last sent entries, a heartbeat or a part of a snapshot. It is initially the time of the start.
     pub leader_contact_time: Mutex<Instant>,
+    read_barrier: ReadBarrier,
     clock: Arc<ClusterClock>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
@@ -74,8 +76,9 @@ impl Replica {
             transfer_time: transfer_time.clone(),
         };
         let config = Arc::new(build_raft_config());
+        let raft = Raft::new(node.index, config, network, log.clone(), machine).await.map_err(io::Error::other)?;
         Ok(Self {
-            raft: Raft::new(node.index, config, network, log.clone(), machine).await.map_err(io::Error::other)?,
+            read_barrier: ReadBarrier::start(raft.clone(), node.peers.clone()),
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
@@ -83,6 +86,7 @@ impl Replica {
             clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
+            raft,
             log,
             publisher,
             monitor,
@@ -177,8 +181,8 @@ impl Replica {
         StampedCommand { timestamp_ms: self.clock.get_median_ms(), command: Arc::new(command) }
     }
 
-    /// Returns once the published state includes every command acknowledged before this call. Only the leader can.
-    pub async fn confirm_leadership(&self) -> Result<(), LedgerError> {
-        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| self.create_redirect())
+    /// Returns once the published state includes every command acknowledged before this call.
+    pub async fn wait_until_linearizable(&self) -> Result<(), LedgerError> {
+        if self.read_barrier.wait_until_passed().await { Ok(()) } else { Err(self.create_redirect()) }
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use super::admission::Query;
+use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
 use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, StoreError, View};
@@ -25,7 +26,7 @@ pub struct Service(pub Arc<Node>);
 
 #[derive(Clone, Copy)]
 pub(super) enum Consistency {
-    /// The leader answers, from a state that includes every acknowledged transaction.
+    /// The leader or a current follower answers, from a state that includes every acknowledged transaction.
     Linearizable,
     /// Any current node answers.
     BoundedStaleness,
@@ -48,14 +49,16 @@ impl Node {
 
     /// Commits the genesis file's market parameters unless the ledger has some. Only the leader can.
     async fn configure_market(&self) -> Result<(), LedgerError> {
-        let replica = self.get_leader_replica()?;
-        if !replica.publisher.get_state().summary.market.is_configured {
+        if !self.select_replica(|_| true)?.publisher.get_state().summary.market.is_configured {
+            let replica = self.get_leader_replica()?;
             replica.propose_command(Command::ConfigureMarket(Box::new(self.genesis.market.clone()))).await?.1?;
         }
         Ok(())
     }
 
     async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
+        // A follower must not verify or queue a transaction.
+        self.get_leader_replica()?;
         self.configure_market().await?;
         let (command, permits) = self.admission.admit_transaction(transaction, self.network).await?;
         let replica = self.get_leader_replica()?;
@@ -70,24 +73,26 @@ impl Node {
 
     pub(super) async fn query_state<T: Send + 'static>(
         &self,
+        class: ReadClass,
         consistency: Consistency,
         query: impl Query<T>,
     ) -> Result<T, LedgerError> {
-        let _permit = self.admission.admit_read()?;
+        let _permit = self.admission.admit_read(class)?;
         let replica = match consistency {
             Consistency::Linearizable => {
-                let replica = self.get_leader_replica()?;
-                replica.confirm_leadership().await?;
+                let replica = self.select_replica(|replica| replica.raft.is_leader() || replica.is_current())?;
+                replica.wait_until_linearizable().await?;
                 replica
             }
             Consistency::BoundedStaleness => self.get_current_replica()?,
         };
-        self.admission.read_state(replica.publisher.get_state(), query).await
+        self.admission.read_state(class, replica.publisher.get_state(), query).await
     }
 
     /// Proves the record whose index `find_index` returns.
     async fn prove_found_record(
         &self,
+        class: ReadClass,
         consistency: Consistency,
         find_index: impl FnOnce(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Send + 'static,
     ) -> Result<Option<RecordProof>, LedgerError> {
@@ -99,16 +104,17 @@ impl Node {
             let signature = key.sign_digest(&head.signing_digest(&network));
             Ok(Some(RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, node_index, signature }))
         };
-        self.query_state(consistency, prove).await
+        self.query_state(class, consistency, prove).await
     }
 
-    /// Proves a record that never changes. Any current node can, but only the leader knows that there is none.
+    /// Proves a record that never changes. Only the answer that there is none needs the leader's confirmation.
     async fn prove_immutable_record(
         &self,
+        class: ReadClass,
         find_index: impl Fn(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Copy + Send + 'static,
     ) -> Result<Option<RecordProof>, LedgerError> {
-        match self.prove_found_record(Consistency::BoundedStaleness, find_index).await? {
-            None => self.prove_found_record(Consistency::Linearizable, find_index).await,
+        match self.prove_found_record(class, Consistency::BoundedStaleness, find_index).await? {
+            None => self.prove_found_record(class, Consistency::Linearizable, find_index).await,
             proof => Ok(proof),
         }
     }
@@ -122,46 +128,48 @@ impl LedgerService for Service {
     }
 
     async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
-        self.0.query_state(Consistency::Linearizable, move |view| view.get_bucket(&bucket)).await
+        self.0.query_state(Lookup, Consistency::Linearizable, move |view| view.get_bucket(&bucket)).await
     }
 
     async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
-        self.0.query_state(Consistency::Linearizable, |view| view.list_providers()).await
+        self.0.query_state(Lookup, Consistency::Linearizable, |view| view.list_providers()).await
     }
 
     async fn get_provider(&self, provider: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
-        self.0.query_state(Consistency::Linearizable, move |view| view.get_provider(&provider)).await
+        self.0.query_state(Lookup, Consistency::Linearizable, move |view| view.get_provider(&provider)).await
     }
 
     async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_immutable_record(move |_| Ok(Some(index))).await
+        self.0.prove_immutable_record(Report, move |_| Ok(Some(index))).await
     }
 
     async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
         let find_index =
             move |view: &View<'_, TreeStore>| Ok(view.get_bucket(&bucket)?.map(|entry| entry.record_index));
-        self.0.prove_found_record(Consistency::Linearizable, find_index).await
+        self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
     }
 
     async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_immutable_record(move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index))).await
+        self.0
+            .prove_immutable_record(Lookup, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
+            .await
     }
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_immutable_record(move |view| view.find_anchor(&provider, &root)).await
+        self.0.prove_immutable_record(Report, move |view| view.find_anchor(&provider, &root)).await
     }
 
     async fn prove_case(&self, case: Digest) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_found_record(Consistency::Linearizable, move |view| view.find_case(&case)).await
+        self.0.prove_found_record(Report, Consistency::Linearizable, move |view| view.find_case(&case)).await
     }
 
     async fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, LedgerError> {
-        self.0.query_state(Consistency::Linearizable, move |view| view.list_verdicts(from_index)).await
+        self.0.query_state(Report, Consistency::Linearizable, move |view| view.list_verdicts(from_index)).await
     }
 
     async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
         self.0.configure_market().await?;
-        self.0.query_state(Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
+        self.0.query_state(Report, Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
     }
 
     async fn get_audit_status(
@@ -169,7 +177,9 @@ impl LedgerService for Service {
         provider: ProviderId,
         bucket: Option<BucketId>,
     ) -> Result<AuditStatus, LedgerError> {
-        self.0.query_state(Consistency::Linearizable, move |view| view.get_audit_status(&provider, bucket)).await
+        self.0
+            .query_state(Lookup, Consistency::Linearizable, move |view| view.get_audit_status(&provider, bucket))
+            .await
     }
 
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {

@@ -20,6 +20,8 @@ pub enum Request {
     Barrier,
     /// Raises the receiver's [`Fence`](super::fence::Fence). Answered with a [`NodeReport`] from after that.
     Fence { min_term: u64 },
+    /// Asks the leader for the index that a follower must apply before a linearizable read. Answered with a `u64`.
+    ReadIndex,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

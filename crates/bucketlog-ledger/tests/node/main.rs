@@ -5,6 +5,7 @@ mod disk_faults;
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
 mod load;
+mod reads;
 mod recovery;
 mod service;
 mod workload;

@@ -18,20 +18,31 @@ use crate::{MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect, encode_bytes, proto};
 type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an unanswered call waits before it is also sent to another node.
+/// How long a call waits, for each node that has not answered it, before it is also sent to another one.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The pause after every node has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Both delays grow to this fraction of a call's age, so that retries do not multiply the load of an overloaded ledger.
+/// The pause after a node has reported overload.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(500);
+/// These delays grow to this fraction of a call's age, so that retries do not multiply the load of an overloaded ledger.
 const BACKOFF_DIVISOR: u32 = 5;
 /// How long a feed may be silent before it moves to another node.
 const FEED_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Clones share connections and the last known leader. No method returns [`LedgerError::NotLeader`].
+/// Which nodes can answer a call.
+#[derive(Clone, Copy, PartialEq)]
+enum Target {
+    Leader,
+    AnyNode,
+}
+
+/// Clones share connections and the choice of nodes. No method returns [`LedgerError::NotLeader`] or
+/// [`LedgerError::Overloaded`].
 #[derive(Clone, Debug)]
 pub struct LedgerClient {
     nodes: Arc<[NodeClient]>,
-    preferred_index: Arc<AtomicUsize>,
+    /// The node that answered last, by [`Target`].
+    preferred_indexes: Arc<[AtomicUsize; 2]>,
     timeout: Duration,
 }
 
@@ -40,7 +51,9 @@ impl LedgerClient {
     pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
         let channels = genesis.ledger_nodes.iter().map(|node| connect(identity, &node.address, node.key));
         let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
-        Self { nodes: nodes.collect(), preferred_index: Arc::default(), timeout: DEFAULT_TIMEOUT }
+        // Clients read from different nodes.
+        let preferred_indexes = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
+        Self { nodes: nodes.collect(), preferred_indexes, timeout: DEFAULT_TIMEOUT }
     }
 
     /// Returns a client whose calls, including their retries, fail after `timeout` instead of 10 s.
@@ -50,7 +63,8 @@ impl LedgerClient {
 
     pub async fn submit(&self, transaction: &Transaction) -> Result<Outcome, LedgerError> {
         let request = proto::SubmitRequest { transaction: encode_bytes(transaction) };
-        let response = self.call(request, |mut node, request| async move { node.submit(request).await }).await?;
+        let send = |mut node: NodeClient, request| async move { node.submit(request).await };
+        let response = self.call_nodes(Target::Leader, request, send).await?;
         Outcome::from_proto(response).map_err(report_malformed)
     }
 
@@ -150,9 +164,21 @@ impl LedgerClient {
         stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
     }
 
+    async fn call<Q: Clone, R, F>(&self, request: Q, send: impl Fn(NodeClient, Q) -> F) -> Result<R, LedgerError>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        self.call_nodes(Target::AnyNode, request, send).await
+    }
+
     /// Sends `request` until a node answers it. A node that is slow keeps its call while others are tried, and never
     /// has two at once, so a paused leader costs `HEDGE_DELAY` and a busy one gets no extra load.
-    async fn call<Q: Clone, R, F>(&self, request: Q, send: impl Fn(NodeClient, Q) -> F) -> Result<R, LedgerError>
+    async fn call_nodes<Q: Clone, R, F>(
+        &self,
+        target: Target,
+        request: Q,
+        send: impl Fn(NodeClient, Q) -> F,
+    ) -> Result<R, LedgerError>
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
@@ -162,7 +188,8 @@ impl LedgerClient {
         let schedule_call = |delay: Duration| Some(Instant::now() + delay.max(start_time.elapsed() / BACKOFF_DIVISOR));
         let mut calls = FuturesUnordered::new();
         let mut is_called = vec![false; node_count];
-        let mut next_index = self.preferred_index.load(Ordering::Relaxed);
+        let preferred_index = &self.preferred_indexes[target as usize];
+        let mut next_index = preferred_index.load(Ordering::Relaxed);
         let mut next_call_time = None;
         let mut failure_count = 0;
         let mut last_failure = "no answer".to_owned();
@@ -175,7 +202,7 @@ impl LedgerClient {
                     let call = send(self.nodes[index].clone(), request.clone());
                     calls.push(async move { (index, call.await) });
                 }
-                next_call_time = schedule_call(HEDGE_DELAY);
+                next_call_time = schedule_call(HEDGE_DELAY * calls.len() as u32);
             }
             let (index, result) = tokio::select! {
                 biased;
@@ -191,18 +218,29 @@ impl LedgerClient {
             is_called[index] = false;
             match result.map_err(LedgerError::from) {
                 Ok(response) => {
-                    self.preferred_index.store(index, Ordering::Relaxed);
+                    preferred_index.store(index, Ordering::Relaxed);
                     return Ok(response.into_inner());
                 }
                 Err(error @ LedgerError::Rejected(_)) => return Err(error),
-                Err(LedgerError::NotLeader { leader_index: Some(leader) }) if (leader as usize) < node_count => {
+                Err(error @ LedgerError::Overloaded(_)) => {
+                    last_failure = format!("node {index}: {error}");
+                    next_index = if target == Target::Leader { index } else { index + 1 };
+                    next_call_time = schedule_call(OVERLOAD_DELAY);
+                    continue;
+                }
+                // A read that followed redirects would stay with the leader.
+                Err(LedgerError::NotLeader { leader_index: Some(leader) })
+                    if target == Target::Leader && (leader as usize) < node_count =>
+                {
                     last_failure = format!("node {index} redirects to node {leader}");
                     if is_called[leader as usize] {
                         continue;
                     }
                     next_index = leader as usize;
                 }
-                Err(LedgerError::NotLeader { .. }) => last_failure = format!("node {index} knows no leader"),
+                Err(LedgerError::NotLeader { .. }) => {
+                    last_failure = format!("node {index} is behind or knows no leader")
+                }
                 Err(LedgerError::Unavailable(reason)) => last_failure = format!("node {index}: {reason}"),
             }
             failure_count += 1;

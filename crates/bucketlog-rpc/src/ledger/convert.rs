@@ -20,6 +20,7 @@ impl From<LedgerError> for Status {
                 }
                 status
             }
+            LedgerError::Overloaded(reason) => Status::resource_exhausted(reason),
             LedgerError::Rejected(reason) => Status::invalid_argument(reason),
             LedgerError::Unavailable(reason) => Status::unavailable(reason),
         }
@@ -35,6 +36,7 @@ impl From<Status> for LedgerError {
             }
             // tonic reports an oversized message as `OutOfRange`.
             Code::InvalidArgument | Code::OutOfRange => Self::Rejected(describe_status(&status)),
+            Code::ResourceExhausted => Self::Overloaded(describe_status(&status)),
             _ => Self::Unavailable(describe_status(&status)),
         }
     }

@@ -19,6 +19,9 @@ pub enum LedgerError {
     /// Only a single node returns this. [`LedgerClient`] follows the redirect.
     #[error("the ledger node is not the leader")]
     NotLeader { leader_index: Option<u32> },
+    /// Only a single node returns this. The request had no effect, and [`LedgerClient`] repeats it after a pause.
+    #[error("the ledger node is overloaded: {0}")]
+    Overloaded(String),
     /// The request is invalid, and a retry gets the same answer.
     #[error("the ledger rejected the request: {0}")]
     Rejected(String),

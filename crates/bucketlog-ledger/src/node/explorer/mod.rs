@@ -21,6 +21,7 @@ use maud::{Markup, html};
 use self::layout::{Section, render_notice, render_page};
 use super::Node;
 use super::admission::Query;
+use super::classes::ReadClass;
 use super::service::Consistency;
 
 pub fn create_explorer(node: Arc<Node>) -> Router {
@@ -38,10 +39,12 @@ pub fn create_explorer(node: Arc<Node>) -> Router {
 
 /// Renders `query` as the page of `section`. A node that is behind shows no state, because it may be outdated.
 async fn render_state(node: &Node, section: Section, query: impl Query<(StatusCode, Markup)>) -> Response {
-    let (status, content) = node.query_state(Consistency::BoundedStaleness, query).await.unwrap_or_else(|_| {
-        let advice = "It is catching up, has no leader, or is overloaded. Reload the page, or use another ledger node.";
-        (StatusCode::SERVICE_UNAVAILABLE, render_notice("bad", "This node cannot answer now", advice))
-    });
+    let (status, content) =
+        node.query_state(ReadClass::Report, Consistency::BoundedStaleness, query).await.unwrap_or_else(|_| {
+            let advice =
+                "It is catching up, has no leader, or is overloaded. Reload the page, or use another ledger node.";
+            (StatusCode::SERVICE_UNAVAILABLE, render_notice("bad", "This node cannot answer now", advice))
+        });
     (status, render_page(node, section, &content)).into_response()
 }
 
