@@ -1,9 +1,10 @@
 //! Measures 5 nodes with default settings at full size. Run it with
-//! `cargo test --release -p bucketlog-ledger --test node load:: -- --ignored --nocapture`.
+//! `cargo test --release -p bucketlog-ledger --test node load:: -- --ignored --nocapture --test-threads 1`.
 
 use std::collections::HashMap;
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketlog_ledger::LedgerConfig;
@@ -25,6 +26,8 @@ const CREATION_BATCH: u32 = 4000;
 /// The buckets of the first transactions have one owner, so that decisions can name them.
 const KNOWN_BUCKET_COUNT: u32 = 600_000;
 const BUCKET_COUNT: u32 = 3_000_000;
+const FLOOD_CLIENT_COUNT: usize = 24;
+const FLOOD_CALL_COUNT: usize = 6000;
 
 /// For each decision in flight: its scheduled time, and the number of feeds that have delivered it.
 type PendingDecisions = Arc<Mutex<HashMap<Digest, (Instant, u8)>>>;
@@ -32,14 +35,9 @@ type PendingDecisions = Arc<Mutex<HashMap<Digest, (Instant, u8)>>>;
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "takes about two minutes and 10 GB of disk"]
 async fn measure_full_size() {
-    let mut cluster = Cluster::new(5, PROVIDER_COUNT as usize);
-    cluster.has_disk_faults = false;
-    for config in &mut cluster.configs {
-        *config = LedgerConfig::new(config.data_directory.clone(), config.listen_address, config.http_address);
-    }
-    cluster.start_network().await;
+    let mut cluster = start_default_cluster().await;
     measure_phase(&cluster, "idle", sleep(Duration::from_secs(10))).await;
-    measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster)).await;
+    measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster, BUCKET_COUNT)).await;
     let size = cluster.client.get_status().await.unwrap().history_size;
     let records = read_feed(&cluster.client, cluster.parties.get_provider(0).public_key(), size);
     let records = measure_phase(&cluster, "one provider's whole feed", records).await;
@@ -74,6 +72,65 @@ async fn measure_full_size() {
     tokio::join!(rebuild, decide_rounds(&cluster, 5, 2000, 1));
 }
 
+/// Measures 10,000 decisions/s beside each kind of client call, of which `FLOOD_CALL_COUNT` are always in progress.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "takes about two minutes"]
+async fn measure_overload() {
+    let cluster = start_default_cluster().await;
+    create_buckets(&cluster, KNOWN_BUCKET_COUNT).await;
+    for (round, flood) in (1..).zip([None, Some(Flood::Lookups), Some(Flood::Proofs), Some(Flood::Creations)]) {
+        let (call_count, start) = (Arc::new(AtomicU32::new(0)), Instant::now());
+        let _callers = flood.map(|flood| start_flood(&cluster, flood, &call_count));
+        measure_phase(&cluster, &format!("flood {flood:?}"), decide_rounds(&cluster, round, 10_000, 5)).await;
+        println!(
+            "  {:.0} calls/s answered",
+            f64::from(call_count.load(Ordering::Relaxed)) / start.elapsed().as_secs_f64()
+        );
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Flood {
+    Lookups,
+    Proofs,
+    Creations,
+}
+
+fn start_flood(cluster: &Cluster, flood: Flood, call_count: &Arc<AtomicU32>) -> JoinSet<()> {
+    let connect = |_| LedgerClient::new(&TlsIdentity::generate(cluster.parties.network), &cluster.genesis);
+    let clients: Vec<_> = (0..FLOOD_CLIENT_COUNT).map(connect).collect();
+    let start_caller = |client: &LedgerClient| {
+        let (client, parties, call_count) = (client.clone(), cluster.parties.clone(), call_count.clone());
+        async move {
+            loop {
+                let bucket = parties.get_bucket_id(rand::random_range(0..KNOWN_BUCKET_COUNT));
+                let is_answered = match flood {
+                    Flood::Lookups => client.get_bucket(bucket).await.is_ok(),
+                    Flood::Proofs => {
+                        client.prove_record(rand::random_range(0..KNOWN_BUCKET_COUNT.into())).await.is_ok()
+                    }
+                    Flood::Creations => {
+                        let index = rand::random_range(KNOWN_BUCKET_COUNT..1 << 31);
+                        client.submit(&parties.sign_creation(index..index + 8)).await.is_ok()
+                    }
+                };
+                call_count.fetch_add(is_answered.into(), Ordering::Relaxed);
+            }
+        }
+    };
+    clients.iter().cycle().take(FLOOD_CALL_COUNT).map(start_caller).collect()
+}
+
+async fn start_default_cluster() -> Cluster {
+    let mut cluster = Cluster::new(5, PROVIDER_COUNT as usize);
+    cluster.has_disk_faults = false;
+    for config in &mut cluster.configs {
+        *config = LedgerConfig::new(config.data_directory.clone(), config.listen_address, config.http_address);
+    }
+    cluster.start_network().await;
+    cluster
+}
+
 /// Prints the duration of `phase`, and each node's CPU use, peak memory and term.
 async fn measure_phase<T>(cluster: &Cluster, name: &str, phase: impl Future<Output = T>) -> T {
     let read_process_file =
@@ -95,14 +152,14 @@ async fn measure_phase<T>(cluster: &Cluster, name: &str, phase: impl Future<Outp
     output
 }
 
-async fn create_buckets(cluster: &Cluster) {
+async fn create_buckets(cluster: &Cluster, bucket_count: u32) {
     let create_batch = async |first_index: u32| {
         let parties = cluster.parties.clone();
         let transaction = spawn_blocking(move || sign_creation(&parties, first_index)).await.unwrap();
         let outcome = cluster.client.submit(&transaction).await.unwrap();
         assert!(matches!(outcome, Outcome::Buckets(results) if results.iter().all(Result::is_ok)));
     };
-    stream::iter((0..BUCKET_COUNT).step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
+    stream::iter((0..bucket_count).step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
 }
 
 async fn renew_buckets(cluster: &Cluster) {
