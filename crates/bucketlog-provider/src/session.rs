@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, MigrationStep, ProviderId};
 use bucketlog_protocol::{Identity, Input};
-use bucketlog_rpc::{Routes, bind_listener, serve_with_links};
+use bucketlog_rpc::{Routes, bind_listener, serve_with_peers};
 use bucketlog_store::Store;
 use futures::FutureExt;
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -98,10 +99,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         session.shards.broadcast_input(Input::Provider(record));
     }
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
-    let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
-    let (tls, link_session) = (node.tls.clone(), session.clone());
-    let accept_link = move |stream| peer::accept_link(link_session, stream);
-    session.spawn_task("server", async move { match serve_with_links(&listener, &tls, routes, accept_link).await {} });
+    session.spawn_task("server", serve_callers(session.clone(), listener));
     tokio::select! {
         biased;
         Some(error) = error_receiver.recv() => return Err(error),
@@ -189,6 +187,13 @@ impl Drop for StopGuard {
             tracing::debug!(%error, "cannot save the peers' last batches");
         }
     }
+}
+
+async fn serve_callers(session: Arc<Session>, listener: TcpListener) -> Result<(), SessionError> {
+    let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
+    let is_peer = |key: &ProviderId| session.peers.is_registered(key);
+    let accept_link = |stream| peer::accept_link(session.clone(), stream);
+    match serve_with_peers(&listener, &session.node.tls, routes, is_peer, accept_link).await {}
 }
 
 /// Names every bucket with an unfinished round, catch-up or recovery to its shard.

@@ -3,14 +3,15 @@
 //! Every connection is TLS 1.3 with an Ed25519 identity at both ends: see [`TlsIdentity`], [`connect`] and [`serve`].
 
 mod budget;
+mod call;
 pub mod codec;
 mod connection;
-mod inbound;
 pub mod ledger;
 mod link;
 mod monitoring;
 pub mod provider;
 mod raft;
+mod server;
 mod tls;
 mod wire;
 
@@ -20,12 +21,14 @@ pub mod proto {
 }
 
 pub use budget::{ConnectionBudget, Permit, ResponsePermits};
-pub use connection::{MAX_MESSAGE_BYTES, bind_listener, connect, describe_status, get_caller, serve, serve_with_links};
+pub use call::{AppendBatches, take_append_batches};
+pub use connection::{MAX_MESSAGE_BYTES, connect, describe_status};
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
 pub use link::{FrameReader, FrameWriter, LinkStream};
 pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};
 pub use provider::{ProviderClient, ProviderError};
 pub use raft::{RaftClient, RaftService, create_raft_server};
+pub use server::{bind_listener, get_caller, serve, serve_with_peers};
 pub use tls::TlsIdentity;
 pub use tonic::Status;
 pub use tonic::service::Routes;

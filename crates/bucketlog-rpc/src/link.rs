@@ -6,7 +6,7 @@ use std::io;
 
 use bucketlog_proof::PublicKey;
 use bytes::Buf;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
 
 use crate::connection::{MAX_MESSAGE_BYTES, Socket, open_tls_stream};
@@ -54,15 +54,19 @@ impl FrameReader {
             let reason = format!("the frame has {length} bytes, expected at most {MAX_MESSAGE_BYTES}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        let mut frame = Vec::with_capacity(length);
-        let mut body = (&mut self.0).take(length as u64);
-        while frame.len() < length {
-            if body.read_buf(&mut frame).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(frame)
+        read_bytes(&mut self.0, length).await
     }
+}
+
+/// Like `read_exact`, without filling the buffer with zeros first.
+pub(crate) async fn read_bytes(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut reader) = (Vec::with_capacity(length), reader.take(length as u64));
+    while bytes.len() < length {
+        if reader.read_buf(&mut bytes).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(bytes)
 }
 
 impl FrameWriter {

@@ -2,17 +2,27 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::server::{RecentTasks, accept_stream};
+
+/// These connections share the process's file descriptors with its store.
+const MAX_CONNECTIONS: usize = 256;
+/// The longest wait for a request's header, which also closes an idle connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node's state, read at each HTTP request.
 pub trait Monitor: Send + Sync + 'static {
@@ -43,7 +53,19 @@ impl Metrics {
 /// Serves plain HTTP until the future is dropped. `/health` answers 200 while the node is ready, and 503 otherwise.
 pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> io::Result<()> {
     let router = Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics));
-    axum::serve(listener, router.with_state(monitor.clone()).merge(monitor.create_pages())).await
+    let service = TowerToHyperService::new(router.with_state(monitor.clone()).merge(monitor.create_pages()));
+    // `axum::serve` has neither a connection limit nor a timer, without which hyper applies no header timeout.
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    let mut connections = RecentTasks::new(MAX_CONNECTIONS);
+    loop {
+        tokio::select! {
+            (stream, _) = accept_stream(&listener) => {
+                connections.spawn_task(builder.serve_connection(TokioIo::new(stream), service.clone()));
+            }
+            Some(_) = connections.join_next() => {}
+        }
+    }
 }
 
 /// Returns when the process receives SIGTERM or SIGINT.

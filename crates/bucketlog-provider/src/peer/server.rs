@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::decode;
+use bucketlog_proof::{PublicKey, decode};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
@@ -11,6 +11,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
+use super::PeerTable;
 use super::fetch::FetchCall;
 use crate::session::Session;
 use crate::{audit, reader};
@@ -23,15 +24,22 @@ pub(crate) fn create_server(session: &Arc<Session>) -> InterceptedService<Replic
     )
 }
 
+impl PeerTable {
+    pub fn is_registered(&self, key: &PublicKey) -> bool {
+        self.get_peer(key).is_some()
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct PeerService(Arc<Session>);
 
-/// Refuses other callers before their request body is read.
 impl Interceptor for PeerService {
     fn call(&mut self, request: Request<()>) -> Result<Request<()>, Status> {
         let caller = get_caller(&request)?;
-        let peer = self.0.peers.get_peer(&caller);
-        peer.map(|_| request).ok_or_else(|| Status::permission_denied(format!("{caller} is not a registered provider")))
+        if !self.0.peers.is_registered(&caller) {
+            return Err(Status::permission_denied(format!("{caller} is not a registered provider")));
+        }
+        Ok(request)
     }
 }
 

@@ -9,13 +9,13 @@ use bucketlog_proof::{SignedEntry, VerifyError};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, RequestToken};
 use bucketlog_rpc::provider::{APPEND_OVERHEAD_BYTES, AppendRequest, AppendResponse, encode_refusal};
-use bucketlog_rpc::{ConnectionBudget, Permit, Wire, proto};
+use bucketlog_rpc::{AppendBatches, ConnectionBudget, Permit, Wire, proto};
 use foldhash::HashMap;
 use futures::future::BoxFuture;
-use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tonic::{Status, Streaming};
+use tonic::Status;
 
 use super::clients::Registration;
 use super::overload::AppendSlot;
@@ -40,7 +40,7 @@ struct AppendStream {
     budget: ConnectionBudget,
     registration: Registration<mpsc::UnboundedSender<Vec<AppendResponse>>>,
     /// `None` once the client has closed its half.
-    requests: Option<Streaming<proto::AppendBatch>>,
+    requests: Option<AppendBatches>,
     shard_responses: mpsc::UnboundedReceiver<Vec<AppendResponse>>,
     pending: HashMap<u64, PendingAppend>,
     bucket_waits: FuturesUnordered<BoxFuture<'static, (u64, Result<(), Refusal>)>>,
@@ -50,7 +50,7 @@ struct AppendStream {
 pub(super) fn serve_appends(
     session: Arc<Session>,
     budget: ConnectionBudget,
-    requests: Streaming<proto::AppendBatch>,
+    requests: AppendBatches,
 ) -> impl Stream<Item = Result<proto::AppendReplyBatch, Status>> {
     let (sender, shard_responses) = mpsc::unbounded_channel();
     let stream = Box::new(AppendStream {
@@ -182,11 +182,9 @@ impl AppendStream {
     }
 }
 
-async fn receive_batch(
-    requests: &mut Option<Streaming<proto::AppendBatch>>,
-) -> Result<Option<proto::AppendBatch>, Status> {
+async fn receive_batch(requests: &mut Option<AppendBatches>) -> Result<Option<proto::AppendBatch>, Status> {
     match requests {
-        Some(requests) => requests.message().await,
+        Some(requests) => requests.try_next().await,
         None => std::future::pending().await,
     }
 }

@@ -14,7 +14,7 @@ use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::proto::provider_server::{Provider, ProviderServer};
 use bucketlog_rpc::provider::{MAX_APPEND_BATCH_BYTES, encode_refusal};
-use bucketlog_rpc::{ConnectionBudget, ResponsePermits, Wire, get_caller, proto};
+use bucketlog_rpc::{ConnectionBudget, ResponsePermits, Wire, get_caller, proto, take_append_batches};
 use futures::stream::{BoxStream, StreamExt};
 use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
@@ -41,7 +41,7 @@ impl Provider for ClientService {
 
     async fn append(&self, request: Request<Streaming<proto::AppendBatch>>) -> Reply<Self::AppendStream> {
         let budget = ConnectionBudget::from_request(&request)?;
-        Ok(Response::new(append::serve_appends(self.0.clone(), budget, request.into_inner()).boxed()))
+        Ok(Response::new(append::serve_appends(self.0.clone(), budget, take_append_batches(&request)?).boxed()))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {

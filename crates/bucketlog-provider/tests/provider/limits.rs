@@ -23,6 +23,10 @@ fn build_request(bucket: &Bucket, request_id: u64) -> AppendRequest {
     AppendRequest { request_id, entry: bucket.sign_blob("blob"), is_takeover: false }
 }
 
+fn build_fetch(bucket: &Bucket) -> proto::Payload {
+    proto::Payload { data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence: 0, max_count: 1 })) }
+}
+
 #[tokio::test]
 async fn bad_requests_fail_alone() {
     let cluster = Cluster::start().await;
@@ -65,9 +69,7 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
     let cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "blob").await;
-    let call = proto::Payload {
-        data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence: 0, max_count: 1 })),
-    };
+    let call = build_fetch(&bucket);
 
     let mut client = ReplicationClient::new(cluster.open_channel(0, &cluster.identity));
     assert_eq!(client.fetch(call.clone()).await.unwrap_err().code(), Code::PermissionDenied);
@@ -138,6 +140,26 @@ async fn connection_that_reads_no_responses_buffers_few_and_others_are_served() 
     // 16 responses fit the HTTP/2 window of the connection, and 16 its budget.
     let read_count = count_reads().await.unwrap();
     assert!(read_count <= 16 + 16 + 20, "{read_count} responses were read from disk");
+}
+
+#[tokio::test]
+async fn clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_peer() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), vec![7; MAX_BLOB_BYTES]).await;
+    let mut subscriptions = Vec::new();
+    for stalled in [0; 8].map(|index| cluster.connect_provider(index)) {
+        for _ in 0..40 {
+            subscriptions.push(stalled.subscribe(bucket.build_read(0)).await.unwrap());
+        }
+    }
+    let count_reads = async || cluster.get_metric(0, "reads_total").await;
+    wait_until("every window is full", async || count_reads().await.filter(|count| *count >= 8 * 31)).await;
+
+    let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
+    let mut client = ReplicationClient::new(cluster.open_channel(0, &primary));
+    let fetch = tokio::time::timeout(std::time::Duration::from_secs(60), client.fetch(build_fetch(&bucket)));
+    assert!(fetch.await.unwrap().unwrap().get_ref().data.len() > MAX_BLOB_BYTES);
 }
 
 /// Hides the feed's bucket records, like a feed that is live but stale.

@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status};
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::wire::encode_list;
-use crate::{Wire, encode_bytes, proto};
+use crate::{ConnectionBudget, Wire, encode_bytes, proto};
 
 /// The largest encoded transaction. It holds the most items that any operation allows.
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
@@ -145,8 +145,14 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {
+        let permit = ConnectionBudget::from_request(&request)?.reserve_feed();
+        let permit = permit.ok_or_else(|| Status::resource_exhausted("too many feeds are open"))?;
         let batches = self.0.follow(decode_argument(&request.get_ref().provider)?, request.get_ref().from_index);
-        Ok(Response::new(batches.map(|batch| Ok(batch?.into_proto())).boxed()))
+        let encode_batch = move |batch: Result<FeedBatch, LedgerError>| {
+            let _permit = &permit;
+            Ok(batch?.into_proto())
+        };
+        Ok(Response::new(batches.map(encode_batch).boxed()))
     }
 
     async fn get_status(&self, _: Request<proto::Empty>) -> Reply<LedgerStatus> {

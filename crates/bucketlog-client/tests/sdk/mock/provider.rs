@@ -12,7 +12,7 @@ use bucketlog_rpc::provider::{
     AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
     encode_refusal,
 };
-use bucketlog_rpc::{Status, Wire, proto};
+use bucketlog_rpc::{Status, Wire, proto, take_append_batches};
 use futures::stream::{self, BoxStream, StreamExt};
 use tonic::{Request, Response, Streaming};
 
@@ -115,7 +115,7 @@ impl proto::provider_server::Provider for MockProvider {
             }
             Ok(proto::AppendReplyBatch { responses })
         };
-        Ok(Response::new(request.into_inner().map(handle_batch).boxed()))
+        Ok(Response::new(take_append_batches(&request)?.map(handle_batch).boxed()))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {

@@ -1,0 +1,165 @@
+//! One gRPC call on a server: its request messages, and its share of the connection's budget.
+//!
+//! tonic allocates a message's declared length as soon as it has the prefix, and keeps that buffer until the call ends.
+//! So messages are read here, against the budget, and an append stream never passes through tonic's decoder.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
+use hyper::body::{Frame, Incoming};
+use parking_lot::Mutex;
+use tokio::io::AsyncBufReadExt;
+use tokio_util::io::StreamReader;
+use tonic::body::Body;
+use tonic::service::Routes;
+use tonic::{Request, Status};
+use tower::ServiceExt;
+
+use crate::budget::{ConnectionBudget, Permit, ResponsePermits};
+use crate::codec::decode_bounded;
+use crate::link::read_bytes;
+use crate::provider::MAX_APPEND_BATCH_BYTES;
+use crate::{MAX_MESSAGE_BYTES, proto};
+
+/// The only call with several request messages.
+const APPEND_PATH: &str = "/bucketlog.v1.Provider/Append";
+/// What every call counts as. It covers the call's task, and a request and a response frame of up to this length.
+const CALL_BYTES: usize = 16 << 10;
+/// A compression flag and a big-endian length.
+const PREFIX_BYTES: usize = 5;
+
+pub type AppendBatches = BoxStream<'static, Result<proto::AppendBatch, Status>>;
+
+/// Returns the request messages of an `Append` call, whose own stream is empty.
+pub fn take_append_batches<T>(request: &Request<T>) -> Result<AppendBatches, Status> {
+    let reader = request.extensions().get::<AppendReader>().and_then(|reader| reader.0.lock().take());
+    let reader = reader.ok_or_else(|| Status::internal("the call has no append stream"))?;
+    let read_batch = async |mut reader: MessageReader| match reader.read_message(MAX_APPEND_BATCH_BYTES).await? {
+        Some((message, _permit)) => Ok(Some((decode_bounded(message)?, reader))),
+        None => Ok(None),
+    };
+    Ok(stream::try_unfold(reader, read_batch).boxed())
+}
+
+/// Passes `request` to its service, and keeps the call's permits until the response has left the send buffer.
+pub(crate) async fn serve_call(
+    routes: Routes,
+    budget: ConnectionBudget,
+    request: hyper::Request<Incoming>,
+) -> Result<hyper::Response<Body>, Status> {
+    let call_permit = reserve_buffer(&budget, CALL_BYTES)?;
+    let (mut parts, body) = request.into_parts();
+    parts.extensions.insert(budget.clone());
+    let mut reader = MessageReader::new(body, budget.clone());
+    let (body, request_permit) = if parts.uri.path() == APPEND_PATH {
+        parts.extensions.insert(AppendReader(Arc::new(Mutex::new(Some(reader)))));
+        (Body::empty(), None)
+    } else {
+        let (message, permit) = reader.read_only_message().await?;
+        (encode_body(message), permit)
+    };
+    let Ok(response) = routes.oneshot(hyper::Request::from_parts(parts, body)).await;
+    Ok(attach_permits(response, budget, Arc::new((call_permit, request_permit))))
+}
+
+#[derive(Clone)]
+struct AppendReader(Arc<Mutex<Option<MessageReader>>>);
+
+struct MessageReader {
+    body: StreamReader<BoxStream<'static, io::Result<Bytes>>, Bytes>,
+    budget: ConnectionBudget,
+}
+
+impl MessageReader {
+    fn new(body: Incoming, budget: ConnectionBudget) -> Self {
+        Self { body: StreamReader::new(body.into_data_stream().map_err(io::Error::other).boxed()), budget }
+    }
+
+    /// Returns the next message with the permit for its memory, or `None` at the end of the request.
+    async fn read_message(&mut self, max_length: usize) -> Result<Option<(Bytes, Option<Permit>)>, Status> {
+        if self.is_at_end().await? {
+            return Ok(None);
+        }
+        let mut prefix = [0; PREFIX_BYTES];
+        tokio::io::AsyncReadExt::read_exact(&mut self.body, &mut prefix).await?;
+        let [compression_flag, length @ ..] = prefix;
+        let length = u32::from_be_bytes(length) as usize;
+        if compression_flag != 0 {
+            return Err(Status::unimplemented("compressed messages are not supported"));
+        }
+        if length > max_length {
+            return Err(Status::out_of_range(format!("the message has {length} bytes, expected at most {max_length}")));
+        }
+        let permit = reserve_excess(&self.budget, length)?;
+        Ok(Some((read_bytes(&mut self.body, length).await?.into(), permit)))
+    }
+
+    async fn read_only_message(&mut self) -> Result<(Bytes, Option<Permit>), Status> {
+        match self.read_message(MAX_MESSAGE_BYTES).await? {
+            Some(message) if self.is_at_end().await? => Ok(message),
+            _ => Err(Status::invalid_argument("the call must have exactly one request message")),
+        }
+    }
+
+    async fn is_at_end(&mut self) -> io::Result<bool> {
+        Ok(self.body.fill_buf().await?.is_empty())
+    }
+}
+
+fn encode_body(message: Bytes) -> Body {
+    let prefix = [&[0][..], &(message.len() as u32).to_be_bytes()].concat();
+    let frames = [prefix.into(), message].map(|data| Ok::<_, Status>(Frame::data(data)));
+    Body::new(http_body_util::StreamBody::new(stream::iter(frames)))
+}
+
+/// A response frame in the HTTP/2 send buffer, with the permits for its memory.
+struct BufferedData<T> {
+    data: Bytes,
+    _permits: T,
+}
+
+impl<T> AsRef<[u8]> for BufferedData<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// Ties `call_permits` to the body and to each of its frames. A frame also takes the service's [`ResponsePermits`], or
+/// else is charged to `budget`.
+fn attach_permits(
+    mut response: hyper::Response<Body>,
+    budget: ConnectionBudget,
+    call_permits: Arc<(Permit, Option<Permit>)>,
+) -> hyper::Response<Body> {
+    let response_permits = response.extensions_mut().remove::<ResponsePermits>();
+    let wrap_frame = move |frame: Frame<Bytes>| {
+        let frame_permits = match (&response_permits, frame.data_ref()) {
+            (_, None) => return Ok(frame),
+            (Some(permits), _) => permits.take_permits(),
+            (None, Some(data)) => Vec::from_iter(reserve_excess(&budget, data.len())?),
+        };
+        let _permits = (call_permits.clone(), frame_permits);
+        Ok::<_, Status>(frame.map_data(|data| Bytes::from_owner(BufferedData { data, _permits })))
+    };
+    response.map(|body| match hyper::body::Body::is_end_stream(&body) {
+        // The status of a failed call is in its headers, which must end the stream.
+        true => body,
+        false => {
+            let frames = http_body_util::BodyStream::new(body).map(move |frame| wrap_frame(frame?));
+            Body::new(http_body_util::StreamBody::new(frames))
+        }
+    })
+}
+
+/// Reserves `byte_count` bytes unless [`CALL_BYTES`] covers them.
+fn reserve_excess(budget: &ConnectionBudget, byte_count: usize) -> Result<Option<Permit>, Status> {
+    (byte_count > CALL_BYTES).then(|| reserve_buffer(budget, byte_count)).transpose()
+}
+
+fn reserve_buffer(budget: &ConnectionBudget, byte_count: usize) -> Result<Permit, Status> {
+    let describe_overload = || Status::resource_exhausted(format!("no buffer is free for {byte_count} bytes"));
+    budget.reserve_buffer(byte_count).ok_or_else(describe_overload)
+}
