@@ -53,9 +53,9 @@ impl From<io::Error> for OpenError {
 /// Reports storage failures. Everything that can touch the files holds a clone, so the channel closes when they close.
 #[derive(Clone)]
 pub struct Monitor {
-    failures: mpsc::Sender<StoreError>,
-    /// Keeps other processes out until background work on the files has ended.
+    /// Keeps other processes out until background work on the files has ended. It is dropped before `failures`.
     _lock: Arc<File>,
+    failures: mpsc::Sender<StoreError>,
 }
 
 impl Monitor {
