@@ -53,7 +53,7 @@ pub async fn run_provider_until(
     let result = tokio::select! {
         biased;
         result = shutdown => result.map_err(RunError::from),
-        result = serve_monitoring(http_listener, node.monitor.clone()) => result.map_err(RunError::from),
+        never = serve_monitoring(http_listener, node.monitor.clone()) => match never {},
         Err(error) = run_sessions(&node, &mut store) => Err(error),
     };
     close_store(&mut store).await;

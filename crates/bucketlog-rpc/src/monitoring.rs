@@ -1,5 +1,6 @@
 //! What every node offers its operator: `/health`, `/metrics` and a clean exit on a signal.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +52,7 @@ impl Metrics {
 }
 
 /// Serves plain HTTP until the future is dropped. `/health` answers 200 while the node is ready, and 503 otherwise.
-pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> io::Result<()> {
+pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> Infallible {
     let router = Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics));
     let service = TowerToHyperService::new(router.with_state(monitor.clone()).merge(monitor.create_pages()));
     // `axum::serve` has neither a connection limit nor a timer, without which hyper applies no header timeout.

@@ -21,7 +21,6 @@ use super::publisher::AppliedState;
 use crate::state::{Command, StoreError, View};
 use crate::storage::tree::TreeStore;
 
-const MAX_FEED_COUNT: usize = 8192;
 /// The most reads of one class in progress.
 const MAX_READ_COUNT: usize = 8192;
 /// The most bulk transactions in Raft at once, and so ahead of a decision.
@@ -43,7 +42,6 @@ pub struct Admission {
     bulk_proposals: Arc<Semaphore>,
     /// By [`ReadClass`].
     read_queues: [ReadQueue; 2],
-    feeds: Arc<Semaphore>,
     feed_threads: ThreadLimit,
     verifier: Arc<CachingVerifier>,
     refused_count: AtomicU64,
@@ -80,7 +78,6 @@ impl Admission {
             transaction_queues: TransactionClass::ALL.map(create_transaction_queue),
             bulk_proposals: Arc::new(Semaphore::new(MAX_BULK_PROPOSAL_COUNT)),
             read_queues: [core_count, core_count / 4].map(create_read_queue),
-            feeds: Arc::new(Semaphore::new(MAX_FEED_COUNT)),
             feed_threads: ThreadLimit::new(core_count / 2),
             verifier: Arc::new(CachingVerifier::new(SIGNATURE_CACHE_CAPACITY)),
             refused_count: AtomicU64::new(0),
@@ -90,10 +87,6 @@ impl Admission {
     /// Returns the number of calls that were refused because of overload.
     pub fn get_refused_count(&self) -> u64 {
         self.refused_count.load(Ordering::Relaxed)
-    }
-
-    pub fn admit_feed(&self) -> Result<OwnedSemaphorePermit, LedgerError> {
-        self.feeds.clone().try_acquire_owned().map_err(|_| self.refuse_call("feeds"))
     }
 
     pub fn admit_read(&self, class: ReadClass) -> Result<OwnedSemaphorePermit, LedgerError> {

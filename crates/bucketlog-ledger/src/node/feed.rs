@@ -26,20 +26,16 @@ pub fn stream_feed(
     provider: ProviderId,
     from_index: u64,
 ) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
-    let permit = match node.admission.admit_feed() {
-        Ok(permit) => permit,
-        Err(error) => return stream::iter([Err(error)]).boxed(),
-    };
-    let read_next = move |(node, permit, from_index, period): (Arc<Node>, _, _, Range<Instant>)| async move {
+    let read_next = move |(node, from_index, period): (Arc<Node>, _, Range<Instant>)| async move {
         if Instant::now() < period.start {
             sleep_until(period.start).await;
         }
         let batch = read_batch(&node, provider, from_index, period.end).await?;
         let (next_index, now) = (batch.next_index, Instant::now());
         let pause = if batch.is_current && !batch.records.is_empty() { MESSAGE_INTERVAL } else { Duration::ZERO };
-        Ok(Some((batch, (node, permit, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
+        Ok(Some((batch, (node, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
     };
-    stream::try_unfold((node, permit, from_index, Instant::now()..Instant::now()), read_next).boxed()
+    stream::try_unfold((node, from_index, Instant::now()..Instant::now()), read_next).boxed()
 }
 
 /// Returns the next records, or an empty batch at `deadline`. A waiting feed does not keep the storage open.

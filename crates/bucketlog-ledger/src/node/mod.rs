@@ -23,7 +23,7 @@ use std::time::Duration;
 use bucketlog_proof::{Genesis, NetworkId, PublicKey, SigningKey};
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
-    Routes, TlsIdentity, bind_listener, create_raft_server, serve, serve_monitoring, wait_for_termination,
+    Routes, TlsIdentity, bind_listener, create_raft_server, serve_monitoring, serve_with_peers, wait_for_termination,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
@@ -97,8 +97,8 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
     let routes = Routes::new(create_ledger_server(service)).add_service(create_raft_server(node.clone()));
     tracing::info!(node_index = node.index, address = %node.config.listen_address, "ledger node started");
     let result = tokio::select! {
-        never = serve(&listener, &identity, routes) => match never {},
-        result = serve_monitoring(http_listener, node.clone()) => result.map_err(NodeError::from),
+        never = serve_with_peers(&listener, &identity, routes, |key| node.is_ledger_node(key), drop) => match never {},
+        never = serve_monitoring(http_listener, node.clone()) => match never {},
         result = wait_for_termination() => result.map_err(NodeError::from),
         Err(error) = node.supervise_replica(lock.into()) => Err(error),
     };
@@ -136,6 +136,10 @@ impl Node {
 
     fn get_node_count(&self) -> NodeIndex {
         self.genesis.ledger_nodes.len() as NodeIndex
+    }
+
+    fn is_ledger_node(&self, key: &PublicKey) -> bool {
+        self.genesis.ledger_nodes.iter().any(|node| node.key == *key)
     }
 
     fn get_replica(&self) -> Option<Arc<Replica>> {

@@ -26,7 +26,7 @@ const MAX_FOLLOWER_LOG_BYTES: u64 = MAX_LOG_BYTES / 2 * 3;
 
 impl RaftService for Node {
     async fn exchange(&self, caller: PublicKey, request: Bytes) -> Result<Bytes, Status> {
-        if !self.genesis.ledger_nodes.iter().any(|node| node.key == caller) {
+        if !self.is_ledger_node(&caller) {
             return Err(Status::permission_denied(format!("key {caller} is not a ledger node")));
         }
         let request = decode(&request).map_err(|error| Status::invalid_argument(error.to_string()))?;
