@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_proof::{EntryKind, Policy, PublicKey, encode};
-use futures::TryStreamExt;
+use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId, PublicKey, encode};
+use bucketlog_rpc::provider::PolicyRequest;
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
+use tokio::time::timeout;
 
 use crate::{Bucket, Error, Saved, generate_write_id};
 
@@ -14,10 +16,9 @@ const MAX_CHANGE_ATTEMPTS: usize = 8;
 const FIRST_SEARCH_LENGTH: u64 = 64;
 
 impl Bucket {
-    /// Returns the current policy. It reads the log from its end back to the last policy entry.
+    /// Returns the current policy.
     pub async fn get_policy(&self) -> Result<Policy, Error> {
-        let size = self.head().await?.checkpoint.size;
-        Ok(self.find_policy(0..size).await?.unwrap_or_default())
+        Ok(self.fetch_policy().await?.0)
     }
 
     /// Replaces the policy. Only the owner may.
@@ -42,14 +43,9 @@ impl Bucket {
         self.set_access(key, None).await
     }
 
-    /// Sets the access of `key`, given the `policy` at the log size `searched_size`. It reads only later entries.
-    pub async fn change_access(
-        &self,
-        key: PublicKey,
-        access: Option<KeyAccess>,
-        mut policy: Policy,
-        mut searched_size: u64,
-    ) -> Result<Saved, Error> {
+    /// Replaces the access of `key`, and keeps that of all others. `None` revokes it.
+    pub async fn set_access(&self, key: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
+        let (mut policy, mut searched_size) = self.fetch_policy().await?;
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             policy.set_access(key, access);
             let saved = self.set_policy(&policy).await?;
@@ -59,10 +55,33 @@ impl Bucket {
         Err(Error::Unavailable { reason: format!("the policy changed concurrently {MAX_CHANGE_ATTEMPTS} times") })
     }
 
-    async fn set_access(&self, key: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
-        let log_size = self.head().await?.checkpoint.size;
-        let policy = self.find_policy(0..log_size).await?.unwrap_or_default();
-        self.change_access(key, access, policy, log_size).await
+    /// Returns a fresh log size, and the policy at that size or a later one.
+    async fn fetch_policy(&self) -> Result<(Policy, u64), Error> {
+        let Checkpoint { size, round, .. } = self.head().await?.checkpoint;
+        let policy = match timeout(self.shared().config.read_timeout, self.query_policy(round)).await {
+            Ok(Some(policy)) => policy,
+            _ => self.find_policy(0..size).await?.unwrap_or_default(),
+        };
+        Ok((policy, size))
+    }
+
+    /// Returns the policy that two primaries report at `min_round` or later. One of the two is honest.
+    async fn query_policy(&self, min_round: u64) -> Option<Policy> {
+        let shared = self.shared();
+        let query_primary = |provider: ProviderId| async move {
+            let connections = shared.directory.get_provider(&provider).get_connections(shared).await.ok()?;
+            let request = PolicyRequest { bucket: self.id(), grant: self.get_read_grant(), min_round };
+            connections.read.get_policy(request).await.ok()
+        };
+        let mut answers = FuturesUnordered::from_iter(self.record().primaries.0.map(query_primary));
+        let mut policies = Vec::new();
+        while let Some(answer) = answers.next().await {
+            if answer.as_ref().is_some_and(|policy| policies.contains(policy)) {
+                return answer;
+            }
+            policies.extend(answer);
+        }
+        None
     }
 
     /// Returns the last policy in `range`.

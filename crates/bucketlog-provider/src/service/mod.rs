@@ -56,6 +56,12 @@ impl Provider for ClientService {
         Ok(call.permits.build_response(response.into_proto()))
     }
 
+    async fn get_policy(&self, request: Request<proto::PolicyRequest>) -> Reply<proto::PolicyResponse> {
+        let (call, request) = self.start_read(request)?;
+        let policy = call.read_policy(request).await.map_err(encode_refusal)?;
+        Ok(call.permits.build_response(proto::PolicyResponse { policy }))
+    }
+
     async fn sample(&self, request: Request<proto::SampleRequest>) -> Reply<proto::SampleResponse> {
         let (call, request) = self.start_read(request)?;
         let answer = call.sample_bucket(request).await.map_err(encode_refusal)?;

@@ -10,9 +10,10 @@ use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_rpc::provider::{
-    AnchorPath, EntryKey, MAX_KNOWN_SIZES, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
+    AnchorPath, EntryKey, MAX_KNOWN_SIZES, PolicyRequest, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
 };
-use bucketlog_rpc::{ConnectionBudget, ResponsePermits};
+use bucketlog_rpc::{ConnectionBudget, ResponsePermits, encode_bytes};
+use bytes::Bytes;
 
 use super::clients::settle_bucket;
 use super::wait_for_bucket;
@@ -20,7 +21,7 @@ use crate::audit;
 use crate::reader::ReadError;
 use crate::session::Session;
 
-/// One Read, Prove or Subscribe call.
+/// One call other than `Append`.
 pub(super) struct ReadCall {
     pub session: Arc<Session>,
     pub session_key: PublicKey,
@@ -89,6 +90,12 @@ impl ReadCall {
             Ok(ProveResponse { header, proof, checkpoint: stored.signed, anchor })
         })
         .await
+    }
+
+    /// Returns the encoded policy.
+    pub async fn read_policy(&self, PolicyRequest { bucket, grant, min_round }: PolicyRequest) -> Result<Bytes, Refusal> {
+        let access = self.build_granted_access(bucket, min_round, grant);
+        self.run_read(access, |_, state| Ok(encode_bytes(&state.info.policy))).await
     }
 
     pub async fn sample_bucket(

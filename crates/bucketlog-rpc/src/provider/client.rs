@@ -1,12 +1,12 @@
 //! Calls to one provider.
 
 use bucketlog_proof::audit::ChallengeAnswer;
-use bucketlog_proof::decode;
+use bucketlog_proof::{Policy, decode};
 use futures::stream::{BoxStream, Stream, StreamExt};
 use tonic::transport::Channel;
 
 use super::{
-    AppendRequest, AppendResponse, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse, SampleRequest,
+    AppendRequest, AppendResponse, PolicyRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse, SampleRequest,
 };
 use crate::{MAX_MESSAGE_BYTES, Wire, proto};
 
@@ -48,6 +48,10 @@ impl ProviderClient {
     /// Fails with `Refusal::Invalid` if the provider's log has no entry at `request.sequence`.
     pub async fn prove(&self, request: ProveRequest) -> Result<ProveResponse, ProviderError> {
         Ok(Wire::from_proto(self.0.clone().prove(request.into_proto()).await?.into_inner())?)
+    }
+
+    pub async fn get_policy(&self, request: PolicyRequest) -> Result<Policy, ProviderError> {
+        Ok(Policy::from_blob(&self.0.clone().get_policy(request.into_proto()).await?.into_inner().policy)?)
     }
 
     pub async fn sample(&self, request: SampleRequest) -> Result<ChallengeAnswer, ProviderError> {

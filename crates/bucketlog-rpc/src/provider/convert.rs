@@ -8,7 +8,7 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use super::{
-    AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ProviderError, ReadRequest,
+    AnchorPath, AppendRequest, AppendResponse, EntryKey, PolicyRequest, SampleRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest,
     ReadResponse,
 };
 use crate::proto::append_response::Reply;
@@ -270,7 +270,20 @@ impl Wire for ProveResponse {
     }
 }
 
-impl Wire for super::SampleRequest {
+impl Wire for PolicyRequest {
+    type Proto = proto::PolicyRequest;
+
+    fn into_proto(self) -> Self::Proto {
+        let Self { bucket, grant, min_round } = self;
+        proto::PolicyRequest { bucket: encode_bytes(&bucket), grant: encode_bytes(&grant), min_round }
+    }
+
+    fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
+        Ok(Self { bucket: decode(&message.bucket)?, grant: decode(&message.grant)?, min_round: message.min_round })
+    }
+}
+
+impl Wire for SampleRequest {
     type Proto = proto::SampleRequest;
 
     fn into_proto(self) -> Self::Proto {

@@ -100,6 +100,14 @@ pub struct ProveResponse {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PolicyRequest {
+    pub bucket: BucketId,
+    pub grant: ReadGrant,
+    /// The provider catches up to this round, or refuses.
+    pub min_round: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SampleRequest {
     pub grant: ReadGrant,
     pub challenge: bucketlog_proof::audit::Challenge,

@@ -1,7 +1,8 @@
 //! The keys of entry bodies, and their rotation.
 //!
-//! The first key derives from the data key, which every invitation carries. Before a device writes, it compares the
-//! holders of the current key with the bucket's policy. If a holder was revoked, it creates a new key for the others.
+//! The first key derives from the data key, which every invitation carries. After each policy entry, the next device
+//! that writes creates a new key for the policy's members. It does not work out whether a key was revoked, because that
+//! key's own entries could hide its grant.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -17,12 +18,13 @@ use crate::{BlobCipher, BucketAccess, DataKey, Keys};
 
 pub(super) type KeyId = [u8; 8];
 
-/// Gives a key to `recipients`, and with it all earlier keys.
+/// A share with this many earlier keys takes half of an entry.
+const MAX_KEY_COUNT: usize = 16_384;
+
+/// Replaces the current key. It gives `recipients` the new one, and with it all earlier keys.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct KeyShare {
     key: KeyId,
-    /// True if the key is new, and replaces the current one.
-    is_rotation: bool,
     /// A policy may name a key that is not a valid curve point, and to which nothing can be encrypted.
     recipients: Vec<(PublicKey, Option<SealedKey>)>,
     /// A list of keys, encrypted under the shared key.
@@ -36,8 +38,8 @@ pub(super) struct Keyring {
     keys: HashMap<KeyId, DataKey>,
     first_key: KeyId,
     current_key: KeyId,
-    /// Everyone who may know the current key.
-    holders: HashSet<PublicKey>,
+    /// The recipients of the current key, or `None` if a policy entry has followed it.
+    holders: Option<HashSet<PublicKey>>,
     policy: Policy,
 }
 
@@ -51,7 +53,7 @@ impl Keyring {
             keys: HashMap::from([(id, key)]),
             first_key: id,
             current_key: id,
-            holders: HashSet::from([access.owner]),
+            holders: Some(HashSet::from([access.owner])),
             policy: Policy::default(),
         }
     }
@@ -73,10 +75,6 @@ impl Keyring {
         self.current_key != self.first_key
     }
 
-    pub fn get_policy(&self) -> &Policy {
-        &self.policy
-    }
-
     /// Returns the cipher for the body of the entry `sequence`.
     pub fn get_cipher(&self, key: &KeyId, sequence: u64) -> Result<BlobCipher> {
         Ok(self.create_cipher(self.keys.get(key).ok_or(FileError::MissingKey { sequence })?.clone()))
@@ -88,10 +86,7 @@ impl Keyring {
     }
 
     pub fn apply_policy(&mut self, policy: Policy) {
-        self.policy = policy;
-        if !self.has_rotated() {
-            self.holders.extend(self.list_members());
-        }
+        (self.policy, self.holders) = (policy, None);
     }
 
     pub fn apply_share(&mut self, share: &KeyShare) {
@@ -102,29 +97,27 @@ impl Keyring {
             let keys = earlier_keys.into_iter().map(DataKey).chain([key]);
             self.keys.extend(keys.map(|key| (derive_key_id(&key), key)));
         }
-        if share.is_rotation {
-            (self.current_key, self.holders) = (share.key, HashSet::new());
-        }
-        if share.key == self.current_key {
-            self.holders.extend(share.recipients.iter().map(|(recipient, _)| *recipient));
-        }
+        self.current_key = share.key;
+        self.holders = Some(share.recipients.iter().map(|(recipient, _)| *recipient).collect());
     }
 
-    /// Returns the share after which exactly the policy's members hold the current key, if they do not already.
-    pub fn prepare_share(&self) -> Option<KeyShare> {
+    /// Returns a new key for the policy's members, unless exactly they hold the current one.
+    pub fn prepare_share(&self) -> Result<Option<KeyShare>> {
         let members = self.list_members();
-        let kept_key = self.keys.get(&self.current_key).filter(|_| self.holders.is_subset(&members));
-        let is_recipient = |member: &&PublicKey| kept_key.is_none() || !self.holders.contains(member);
-        let mut recipients = members.iter().filter(is_recipient).peekable();
-        recipients.peek()?;
-        let key = kept_key.cloned().unwrap_or_else(|| DataKey(rand::random()));
+        if self.holders.as_ref() == Some(&members) && self.keys.contains_key(&self.current_key) {
+            return Ok(None);
+        }
+        if self.keys.len() >= MAX_KEY_COUNT {
+            let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
+            return Err(FileError::InvalidInput(message));
+        }
+        let key = DataKey(rand::random());
         let earlier_keys = encode(&self.keys.values().map(|key| key.0).collect::<Vec<_>>());
-        Some(KeyShare {
+        Ok(Some(KeyShare {
             key: derive_key_id(&key),
-            is_rotation: kept_key.is_none(),
-            recipients: recipients.map(|recipient| (*recipient, SealedKey::seal(&key, recipient))).collect(),
-            earlier_keys: self.create_cipher(key).encrypt_blob(&earlier_keys).unwrap_or_default(),
-        })
+            recipients: members.iter().map(|member| (*member, SealedKey::seal(&key, member))).collect(),
+            earlier_keys: self.create_cipher(key).encrypt_blob(&earlier_keys).expect("the keys fit in one blob"),
+        }))
     }
 
     fn list_members(&self) -> HashSet<PublicKey> {

@@ -136,13 +136,6 @@ impl Vault {
         Ok(self.0.log.wait_for_entry(log_size).await?)
     }
 
-    /// Returns the bucket's current policy and the log size at which it holds, without reading file contents.
-    pub async fn fetch_policy(&self) -> Result<(Policy, u64)> {
-        self.refresh().await?;
-        let state = self.0.state.read();
-        Ok((state.keyring.get_policy().clone(), state.log_size))
-    }
-
     /// Lets newly granted keys decrypt the files. Call it after a grant; otherwise the next write does it.
     ///
     /// It appends nothing until the file key has been replaced, because an invitation carries the first one.
@@ -176,9 +169,9 @@ impl Vault {
         self.replay_log(self.0.log.fetch_size().await?).await
     }
 
-    /// Gives the file key to newly granted keys, or replaces it if one of its holders was revoked.
+    /// Replaces the file key if the policy has changed.
     pub(super) async fn share_keys(&self) -> Result<()> {
-        let Some(share) = self.0.state.read().keyring.prepare_share() else { return Ok(()) };
+        let Some(share) = self.0.state.read().keyring.prepare_share()? else { return Ok(()) };
         let sequence = self.append_entry(BodyKind::Keys, encode(&share)).await?;
         self.replay_log(sequence + 1).await.map(drop)
     }

@@ -1,6 +1,6 @@
 //! What granted and revoked devices can decrypt, even with every entry of the log.
 
-use bucketlog_proof::{Policy, PublicKey};
+use bucketlog_proof::{EntryKind, Policy, PublicKey};
 use bucketlog_vault::files::{FileError, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 
@@ -42,4 +42,19 @@ async fn revoked_device_cannot_decrypt_later_files() {
             assert_eq!(device.read_remote(name).await, name.as_bytes());
         }
     }
+}
+
+/// Any writer can forge a link that omits its own grant, so a new device sees the revocation as no change.
+#[tokio::test]
+async fn revocation_replaces_the_key_even_if_the_grant_is_hidden() {
+    let (bucket, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
+    bucket.set_policy(&Policy { writers: vec![get_public_key(&phrase)], readers: Vec::new() });
+    let revoked = bucket.open_device_with(&phrase, tempfile::tempdir().unwrap()).await;
+    revoked.vault.list_tree(&VaultPath::default(), None).await.unwrap();
+    bucket.entries.lock()[0].kind = EntryKind::Blob;
+
+    bucket.set_policy(&Policy::default());
+    bucket.open_device().await.vault.write_file(&parse_path("after"), "after").await.unwrap();
+    let result = revoked.vault.list_tree(&VaultPath::default(), None).await;
+    assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
 }

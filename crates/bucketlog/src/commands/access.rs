@@ -25,7 +25,7 @@ pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) ->
     let session = open_owner_session(context, &key).await?;
     let invitation = Invitation::create(&session.keys, &session.network, key)?.to_string();
     let sequence =
-        change_access(&session, key, Some(if is_read_only { KeyAccess::Read } else { KeyAccess::Write })).await?;
+        grant_access(&session, key, if is_read_only { KeyAccess::Read } else { KeyAccess::Write }).await?;
     let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
@@ -33,21 +33,26 @@ pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) ->
 /// An auditor is a reader without the data key.
 pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let (sequence, bucket) = (change_access(&session, key, Some(KeyAccess::Read)).await?, session.bucket.id());
+    let (sequence, bucket) = (grant_access(&session, key, KeyAccess::Read).await?, session.bucket.id());
     let text =
         format!("Granted in entry {sequence}. On the auditor's profile, run:\n  bucketlog audit --bucket {bucket}");
     context.print_result(json!({ "sequence": sequence, "bucket": bucket }), &text)
 }
 
+/// It reads no file metadata, which the key may have damaged. The next write of a file replaces the file key.
 pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let sequence = change_access(&session, key, None).await?;
+    ensure!(
+        session.bucket.get_policy().await?.may_read(&session.access.owner, &key),
+        "key {key} has no access to revoke; `bucketlog grants` lists the keys that have"
+    );
+    let sequence = session.bucket.revoke_key(key).await?.sequence;
     context.print_result(json!({ "sequence": sequence }), &format!("Revoked in entry {sequence}."))
 }
 
 pub async fn list_grants(context: &Context) -> Result<()> {
     let session = context.open_session().await?;
-    let (policy, _) = open_vault(&session).await?.fetch_policy().await.map_err(convert_error)?;
+    let policy = session.bucket.get_policy().await?;
     let owner = session.access.owner;
     let roles = [("owner", &[owner][..]), ("writer", &policy.writers), ("reader", &policy.readers)];
     let rows = roles.iter().flat_map(|(role, keys)| keys.iter().map(|key| [key.to_string(), role.to_string()]));
@@ -69,19 +74,10 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
     context.print_result(json, &text)
 }
 
-/// Returns the policy entry's sequence number. The vault knows the policy, so no file contents are downloaded.
-async fn change_access(session: &Session, key: PublicKey, access: Option<KeyAccess>) -> Result<u64> {
-    let vault = open_vault(session).await?;
-    let (policy, log_size) = vault.fetch_policy().await.map_err(convert_error)?;
-    ensure!(
-        access.is_some() || policy.may_read(&session.access.owner, &key),
-        "key {key} has no access to revoke; `bucketlog grants` lists the keys that have"
-    );
-    let sequence = session.bucket.change_access(key, access, policy, log_size).await?.sequence;
-    // After a revocation, the next write of a file replaces the key.
-    if access.is_some() {
-        vault.share_file_key().await.map_err(convert_error)?;
-    }
+/// Returns the policy entry's sequence number.
+async fn grant_access(session: &Session, key: PublicKey, access: KeyAccess) -> Result<u64> {
+    let sequence = session.bucket.set_access(key, Some(access)).await?.sequence;
+    open_vault(session).await?.share_file_key().await.map_err(convert_error)?;
     Ok(sequence)
 }
 

@@ -5,7 +5,8 @@ use std::fs;
 use bucketlog_proof::SigningKey;
 use bucketlog_vault::{Keys, Profile};
 
-use crate::harness::{Owner, TestCluster, User, generate_bytes, list_files};
+use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, list_files};
+use crate::migration_sdk::create_client;
 
 #[test]
 fn nodes_hold_no_plaintext_or_client_secret() {
@@ -99,6 +100,29 @@ fn grant_and_revoke_control_appends_and_reads() {
     assert_no_access(&device, &owner);
     assert_eq!(owner.user.get_json(&["head"])["size"], sequence + 1);
     owner.user.assert_failure(&["revoke", &key], b"", 1, "no access to revoke");
+}
+
+#[test]
+fn writer_that_makes_the_files_unreadable_can_still_be_revoked() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, writer) = (cluster.create_owner(), SigningKey::generate());
+    let [writer_key, other_key] = [&writer, &SigningKey::generate()].map(|key| key.public_key().to_string());
+    for arguments in [["grant", &writer_key], ["grant", &other_key], ["revoke", &other_key]] {
+        owner.user.get_json(&arguments);
+    }
+    fs::write(owner.user.get_path("note"), "note").unwrap();
+    owner.user.get_json(&["put", "note"]);
+    // The entry after the three policies holds the key of all later ones.
+    let bucket = Keys::derive(&owner.phrase.parse().unwrap()).derive_owner_access().bucket();
+    block_on(async {
+        let bucket = create_client(&cluster).open_bucket(bucket, &writer).await.unwrap();
+        bucket.delete(std::iter::once(3..4)).await.unwrap();
+    });
+
+    let device = cluster.recover_user(&owner.phrase);
+    device.assert_failure(&["ls"], b"", 1, "no key for entry");
+    device.get_json(&["revoke", &writer_key]);
+    assert_eq!(device.get_json(&["grants"])["writers"], serde_json::json!([]));
 }
 
 fn assert_no_access(user: &User, owner: &Owner) {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bucketlog_client::Refusal;
 use bucketlog_proof::mmr::hash_leaf;
-use bucketlog_proof::{Canonical, InclusionPath};
+use bucketlog_proof::{Canonical, EntryKind, InclusionPath, Policy};
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_rpc::provider::{
     AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
     encode_refusal,
 };
-use bucketlog_rpc::{Status, Wire, proto, take_append_batches};
+use bucketlog_rpc::{Status, Wire, encode_bytes, proto, take_append_batches};
 use futures::stream::{self, BoxStream, StreamExt};
 use tonic::{Request, Response, Streaming};
 
@@ -124,6 +124,17 @@ impl proto::provider_server::Provider for MockProvider {
             return Err(encode_refusal(Refusal::Invalid("the request names no bucket".to_owned())));
         };
         Ok(Response::new(self.world.handle_read(self.index, &request).await?.into_proto()))
+    }
+
+    /// A corrupting provider reports the first policy instead of the last.
+    async fn get_policy(&self, _: Request<proto::PolicyRequest>) -> Reply<proto::PolicyResponse> {
+        self.world.admit_read(self.index).await?;
+        let is_corrupting = self.world.get_behavior(self.index) == Behavior::Corrupting;
+        let log = self.world.log.lock();
+        let mut policies = log.entries.iter().filter(|entry| entry.header.kind == EntryKind::Policy);
+        let entry = if is_corrupting { policies.next() } else { policies.next_back() };
+        let policy = entry.map_or_else(|| encode_bytes(&Policy::default()), |entry| entry.blob.clone());
+        Ok(Response::new(proto::PolicyResponse { policy }))
     }
 
     async fn sample(&self, _: Request<proto::SampleRequest>) -> Result<Response<proto::SampleResponse>, Status> {
