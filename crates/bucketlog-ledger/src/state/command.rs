@@ -66,7 +66,7 @@ pub struct VerifiedBucketRequest {
     pub primaries: Primaries,
 }
 
-/// The owner key of a bucket request whose signature is invalid.
+/// The owner key of a request whose signature is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct InvalidOwner(pub PublicKey);
 
@@ -92,7 +92,11 @@ impl Command {
             Operation::RegisterProvider(registration) => verify_registration(sender, registration, network),
             Operation::CreateBuckets(requests) => {
                 check_limit("bucket count", requests.len(), MAX_BUCKETS_PER_TRANSACTION)?;
-                Ok(Self::CreateBuckets { payer: sender, requests: verify_bucket_requests(requests, network) })
+                let items =
+                    requests.iter().map(|request @ &BucketRequest { owner, bucket_index, primaries, .. }| {
+                        (VerifiedBucketRequest { owner, bucket_index, primaries }, request.to_signed_digest(network))
+                    });
+                Ok(Self::CreateBuckets { payer: sender, requests: verify_owner_requests(items) })
             }
             Operation::SubmitRounds(submissions) => {
                 check_limit("submission count", submissions.len(), MAX_SUBMISSIONS_PER_TRANSACTION)?;
@@ -145,18 +149,15 @@ fn check_address(address: &str) -> Result<(), Rejection> {
     }
 }
 
-fn verify_bucket_requests(
-    requests: &[BucketRequest],
-    network: &NetworkId,
-) -> Vec<Result<VerifiedBucketRequest, InvalidOwner>> {
-    let signatures: Vec<SignedDigest> = requests.iter().map(|request| request.to_signed_digest(network)).collect();
+/// Verifies owners' requests as one batch, and singly only if that fails. Each item is a request and its signature.
+pub(super) fn verify_owner_requests<T>(items: impl Iterator<Item = (T, SignedDigest)>) -> Vec<Result<T, InvalidOwner>> {
+    let (requests, signatures): (Vec<T>, Vec<SignedDigest>) = items.unzip();
     let are_all_valid = is_batch_valid(&signatures);
-    let verify_request = |(request, signed): (&BucketRequest, &SignedDigest)| {
-        let &BucketRequest { owner, bucket_index, primaries, .. } = request;
+    let verify_request = |(request, signed): (T, &SignedDigest)| {
         let is_valid = are_all_valid || DirectVerifier.verify_signature(signed).is_ok();
-        is_valid.then_some(VerifiedBucketRequest { owner, bucket_index, primaries }).ok_or(InvalidOwner(owner))
+        is_valid.then_some(request).ok_or(InvalidOwner(signed.signer))
     };
-    requests.iter().zip(&signatures).map(verify_request).collect()
+    requests.into_iter().zip(&signatures).map(verify_request).collect()
 }
 
 fn verify_submissions(

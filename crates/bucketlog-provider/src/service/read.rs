@@ -10,7 +10,8 @@ use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_rpc::provider::{
-    AnchorPath, EntryKey, MAX_KNOWN_SIZES, PolicyRequest, ProveRequest, ProveResponse, ReadRequest, ReadResponse, SampleRequest,
+    AnchorPath, EntryKey, MAX_KNOWN_SIZES, PolicyRequest, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
+    SampleRequest,
 };
 use bucketlog_rpc::{ConnectionBudget, ResponsePermits, encode_bytes};
 use bytes::Bytes;
@@ -93,7 +94,10 @@ impl ReadCall {
     }
 
     /// Returns the encoded policy.
-    pub async fn read_policy(&self, PolicyRequest { bucket, grant, min_round }: PolicyRequest) -> Result<Bytes, Refusal> {
+    pub async fn read_policy(
+        &self,
+        PolicyRequest { bucket, grant, min_round }: PolicyRequest,
+    ) -> Result<Bytes, Refusal> {
         let access = self.build_granted_access(bucket, min_round, grant);
         self.run_read(access, |_, state| Ok(encode_bytes(&state.info.policy))).await
     }

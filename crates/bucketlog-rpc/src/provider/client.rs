@@ -6,7 +6,8 @@ use futures::stream::{BoxStream, Stream, StreamExt};
 use tonic::transport::Channel;
 
 use super::{
-    AppendRequest, AppendResponse, PolicyRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest, ReadResponse, SampleRequest,
+    AppendRequest, AppendResponse, PolicyRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest,
+    ReadResponse, SampleRequest,
 };
 use crate::{MAX_MESSAGE_BYTES, Wire, proto};
 

@@ -8,8 +8,8 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use super::{
-    AnchorPath, AppendRequest, AppendResponse, EntryKey, PolicyRequest, SampleRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest,
-    ReadResponse,
+    AnchorPath, AppendRequest, AppendResponse, EntryKey, PolicyRequest, ProveRequest, ProveResponse, ProviderError,
+    ReadRequest, ReadResponse, SampleRequest,
 };
 use crate::proto::append_response::Reply;
 use crate::proto::refusal::Reason;

@@ -24,8 +24,7 @@ pub fn print_key(context: &Context) -> Result<()> {
 pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
     let invitation = Invitation::create(&session.keys, &session.network, key)?.to_string();
-    let sequence =
-        grant_access(&session, key, if is_read_only { KeyAccess::Read } else { KeyAccess::Write }).await?;
+    let sequence = grant_access(&session, key, if is_read_only { KeyAccess::Read } else { KeyAccess::Write }).await?;
     let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }

@@ -2,14 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
-use bucketlog_proof::keys::is_batch_valid;
 use bucketlog_proof::migration::{MAX_MIGRATION_STEPS_PER_TRANSACTION, MAX_MIGRATIONS_PER_TRANSACTION};
 use bucketlog_proof::{
-    BucketId, CachingVerifier, DirectVerifier, MigrationOperation, MigrationRequest, MigrationStep, NetworkId,
-    Primaries, ProviderId, PublicKey, SignatureVerifier, SignedDigest, Statement, VerifyError,
+    BucketId, CachingVerifier, MigrationOperation, MigrationRequest, MigrationStep, NetworkId, Primaries, ProviderId,
+    PublicKey, SignatureVerifier, SignedDigest, Statement, VerifyError,
 };
 
 use crate::state::InvalidOwner;
+use crate::state::command::verify_owner_requests;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum MigrationCommand {
@@ -37,7 +37,14 @@ impl MigrationCommand {
         match operation {
             MigrationOperation::Request(requests) => {
                 check_limit("migration request count", requests.len(), MAX_MIGRATIONS_PER_TRANSACTION)?;
-                Ok(Self::Request(verify_requests(requests, network)))
+                let items =
+                    requests.iter().map(|request @ &MigrationRequest { owner, bucket, epoch, primaries, .. }| {
+                        (
+                            VerifiedMigrationRequest { owner, bucket, epoch, primaries },
+                            request.to_signed_digest(network),
+                        )
+                    });
+                Ok(Self::Request(verify_owner_requests(items)))
             }
             MigrationOperation::Report(steps) => {
                 check_limit("migration step count", steps.len(), MAX_MIGRATION_STEPS_PER_TRANSACTION)?;
@@ -52,20 +59,6 @@ impl MigrationCommand {
             Self::Report { steps, .. } => steps.iter().map(MigrationStep::bucket).collect(),
         }
     }
-}
-
-fn verify_requests(
-    requests: &[MigrationRequest],
-    network: &NetworkId,
-) -> Vec<Result<VerifiedMigrationRequest, InvalidOwner>> {
-    let signatures: Vec<SignedDigest> = requests.iter().map(|request| request.to_signed_digest(network)).collect();
-    let are_all_valid = is_batch_valid(&signatures);
-    let verify_request = |(request, signed): (&MigrationRequest, &SignedDigest)| {
-        let &MigrationRequest { owner, bucket, epoch, primaries, .. } = request;
-        let is_valid = are_all_valid || DirectVerifier.verify_signature(signed).is_ok();
-        is_valid.then_some(VerifiedMigrationRequest { owner, bucket, epoch, primaries }).ok_or(InvalidOwner(owner))
-    };
-    requests.iter().zip(&signatures).map(verify_request).collect()
 }
 
 fn select_valid_steps(steps: &[MigrationStep], network: &NetworkId, verifier: &CachingVerifier) -> Vec<MigrationStep> {
