@@ -9,9 +9,9 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing as batch;
+use commonware_cryptography_curve25519::signing as simd;
 use commonware_parallel::Sequential;
-use ed25519_zebra::VerificationKey;
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use hex_literal::hex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
@@ -20,10 +20,10 @@ use crate::{Digest, PublicKey, Signature, VerifyError};
 
 /// A batch needs 10 KB of tables per signature, so a larger one evicts the CPU's cache and is no cheaper per signature.
 const MAX_BATCH_SIGNATURES: usize = 31;
-/// Batch verification works on 8 signatures at once, so it is slower for fewer than this.
-const MIN_BATCH_SIGNATURES: usize = 4;
+/// The SIMD verifier works on 8 points at once, so it is the slower one for fewer signatures than this.
+const MIN_SIMD_SIGNATURES: usize = 5;
 const CACHE_SHARD_COUNT: usize = 8;
-/// A signed message starts with this text's length in one byte and the text, as the batch verifier requires.
+/// A signed message starts with this text's length in one byte and the text, as the SIMD verifier requires.
 const NAMESPACE: &[u8] = b"bucketlog";
 const MESSAGE_BYTES: usize = 1 + NAMESPACE.len() + size_of::<Digest>();
 
@@ -169,31 +169,48 @@ impl SignatureVerifier for CachingVerifier {
 
 /// Returns true if all of `signatures` are valid. With AVX-512, a batch of 32 costs a quarter of checking each one.
 pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
-    if signatures.len() < MIN_BATCH_SIGNATURES {
+    if signatures.len() < 2 {
         return signatures.iter().all(|signed| DirectVerifier.verify_signature(signed).is_ok());
     }
-    let items: Option<Vec<BatchItem>> = signatures.iter().map(BatchItem::new).collect();
-    items.is_some_and(|items| {
-        batch::VerifyingKey::verify_batch(&mut rand::rng(), &items, |_, item| item.to_entry(), &Sequential)
-    })
+    if signatures.iter().any(|signed| signed.signer.is_small_order()) {
+        return false;
+    }
+    if signatures.len() >= MIN_SIMD_SIGNATURES && has_avx512_ifma() {
+        return is_simd_batch_valid(signatures);
+    }
+    let mut verifier = batch::Verifier::new();
+    for signed in signatures {
+        let signature = ed25519_zebra::Signature::from(signed.signature.0);
+        verifier.queue((VerificationKeyBytes::from(signed.signer.0), signature, &encode_message(&signed.digest)));
+    }
+    verifier.verify(rand::rng()).is_ok()
 }
 
-struct BatchItem {
-    key: batch::VerifyingKey,
-    signature: batch::Signature,
-    digest: Digest,
+/// With these instructions the SIMD verifier takes a third of the other's time, and without them half as long again.
+fn has_avx512_ifma() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
+        _ => false,
+    }
 }
 
-impl BatchItem {
-    fn new(signed: &SignedDigest) -> Option<Self> {
-        let key = batch::VerifyingKey::decode(Copying(&signed.signer.0[..])).ok()?;
-        let signature = batch::Signature::decode(Copying(&signed.signature.0[..])).ok()?;
-        (!signed.signer.is_small_order()).then_some(Self { key, signature, digest: signed.digest })
-    }
-
-    fn to_entry(&self) -> BatchEntry<'_, batch::VerifyingKey> {
-        BatchEntry { namespace: NAMESPACE, message: &self.digest.0, public_key: &self.key, signature: &self.signature }
-    }
+fn is_simd_batch_valid(signatures: &[SignedDigest]) -> bool {
+    let decode = |signed: &SignedDigest| {
+        let key = simd::VerifyingKey::decode(Copying(&signed.signer.0[..])).ok()?;
+        Some((key, simd::Signature::decode(Copying(&signed.signature.0[..])).ok()?, signed.digest))
+    };
+    let Some(items) = signatures.iter().map(decode).collect::<Option<Vec<_>>>() else { return false };
+    simd::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &items,
+        |_, (public_key, signature, digest)| BatchEntry {
+            namespace: NAMESPACE,
+            message: &digest.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 #[cfg(test)]
@@ -204,6 +221,15 @@ mod tests {
         let key = SigningKey::from_seed(&[1; 32]);
         let sign = |digest| SignedDigest { signer: key.public_key(), digest, signature: key.sign_digest(&digest) };
         (0..count).map(|index| sign(crate::mmr::hash_leaf(&index.to_le_bytes()))).collect()
+    }
+
+    /// `is_batch_valid` reaches this verifier only on some CPUs.
+    #[test]
+    fn simd_verifier_checks_the_same_message() {
+        let mut signatures = sign_digests(9);
+        assert!(is_simd_batch_valid(&signatures));
+        signatures[8].digest.0[0] ^= 1;
+        assert!(!is_simd_batch_valid(&signatures));
     }
 
     #[test]

@@ -49,9 +49,9 @@ fn list_small_order_encodings() -> Vec<[u8; 32]> {
 
 fn assert_validity(signed: SignedDigest, is_valid: bool) {
     assert_eq!(DirectVerifier.verify_signature(&signed).is_ok(), is_valid, "{signed:#?}");
-    assert_eq!(is_batch_valid(&[signed; 4]), is_valid, "{signed:#?}");
-    // Batches use another library than single signatures. It works on groups of 8, and its algorithm depends on the size.
-    for other_count in [0, 1, 3, 7, 8, 100, 255] {
+    assert_eq!(is_batch_valid(&[signed; 2]), is_valid, "{signed:#?}");
+    // The size selects the library and its algorithm.
+    for other_count in [0, 1, 4, 7, 8, 100, 255] {
         let mut batch: Vec<SignedDigest> = (0..other_count).map(sign_valid).collect();
         batch.insert(other_count / 2, signed);
         assert_eq!(is_batch_valid(&batch), is_valid, "{signed:#?} with {other_count} others");
@@ -123,7 +123,8 @@ fn points_outside_the_curve_are_rejected() {
 fn errors_that_cancel_in_an_unweighted_sum_are_rejected() {
     let sign_with_nonces = |actual, claimed| sign_raw(encode_point(3, 0), (actual, encode_point(claimed, 0).1));
     let forged = [sign_with_nonces(Scalar::from(5u8), 6), sign_with_nonces(Scalar::from(6u8), 5)];
-    assert!(!is_batch_valid(&[forged, [sign_valid(1), sign_valid(2)]].concat()));
+    assert!(!is_batch_valid(&forged));
+    assert!(!is_batch_valid(&[&forged[..], &[1, 2, 3].map(sign_valid)].concat()));
 }
 
 #[test]
