@@ -68,6 +68,7 @@ async fn propose_tick(replica: &Replica) -> io::Result<()> {
 pub async fn compact_state(replica: &Replica) -> io::Result<Infallible> {
     loop {
         let store = replica.publisher.get_state().store.clone();
+        let _throttle = store.throttle_compaction();
         if !replica.monitor.run_blocking(move || store.compact_tables()).await? {
             replica.compaction_trigger.notified().await;
         }

@@ -3,6 +3,8 @@
 //! Writes go to a memtable. Sealing it between two log entries and flushing it is a Raft snapshot. Each installed
 //! snapshot is a new tree in its own numbered directory, and the file `current` names the tree in use.
 
+mod throttle;
+
 use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, Write};
@@ -16,6 +18,7 @@ use lsm_tree::config::{CompressionPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
 
+use self::throttle::{CompactionThrottle, ThrottleGuard};
 use super::Monitor;
 use super::files::{allow_missing, append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
 use super::tree_verification::verify_tree;
@@ -25,6 +28,12 @@ use crate::state::{RowVisitor, Store, StoreError};
 const CURRENT_NAME: &str = "current";
 /// The key of the last applied entry's ID. No table of the state machine has the prefix 0.
 const APPLIED_KEY: &[u8] = &[0];
+/// Compaction is not throttled while level 0 has this many runs, each of which costs a read one filter probe.
+const MAX_THROTTLED_RUN_COUNT: usize = 16;
+/// Each table is synced as a whole, which delays the other syncs on its disk.
+const TABLE_BYTES: u64 = 16 << 20;
+/// Level 0 is merged at this many tables. Level 1 holds as many.
+const LEVEL_0_TABLE_COUNT: u8 = 16;
 
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
@@ -48,6 +57,7 @@ pub struct TreeStore {
 struct Tree {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
+    throttle: CompactionThrottle,
     /// The `pinned_sequence` of each handle that has one, in ascending order.
     pins: Mutex<VecDeque<Weak<SeqNo>>>,
     files: TreeFiles,
@@ -97,9 +107,10 @@ impl TreeDirectory {
             std::env::set_current_dir("/")?;
         }
         let files = TreeFiles { directory: self.clone(), number, is_current: is_current.into() };
-        let sequence = SequenceNumberCounter::default();
+        let (sequence, throttle) = (SequenceNumberCounter::default(), CompactionThrottle::default());
         let tree = lsm_tree::Config::new(files.get_path(), sequence.clone(), SequenceNumberCounter::default())
             .use_cache(self.cache.clone())
+            .with_compaction_filter_factory(Some(Arc::new(throttle.clone())))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
             // Unpartitioned filters and indexes are too large for a cache shard, so they are pinned.
             .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
@@ -107,7 +118,7 @@ impl TreeDirectory {
             .open()?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         Ok(TreeStore {
-            shared: Arc::new(Tree { tree, sequence, pins: Mutex::default(), files }),
+            shared: Arc::new(Tree { tree, sequence, throttle, pins: Mutex::default(), files }),
             pinned_sequence: None,
         })
     }
@@ -145,13 +156,27 @@ impl TreeStore {
     /// Makes the sealed memtables durable, atomically.
     pub fn flush_memtables(&self) -> Result<(), StoreError> {
         self.shared.tree.flush(&self.shared.tree.get_flush_lock(), self.get_lowest_read_sequence())?;
+        if self.is_compaction_behind() {
+            self.shared.throttle.set_enabled(false);
+        }
         Ok(())
+    }
+
+    /// Throttles compaction until the guard is dropped, the tree is retired, or compaction falls behind.
+    pub fn throttle_compaction(&self) -> ThrottleGuard {
+        self.shared.throttle.set_enabled(!self.is_compaction_behind());
+        ThrottleGuard(self.shared.throttle.clone())
+    }
+
+    fn is_compaction_behind(&self) -> bool {
+        self.shared.tree.l0_run_count() >= MAX_THROTTLED_RUN_COUNT
     }
 
     /// Runs one compaction step, and returns false if there was nothing to do.
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
         let version_id = self.shared.tree.current_version().id();
-        self.shared.tree.compact(Arc::new(Leveled::default()), self.get_lowest_read_sequence())?;
+        let strategy = Leveled::default().with_l0_threshold(LEVEL_0_TABLE_COUNT).with_table_target_size(TABLE_BYTES);
+        self.shared.tree.compact(Arc::new(strategy), self.get_lowest_read_sequence())?;
         Ok(self.shared.tree.current_version().id() != version_id)
     }
 
@@ -188,6 +213,7 @@ impl TreeStore {
 
     /// Deletes this tree once its last handle is dropped.
     pub fn retire(&self) {
+        self.shared.throttle.set_enabled(false);
         self.shared.files.is_current.store(false, Ordering::Relaxed);
     }
 
@@ -263,5 +289,35 @@ impl From<lsm_tree::Error> for StoreError {
             }
             error => Self::Corrupt(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::lock_directory;
+
+    #[test]
+    fn throttle_ends_with_its_guard_or_when_compaction_is_behind() {
+        let directory = tempfile::tempdir().unwrap();
+        let (monitor, _failures) = Monitor::new(lock_directory(directory.path()).unwrap().into());
+        let cache = Arc::new(Cache::with_capacity_bytes(1 << 20));
+        let mut store = TreeDirectory { path: directory.path().into(), cache, monitor }.create_tree().unwrap();
+        let throttle = store.shared.throttle.clone();
+        drop(store.throttle_compaction());
+        assert!(!throttle.is_enabled());
+
+        let _guard = store.throttle_compaction();
+        for run_index in 0..MAX_THROTTLED_RUN_COUNT as u8 {
+            assert!(throttle.is_enabled());
+            store.put(&[1], &[run_index]);
+            store.seal_memtable();
+            store.flush_memtables().unwrap();
+        }
+        assert!(!throttle.is_enabled());
+        while store.compact_tables().unwrap() {}
+        assert_eq!(store.get(&[1]).unwrap(), Some(vec![MAX_THROTTLED_RUN_COUNT as u8 - 1]));
+        let _guard = store.throttle_compaction();
+        assert!(throttle.is_enabled());
     }
 }
