@@ -14,7 +14,7 @@ use crate::{Message, Output, Storage, StorageError};
 const FETCH_INTERVAL_COUNT: u64 = 4;
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 16;
-/// How long a long copy pauses when the disk is behind.
+/// How long a copy pauses when the disk or the index is behind.
 const SYNC_WAIT_US: u64 = 2_000;
 /// The interval at which a migration's copy proves the log's size to the ledger, whose timeout depends on it.
 const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
@@ -26,6 +26,8 @@ pub(super) struct CatchUp {
     /// The end of a pause for the disk.
     resume_us: Option<u64>,
     next_size_proof_us: u64,
+    /// True if the attempt began after the seal was known.
+    is_after_seal: bool,
     /// The peers' answers to `Recover`.
     pub reports: [Option<Report>; 3],
     /// A source that fails or brings nothing new is removed for the rest of the attempt.
@@ -88,6 +90,7 @@ impl Bucket {
             deadline_us: context.now_us() + context.get_retry_interval_us(),
             reports: Default::default(),
             resume_us: None,
+            is_after_seal: self.is_seal_known(),
             next_size_proof_us: context.now_us() + SIZE_PROOF_INTERVAL_US / 2,
             window: FetchWindow::new(sources),
             reached_sources: Vec::new(),
@@ -122,6 +125,9 @@ impl Bucket {
                 self.early_offers.clear();
             }
         }
+        // Writes wait for the tail, and the sources that an earlier attempt has given up on may have it now.
+        let is_seal_known = self.is_seal_known();
+        self.catch_up.take_if(|catch_up| is_seal_known && !catch_up.is_after_seal);
         let needs_entries = self.needs_entries();
         if !needs_entries && !self.is_recovering(context) && !self.needs_confirmation() && self.early_offers.is_empty()
         {
@@ -248,7 +254,7 @@ impl Bucket {
 
     fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
         let (bucket, first_sequence) = (self.id(), self.end.frontier.size());
-        let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_capacity()) else { return };
+        let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_free_space()) else { return };
         let target = self.target.as_ref().map_or(&self.checkpoint, |target| &target.checkpoint);
         let missing = MissingRange {
             bucket,
@@ -256,8 +262,10 @@ impl Bucket {
             entry_count: target.size.saturating_sub(first_sequence),
             byte_count: target.byte_count.saturating_sub(self.end.byte_count),
         };
-        if missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence()) {
-            catch_up.resume_us = Some(context.now_us() + SYNC_WAIT_US);
+        let is_sync_behind = missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence());
+        if is_sync_behind || !context.storage.has_capacity() {
+            // A short copy for which no write waits is left to its next attempt.
+            catch_up.resume_us = (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
             return;
         }
         catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
@@ -296,6 +304,10 @@ impl Bucket {
                 let entries = NewEntries::Copied { entries: &range.entries[count..], deleted_by: &deleted_by[count..] };
                 self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
             }
+        }
+        // A seal adds no entry, so a source that has not learned of it still supplies the whole log.
+        if let Some(target) = self.target.clone().filter(|target| target.checkpoint.size == self.end.frontier.size()) {
+            self.apply_checkpoint(context, *target)?;
         }
         Ok(())
     }
