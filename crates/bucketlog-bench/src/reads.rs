@@ -2,12 +2,14 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bucketlog::cluster::Role;
-use bucketlog_client::Bucket;
+use bucketlog_client::{Archive, Bucket, Client, ExportOptions, ImportOptions};
+use bucketlog_proof::SigningKey;
 use bytes::Bytes;
 use clap::Args;
 use futures::future::try_join_all;
@@ -96,6 +98,15 @@ async fn run_phases(options: &ReadOptions, cluster: &TestCluster) -> Result<Vec<
     phases.run_phase("subscription", SMALL_BLOBS.0, follow_writes(&followed, &subscriber, single_count)).await?;
     phases.run_phase("small_range", SMALL_BLOBS.0, read_all(&small, small_count)).await?;
     phases.run_phase("large_range", LARGE_BLOBS.0, read_all(&large, large_count)).await?;
+    let path = cluster.cluster.nodes()[0].directory.with_file_name("bucket.archive");
+    for (bucket, blob_length, [export_phase, import_phase]) in [
+        (&small, SMALL_BLOBS.0, ["small_export", "small_import"]),
+        (&large, LARGE_BLOBS.0, ["large_export", "large_import"]),
+    ] {
+        phases.run_phase(export_phase, blob_length, export_bucket(bucket, &path)).await?;
+        phases.run_phase(import_phase, blob_length, import_archive(buckets.client(), &path)).await?;
+        std::fs::remove_file(&path)?;
+    }
 
     restart_with_cold_caches(cluster).await?;
     let [small, large] = [0, 1].map(|index| buckets.attach_bucket(index, None));
@@ -207,6 +218,16 @@ async fn read_all(bucket: &Bucket, expected_count: u64) -> PhaseResult {
     let count = bucket.read_range(..).try_fold(0, async |count, _| Ok(count + 1)).await?;
     ensure!(count == expected_count, "the bucket has {count} entries, expected {expected_count}");
     Ok((count, Vec::new()))
+}
+
+async fn export_bucket(bucket: &Bucket, path: &Path) -> PhaseResult {
+    Ok((bucket.export_archive(path, ExportOptions::default(), |_| ()).await?.checkpoint.size, Vec::new()))
+}
+
+async fn import_archive(client: &Client, path: &Path) -> PhaseResult {
+    let archive = tokio::task::block_in_place(|| Archive::open(path))?;
+    client.import_archive(&archive, &SigningKey::generate(), ImportOptions::default(), |_| ()).await?;
+    Ok((archive.checkpoint().size, Vec::new()))
 }
 
 /// Restarts the providers, and removes their files from the page cache.

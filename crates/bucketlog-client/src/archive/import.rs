@@ -9,8 +9,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Archive, CopyProgress, run_blocking};
 use crate::{Bucket, Client, EntryStream, Error, ErrorKind, LogEntry};
 
-/// The first bytes of an imported entry's write ID. The rest is 6 bytes of the archive's root, and the number of
-/// entries that follow in the archive, so a repeated import is idempotent and an unfinished one is recognizable.
+/// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
+/// of entries that follow in the archive, so an unfinished import is recognizable.
 const WRITE_ID_TAG: [u8; 4] = *b"impt";
 const REMAINING_COUNT_BYTES: usize = 6;
 
@@ -52,7 +52,9 @@ impl Client {
         let mut imported = self.select_destination(archive, owner, options.primaries).await?;
         let total_byte_count = archive.summary().stored_byte_count;
         imported.cost = self.buy_capacity(imported.bucket.id(), owner, total_byte_count, options.max_cost).await?;
-        let (bucket, source) = (&imported.bucket, archive.checkpoint());
+        // A handle without stored state keeps no receipts, which would cost two updates of the store per entry.
+        let known = Some(imported.bucket.get_known_checkpoint());
+        let (bucket, source) = (self.attach_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
         let mut size = imported.resumed_count;
         let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
         let mut signing = spawn_signing(archive.read_range(size..));
@@ -75,6 +77,7 @@ impl Client {
                 size += 1;
             }
         }
+        imported.bucket.record_checkpoint(bucket.get_known_checkpoint(), Vec::new()).await?;
         Ok(imported)
     }
 
@@ -192,14 +195,18 @@ async fn sign_group(bucket: Bucket, mut entries: EntryStream) -> Result<(Vec<Sig
     Ok((run_blocking(sign).await?, entries))
 }
 
-/// Requires `sequence < source.size`.
+/// Returns the same ID in every attempt. Requires `sequence < source.size`.
 fn derive_write_id(source: &Checkpoint, sequence: u64) -> WriteId {
-    let remaining_count = (source.size - 1 - sequence).to_le_bytes();
+    if sequence > 0 {
+        // A time that rises, and stays below those of later writes, spares the primaries a search for a duplicate.
+        return WriteId::from_time(sequence, std::array::from_fn(|index| source.root.0[index]));
+    }
+    let remaining_count = (source.size - 1).to_le_bytes();
     let bytes = [&WRITE_ID_TAG, &source.root.0[..6], &remaining_count[..REMAINING_COUNT_BYTES]].concat();
     WriteId(bytes.try_into().expect("the parts have 16 bytes"))
 }
 
-/// Returns the number of entries that follow an imported entry, or `None` if it was not imported.
+/// Returns the number of entries that follow the first entry of an import, or `None` if it was not imported.
 fn get_remaining_count(write_id: WriteId) -> Option<u64> {
     let count = u128::from_le_bytes(write_id.0) >> (8 * (write_id.0.len() - REMAINING_COUNT_BYTES));
     write_id.0.starts_with(&WRITE_ID_TAG).then_some(count as u64)
