@@ -225,6 +225,12 @@ impl<'a> Injector<'a> {
                 condition.is_paused = action == Action::Pause;
                 cluster.signal_node(&node.name, if condition.is_paused { Signal::STOP } else { Signal::CONT })?;
             }
+            Action::PauseAt(step) => {
+                let pause_request = Some((step, 1 + self.start.elapsed().as_millis() as u32));
+                directory.write_state(&FaultState { pause_request, ..*state })?;
+                wait_until_stopped(cluster.get_pid(&node.name)?).await?;
+                condition.is_paused = true;
+            }
             Action::SnapshotDisk => {
                 cluster.signal_node(&node.name, Signal::STOP)?;
                 wait_until_stopped(cluster.get_pid(&node.name)?).await?;
@@ -268,6 +274,7 @@ impl<'a> Injector<'a> {
             Action::Withhold => state.behavior = Behavior::Withhold,
             Action::Equivocate => state.behavior = Behavior::Equivocate,
             Action::Corrupt => state.behavior = Behavior::Corrupt,
+            Action::CorruptCopies => state.behavior = Behavior::CorruptCopies,
             Action::SkipCosigning => state.behavior = Behavior::SkipCosigning,
             Action::DropBlobs(discard) => (state.discard, condition.discard_time) = (Some(discard), Instant::now()),
             Action::Outsource => state.is_outsourcing = true,
@@ -315,7 +322,7 @@ async fn wait_until_stopped(pid: Option<u32>) -> Result<()> {
     let is_running = |task: procfs::process::Task| task.stat().is_ok_and(|stat| !matches!(stat.state, 'T' | 'Z' | 'X'));
     let start = Instant::now();
     while process.tasks().into_iter().flatten().flatten().any(is_running) {
-        anyhow::ensure!(start.elapsed() < STOP_TIMEOUT, "process {} still runs after SIGSTOP", process.pid);
+        anyhow::ensure!(start.elapsed() < STOP_TIMEOUT, "process {} has not stopped within {STOP_TIMEOUT:?}", process.pid);
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     Ok(())

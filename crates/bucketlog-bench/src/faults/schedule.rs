@@ -4,9 +4,11 @@ use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::ValueEnum;
 
 use crate::node::discard::Discard;
+use crate::node::steps::Step;
 use crate::options::MAX_DURATION;
 use crate::table::{Columns, Row, read_table};
 
@@ -41,6 +43,8 @@ pub enum Action {
     Kill,
     Start,
     Pause,
+    /// Delays the rest of the schedule until the provider has stopped itself at this step of a migration.
+    PauseAt(Step),
     Resume,
     /// Kills the node and discards its unsynced writes: all of them, or a random half of the sectors if `is_torn`.
     PowerLoss {
@@ -70,6 +74,8 @@ pub enum Action {
     Equivocate,
     /// Flips one bit in each blob that the provider sends to its peers.
     Corrupt,
+    /// Flips one bit in each range that a peer copies from the provider.
+    CorruptCopies,
     DropBlobs(Discard),
     /// Tries to fetch each dropped blob from a peer when it is asked for. Without `DropBlobs`, all are dropped.
     Outsource,
@@ -140,6 +146,8 @@ fn parse_fault(row: &Row, nodes: &[NodeName]) -> Result<Fault> {
         Action::Withhold
         | Action::Equivocate
         | Action::Corrupt
+        | Action::CorruptCopies
+        | Action::PauseAt(_)
         | Action::Behave
         | Action::DropBlobs(_)
         | Action::Outsource
@@ -159,6 +167,11 @@ pub(super) fn parse_action(row: &Row) -> Result<Action> {
         "kill" => Action::Kill,
         "start" => Action::Start,
         "pause" => Action::Pause,
+        "pause_at" => Action::PauseAt(Step::from_str(&argument, true).map_err(|_| {
+            let names = Step::value_variants().iter().filter_map(Step::to_possible_value);
+            let names: Vec<_> = names.map(|value| value.get_name().to_owned()).collect();
+            anyhow!("invalid argument {argument:?} of pause_at: expected one of {}", names.join(", "))
+        })?),
         "resume" => Action::Resume,
         "power_loss" => match argument.as_str() {
             "" | "torn" => Action::PowerLoss { is_torn: !argument.is_empty() },
@@ -196,6 +209,7 @@ pub(super) fn parse_action(row: &Row) -> Result<Action> {
         "withhold" => Action::Withhold,
         "equivocate" => Action::Equivocate,
         "corrupt" => Action::Corrupt,
+        "corrupt_copies" => Action::CorruptCopies,
         "behave" => Action::Behave,
         "drop_blobs" | "drop_old_blobs" => {
             let fraction = row.parse_optional_field("argument")?.unwrap_or(1.0);
@@ -205,9 +219,10 @@ pub(super) fn parse_action(row: &Row) -> Result<Action> {
         "outsource" => Action::Outsource,
         "skip_cosigning" => Action::SkipCosigning,
         _ => bail!(
-            "unknown action {name:?}: expected kill, start, pause, resume, power_loss, wipe_disk, snapshot_disk, \
-             restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, heal, clock_offset, \
-             withhold, equivocate, corrupt, drop_blobs, drop_old_blobs, outsource, skip_cosigning or behave"
+            "unknown action {name:?}: expected kill, start, pause, pause_at, resume, power_loss, wipe_disk, \
+             snapshot_disk, restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, heal, \
+             clock_offset, withhold, equivocate, corrupt, corrupt_copies, drop_blobs, drop_old_blobs, outsource, \
+             skip_cosigning or behave"
         ),
     })
 }

@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use bucketlog_proof::{BucketId, Checkpoint};
+use bucketlog_proof::{BucketId, Checkpoint, LogRange};
 use bucketlog_provider::{BlobHook, RepairMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::state::get_active_state;
+use super::hook::flip_first_bit;
+use super::state::{Behavior, get_active_state};
 
 /// How long an outsourcing provider keeps a blob that it has fetched, which is long enough to answer with it.
 const FETCHED_BLOB_LIFETIME: Duration = Duration::from_secs(1);
@@ -57,6 +58,12 @@ impl BlobHook for DiscardHook {
             fetch_time.is_some_and(|time| time.elapsed() < FETCHED_BLOB_LIFETIME)
         };
         discard.is_none_or(|discard| !discard.contains(checkpoint, sequence)) || is_fetched()
+    }
+
+    fn intercept_range(&self, range: &mut LogRange) {
+        if get_active_state().behavior == Behavior::CorruptCopies {
+            range.entries.last_mut().into_iter().for_each(flip_first_bit);
+        }
     }
 
     fn get_repair_mode(&self) -> RepairMode {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use bucketlog_proof::SignedEntry;
+use bucketlog_proof::{Entry, SignedEntry};
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
 use bucketlog_provider::ShardHook;
@@ -11,22 +11,25 @@ use bucketlog_provider::ShardHook;
 use super::equivocation::Equivocator;
 use super::exit_on_error;
 use super::state::{Behavior, get_active_state};
+use super::steps::StepWatcher;
 use super::tap::StatementTap;
 
 pub struct FaultHook {
     equivocator: Equivocator,
     tap: StatementTap,
+    step_watcher: StepWatcher,
 }
 
 impl FaultHook {
     pub fn new(identity: &Identity, provider_index: u16, statement_directory: &Path) -> io::Result<Self> {
         let tap = StatementTap::create(statement_directory, identity.key.public_key(), provider_index)?;
-        Ok(Self { equivocator: Equivocator::new(identity.clone()), tap })
+        Ok(Self { equivocator: Equivocator::new(identity.clone()), tap, step_watcher: StepWatcher::default() })
     }
 }
 
 impl ShardHook for FaultHook {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _reader: &dyn LogReader) {
+        self.step_watcher.watch_inputs(inputs);
         if get_active_state().behavior == Behavior::Equivocate {
             inputs.retain(|input| self.equivocator.handle_input(input));
         }
@@ -34,13 +37,14 @@ impl ShardHook for FaultHook {
 
     fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, reader: &dyn LogReader) {
         match get_active_state().behavior {
-            Behavior::Honest => {}
+            Behavior::Honest | Behavior::CorruptCopies => {}
             Behavior::Withhold => outputs.retain(|output| !is_withheld(output)),
             Behavior::SkipCosigning => outputs.retain(|output| !has_cosignature(output)),
             Behavior::Corrupt => outputs.iter_mut().for_each(corrupt_blobs),
             Behavior::Equivocate => self.equivocator.rewrite_outputs(outputs, reader),
         }
         exit_on_error(self.tap.record_outputs(outputs));
+        self.step_watcher.watch_outputs(outputs);
     }
 }
 
@@ -58,11 +62,14 @@ fn has_cosignature(output: &Output) -> bool {
     )
 }
 
+pub(super) fn flip_first_bit(entry: &mut Entry) {
+    entry.blob = entry.blob.iter().enumerate().map(|(index, byte)| byte ^ u8::from(index == 0)).collect();
+}
+
 fn corrupt_blobs(output: &mut Output) {
     let flip_bit = |signed: &SignedEntry| {
         let mut corrupted = signed.clone();
-        corrupted.entry.blob =
-            signed.entry.blob.iter().enumerate().map(|(index, byte)| byte ^ u8::from(index == 0)).collect();
+        flip_first_bit(&mut corrupted.entry);
         corrupted
     };
     match output {

@@ -6,6 +6,7 @@ mod hook;
 mod interpose;
 mod relay;
 pub mod state;
+pub mod steps;
 pub mod tap;
 pub mod undo;
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::discard::Discard;
 use super::interpose;
+use super::steps::Step;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -22,6 +23,7 @@ pub enum Behavior {
     Withhold,
     Equivocate,
     Corrupt,
+    CorruptCopies,
     SkipCosigning,
 }
 
@@ -37,6 +39,8 @@ pub struct FaultState {
     pub is_disk_full: bool,
     pub is_sync_failing: bool,
     pub is_sync_skipped: bool,
+    /// The step at which the provider stops itself, once for each serial number.
+    pub pause_request: Option<(Step, u32)>,
 }
 
 impl FaultState {
@@ -51,6 +55,7 @@ impl FaultState {
         is_disk_full: false,
         is_sync_failing: false,
         is_sync_skipped: false,
+        pause_request: None,
     };
 }
 

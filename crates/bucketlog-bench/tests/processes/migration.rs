@@ -6,12 +6,31 @@ use crate::support::{Fixture, get_count};
 
 const BUCKET_COUNT: u64 = 150;
 
+/// The steps of an old primary and of a new one.
+const STEPS: [(u8, &str); 11] = [
+    (0, "ready"),
+    (3, "fetch"),
+    (0, "seal_proposal"),
+    (3, "ready"),
+    (0, "seal_cosignature"),
+    (3, "seal_checkpoint"),
+    (0, "seal_checkpoint"),
+    (3, "first_cosignature"),
+    (0, "activation"),
+    (3, "activation"),
+    (0, "release"),
+];
+
 /// Moves each bucket from providers 0, 1 and 2 to `destination`, one every 20 ms from 500 ms on, under `schedule`.
 fn run_migrations(destination: &str, schedule: &str) -> Value {
+    run_spaced_migrations(20_000, destination, schedule)
+}
+
+fn run_spaced_migrations(interval_us: u64, destination: &str, schedule: &str) -> Value {
     let fixture = Fixture::new();
     let mut trace = String::new();
     for bucket in 0..BUCKET_COUNT {
-        let request_us = 500_000 + 20_000 * bucket;
+        let request_us = 500_000 + interval_us * bucket;
         trace += &format!("{request_us},migrate,{bucket},9,0,{destination}\n");
         for (index, offset_ms) in [-400, 5, 15, 30, 60, 120, 1_000].into_iter().enumerate() {
             let (time_us, device) = (request_us.saturating_add_signed(1000 * offset_ms), index % 3);
@@ -34,6 +53,34 @@ fn run_migrations(destination: &str, schedule: &str) -> Value {
 fn assert_all_complete(destination: &str, schedule: &str) {
     let report = run_migrations(destination, schedule);
     assert_eq!(report["completed_count"], BUCKET_COUNT, "{report}");
+}
+
+/// Stops a provider exactly at each of `STEPS` in turn, and applies `actions`, each that many milliseconds later.
+fn run_at_each_step(actions: &[(u64, &str)]) {
+    let mut schedule = String::new();
+    for ((provider, step), time_ms) in STEPS.into_iter().zip((600..).step_by(1_100)) {
+        schedule += &format!("{time_ms},pause_at,provider-{provider},{step} ");
+        for (delay_ms, action) in actions {
+            schedule += &format!("{},{action},provider-{provider} ", time_ms + delay_ms);
+        }
+    }
+    let report = run_spaced_migrations(120_000, "3;4;5", &schedule);
+    assert_eq!(report["completed_count"], BUCKET_COUNT, "{report}");
+}
+
+#[test]
+fn migrations_complete_when_a_provider_is_killed_at_each_step() {
+    run_at_each_step(&[(0, "power_loss"), (600, "start")]);
+}
+
+#[test]
+fn migrations_complete_when_a_provider_is_paused_at_each_step() {
+    run_at_each_step(&[(900, "resume")]);
+}
+
+#[test]
+fn migrations_complete_when_a_provider_is_partitioned_at_each_step() {
+    run_at_each_step(&[(0, "isolate"), (0, "resume"), (900, "heal")]);
 }
 
 #[test]

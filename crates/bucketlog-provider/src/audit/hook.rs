@@ -1,9 +1,8 @@
-//! The seam through which tests make a provider behave as if it had discarded blobs.
+//! The seam through which tests make a provider behave as if it had discarded or altered blobs.
 
 use std::fmt::Debug;
 
-use bucketlog_proof::BucketId;
-use bucketlog_proof::Checkpoint;
+use bucketlog_proof::{BucketId, Checkpoint, LogRange};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
 
@@ -13,6 +12,9 @@ use crate::session::Session;
 pub trait BlobHook: Debug + Send + Sync {
     /// Returns false to make entry `sequence` of the log that ends at `checkpoint` read as damaged.
     fn is_blob_available(&self, checkpoint: &Checkpoint, sequence: u64) -> bool;
+
+    /// May change a range that a peer is about to copy.
+    fn intercept_range(&self, _range: &mut LogRange) {}
 
     fn get_repair_mode(&self) -> RepairMode;
 
