@@ -322,7 +322,11 @@ async fn wait_until_stopped(pid: Option<u32>) -> Result<()> {
     let is_running = |task: procfs::process::Task| task.stat().is_ok_and(|stat| !matches!(stat.state, 'T' | 'Z' | 'X'));
     let start = Instant::now();
     while process.tasks().into_iter().flatten().flatten().any(is_running) {
-        anyhow::ensure!(start.elapsed() < STOP_TIMEOUT, "process {} has not stopped within {STOP_TIMEOUT:?}", process.pid);
+        anyhow::ensure!(
+            start.elapsed() < STOP_TIMEOUT,
+            "process {} has not stopped within {STOP_TIMEOUT:?}",
+            process.pid
+        );
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     Ok(())

@@ -54,7 +54,8 @@ impl Client {
         imported.cost = self.buy_capacity(imported.bucket.id(), owner, total_byte_count, options.max_cost).await?;
         // A handle without stored state keeps no receipts, which would cost two updates of the store per entry.
         let known = Some(imported.bucket.get_known_checkpoint());
-        let (bucket, source) = (self.attach_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
+        let (bucket, source) =
+            (self.attach_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
         let mut size = imported.resumed_count;
         let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
         let mut signing = spawn_signing(archive.read_range(size..));

@@ -262,10 +262,12 @@ impl Bucket {
             entry_count: target.size.saturating_sub(first_sequence),
             byte_count: target.byte_count.saturating_sub(self.end.byte_count),
         };
-        let is_sync_behind = missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence());
+        let is_sync_behind =
+            missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence());
         if is_sync_behind || !context.storage.has_capacity() {
             // A short copy for which no write waits is left to its next attempt.
-            catch_up.resume_us = (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
+            catch_up.resume_us =
+                (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
             return;
         }
         catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
