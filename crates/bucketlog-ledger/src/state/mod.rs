@@ -80,7 +80,7 @@ pub struct Applied {
     pub records: Vec<AppendedRecord>,
 }
 
-/// Read access to a ledger. `store` may be ahead of `summary`, which bounds the history that queries see.
+/// Read access to a ledger. `store` must not change while the view exists.
 #[derive(Debug)]
 pub struct View<'a, S> {
     pub store: &'a S,

@@ -25,11 +25,15 @@ impl Bucket {
         min_round: u64,
         is_fresh: bool,
     ) {
-        if self.read_waiters.len() >= MAX_READ_WAITERS {
-            return context.outputs.push(Output::Settled { token, result: Err(Refusal::Overloaded) });
-        }
         let expiry_us = context.now_us() + WAIT_INTERVAL_COUNT * context.get_retry_interval_us();
         self.read_waiters.push(ReadWaiter { min_round, expiry_us, token, needs_fresh_round: is_fresh });
+        // Anyone can wait for a round that never comes, so the most distant one is refused, and not the newest.
+        if self.read_waiters.len() > MAX_READ_WAITERS
+            && let Some(index) = (0..self.read_waiters.len()).max_by_key(|index| self.read_waiters[*index].min_round)
+        {
+            let token = self.read_waiters.remove(index).token;
+            context.outputs.push(Output::Settled { token, result: Err(Refusal::Overloaded) });
+        }
     }
 
     pub(super) fn answer_read_waiters(&mut self, context: &mut Context<impl Storage>) {

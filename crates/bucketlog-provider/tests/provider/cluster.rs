@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     /// Registers a provider that runs no process and holds no bucket.
-    pub async fn register_outsider(&self) -> TlsIdentity {
+    pub async fn register_idle_provider(&self) -> TlsIdentity {
         let (key, network) = (SigningKey::generate(), self.identity.network());
         let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
         let address = SocketAddr::new(self.ledger_config.listen_address.ip(), 18_099).to_string();

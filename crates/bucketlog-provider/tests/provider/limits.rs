@@ -1,4 +1,4 @@
-//! Bad requests and greedy clients.
+//! Bad requests, and clients that exhaust a limit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use bucketlog_rpc::proto::replication_client::ReplicationClient;
 use bucketlog_rpc::provider::{AppendRequest, AppendResponse, MAX_APPEND_BATCH_BYTES, ReadRequest};
 use bucketlog_rpc::{ProviderError, TlsIdentity, Wire, encode_bytes, proto};
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use tonic::Code;
 
 use crate::bucket::Bucket;
@@ -81,8 +81,8 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
     assert!(link.reader.read_frame().await.is_ok());
     assert!(ReplicationClient::new(cluster.open_channel(0, &primary)).fetch(call.clone()).await.is_ok());
 
-    let outsider = cluster.register_outsider().await;
-    let client = ReplicationClient::new(cluster.open_channel(0, &outsider));
+    let non_primary = cluster.register_idle_provider().await;
+    let client = ReplicationClient::new(cluster.open_channel(0, &non_primary));
     let is_refused = async || {
         let error = ProviderError::from(client.clone().fetch(call.clone()).await.unwrap_err());
         (error == Refusal::Unauthorized.into()).then_some(())
@@ -108,18 +108,18 @@ async fn connection_at_its_append_limit_is_refused_and_others_are_served() {
     let filtered = stalled.clone();
     cluster.hooks[0] = Some(Arc::new(move |_| Box::new(AppendFilter(filtered.clone()))));
     cluster.start_all().await;
-    let (bucket, greedy) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    let (bucket, saturated_client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
 
     let template = build_request(&stalled, 0);
     let requests = (0..=4096).map(|request_id| AppendRequest { request_id, ..template.clone() }).collect();
-    let mut responses = greedy.append(stream::iter([requests])).await.unwrap();
+    let mut responses = saturated_client.append(stream::iter([requests])).await.unwrap();
     let refusal = AppendResponse { request_id: 4096, reply: AppendReply::Refused(Refusal::Overloaded) };
     assert_eq!(responses.try_next().await, Ok(Some(vec![refusal])));
-    assert_eq!(bucket.try_append(&greedy, &bucket.sign_blob("second stream")).await, Err(Refusal::Overloaded.into()));
+    assert_eq!(bucket.try_append(&saturated_client, &bucket.sign_blob("second stream")).await, Err(Refusal::Overloaded.into()));
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "other connection").await, 0);
 
     drop(responses);
-    assert_eq!(bucket.append_blob(&greedy, "after the release").await, 1);
+    assert_eq!(bucket.append_blob(&saturated_client, "after the release").await, 1);
 }
 
 #[tokio::test]
@@ -160,6 +160,19 @@ async fn clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_pee
     let mut client = ReplicationClient::new(cluster.open_channel(0, &primary));
     let fetch = tokio::time::timeout(std::time::Duration::from_secs(60), client.fetch(build_fetch(&bucket)));
     assert!(fetch.await.unwrap().unwrap().get_ref().data.len() > MAX_BLOB_BYTES);
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_a_distant_round_do_not_block_a_fresh_read() {
+    let cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    bucket.append_blob(&client, "blob").await;
+    // A read of the checkpoint needs no grant.
+    let request = ReadRequest { grant: None, max_count: 0, min_round: u64::MAX, ..bucket.build_read(0) };
+    let mut reads: FuturesUnordered<_> = (0..2000).map(|_| client.read(request.clone())).collect();
+    while reads.next().await.is_some_and(|result| result != Err(Refusal::Overloaded.into())) {}
+    let fresh_read = ReadRequest { is_fresh: true, ..bucket.build_read(0) };
+    assert!(cluster.connect_provider(0).read(fresh_read).await.unwrap().range.is_some());
 }
 
 /// Hides the feed's bucket records, like a feed that is live but stale.

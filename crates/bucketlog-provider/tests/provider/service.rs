@@ -93,11 +93,11 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
     let bucket = Bucket::create(&cluster).await;
     let client = cluster.connect_provider(0);
     bucket.append_blob(&client, "secret").await;
-    let stranger = SigningKey::generate();
-    let other_session = ReadGrant::sign(&bucket.owner, &cluster.identity.network(), &bucket.id, &stranger.public_key());
+    let unauthorized_key = SigningKey::generate();
+    let other_session = ReadGrant::sign(&bucket.owner, &cluster.identity.network(), &bucket.id, &unauthorized_key.public_key());
     let unauthorized = ProviderError::Refused(Refusal::Unauthorized);
 
-    for grant in [None, Some(bucket.sign_grant(&stranger)), Some(other_session.clone())] {
+    for grant in [None, Some(bucket.sign_grant(&unauthorized_key)), Some(other_session.clone())] {
         assert_eq!(client.read(ReadRequest { grant, ..bucket.build_read(0) }).await.unwrap_err(), unauthorized);
     }
     let request = ProveRequest {
@@ -108,7 +108,7 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
         min_round: 0,
     };
     assert_eq!(client.prove(request).await.unwrap_err(), unauthorized);
-    let entry = bucket.sign_entry(&stranger, EntryKind::Blob, "intrusion");
+    let entry = bucket.sign_entry(&unauthorized_key, EntryKind::Blob, "intrusion");
     assert_eq!(bucket.try_append(&client, &entry).await.unwrap_err(), unauthorized);
 }
 
