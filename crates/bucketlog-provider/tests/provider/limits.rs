@@ -115,7 +115,10 @@ async fn connection_at_its_append_limit_is_refused_and_others_are_served() {
     let mut responses = saturated_client.append(stream::iter([requests])).await.unwrap();
     let refusal = AppendResponse { request_id: 4096, reply: AppendReply::Refused(Refusal::Overloaded) };
     assert_eq!(responses.try_next().await, Ok(Some(vec![refusal])));
-    assert_eq!(bucket.try_append(&saturated_client, &bucket.sign_blob("second stream")).await, Err(Refusal::Overloaded.into()));
+    assert_eq!(
+        bucket.try_append(&saturated_client, &bucket.sign_blob("second stream")).await,
+        Err(Refusal::Overloaded.into())
+    );
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "other connection").await, 0);
 
     drop(responses);

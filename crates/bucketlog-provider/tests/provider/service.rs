@@ -94,7 +94,8 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
     let client = cluster.connect_provider(0);
     bucket.append_blob(&client, "secret").await;
     let unauthorized_key = SigningKey::generate();
-    let other_session = ReadGrant::sign(&bucket.owner, &cluster.identity.network(), &bucket.id, &unauthorized_key.public_key());
+    let other_session =
+        ReadGrant::sign(&bucket.owner, &cluster.identity.network(), &bucket.id, &unauthorized_key.public_key());
     let unauthorized = ProviderError::Refused(Refusal::Unauthorized);
 
     for grant in [None, Some(bucket.sign_grant(&unauthorized_key)), Some(other_session.clone())] {
