@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval grows to this fraction of the time so far, so that thousands of waiting buckets add little load.
+const BACKOFF_DIVISOR: u32 = 20;
 
 /// Repeats `attempt` until it succeeds, and returns its last error once `timeout` has passed.
 pub async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
@@ -16,6 +18,6 @@ pub async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
             return result;
         }
         drop(result);
-        tokio::time::sleep(RETRY_INTERVAL).await;
+        tokio::time::sleep(RETRY_INTERVAL.max(start.elapsed() / BACKOFF_DIVISOR)).await;
     }
 }

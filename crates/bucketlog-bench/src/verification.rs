@@ -8,10 +8,12 @@ use anyhow::Result;
 use bucketlog_client::{Bucket, Error};
 use bucketlog_proof::{BucketRecord, ProviderId};
 use bytes::Bytes;
-use futures::TryStreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, ready, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
@@ -25,14 +27,18 @@ use crate::load::buckets::BucketTable;
 use crate::load::generator::describe_blob;
 use crate::migration::{fetch_epochs, wait_until_settled};
 use crate::node::tap::truncate_hash;
-use crate::progress::create_progress_bar;
+use crate::progress::report_progress;
 use crate::retry::retry_for;
 
 const TASK_COUNT_PER_THREAD: usize = 128;
 
+/// A task starts its next bucket beside one that has taken this long, up to `MAX_BUCKETS_PER_TASK` at once.
+const SLOW_BUCKET_DURATION: Duration = Duration::from_secs(5);
+const MAX_BUCKETS_PER_TASK: usize = 8;
 /// Once this many buckets per task have waited for a timeout, the others are not read back, so that a broken provider
 /// ends the run.
 const MAX_TIMEOUT_COUNT_PER_TASK: usize = 2;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Verification {
     pub buckets: Arc<BucketTable>,
@@ -91,20 +97,34 @@ impl Verification {
         let bucket_count = self.operations.chunk_by(Operation::has_same_bucket).count();
         let task_count = self.get_task_count();
         let shared = Arc::new((self, Mutex::new(Progress::default())));
-        let progress_bar = create_progress_bar("checking buckets", bucket_count);
         let spawn_task = |_| {
-            let (shared, progress_bar) = (shared.clone(), progress_bar.clone());
-            tokio::spawn(async move {
-                let (verification, progress) = &*shared;
-                while let Some((operations, is_read_back)) = verification.claim_bucket(bucket_count, progress) {
-                    verification.check_bucket(operations, is_read_back, progress).await;
-                    progress_bar.inc(1);
-                }
-            })
+            let shared = shared.clone();
+            tokio::spawn(async move { shared.0.run_task(bucket_count, &shared.1).await })
         };
-        try_join_all((0..task_count).map(spawn_task)).await?;
+        let mut tasks = try_join_all((0..task_count).map(spawn_task));
+        while timeout(PROGRESS_INTERVAL, &mut tasks).await.ok().transpose()?.is_none() {
+            let summary = &shared.1.lock().summary;
+            report_progress!(
+                "{} of {bucket_count} buckets: {:?}",
+                summary.checked_bucket_count,
+                summary.violations.counts
+            );
+        }
         let summary = std::mem::take(&mut shared.1.lock().summary);
         Ok(CheckSummary { check_seconds: start.elapsed().as_secs_f64(), ..summary })
+    }
+
+    async fn run_task(&self, bucket_count: usize, progress: &Mutex<Progress>) {
+        let mut checks = FuturesUnordered::new();
+        while let Some((operations, is_read_back)) = self.claim_bucket(bucket_count, progress) {
+            let bucket_index = operations[0].bucket_index;
+            checks.push(self.check_bucket(operations, is_read_back, progress).map(move |()| bucket_index));
+            timeout(SLOW_BUCKET_DURATION, checks.by_ref().any(|index| ready(index == bucket_index))).await.ok();
+            if checks.len() == MAX_BUCKETS_PER_TASK {
+                checks.next().await;
+            }
+        }
+        checks.count().await;
     }
 
     fn get_task_count(&self) -> usize {
