@@ -87,7 +87,7 @@ pub struct Offer {
 
 impl Offer {
     /// Returns about how much memory the entries take.
-    pub(crate) fn count_bytes(&self) -> usize {
+    pub fn count_bytes(&self) -> usize {
         let count_entry_bytes = |signed: &SignedEntry| {
             size_of_val(signed) + signed.entry.blob.len() + size_of_val(&signed.signature.inclusion.path[..])
         };

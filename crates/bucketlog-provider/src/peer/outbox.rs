@@ -68,6 +68,10 @@ impl Outbox {
         }
         let frame = state.frames.back_mut().expect("a frame is open");
         let previous_length = frame.len();
+        if let Message::Propose(offer) = message {
+            // Growing by doubling would copy a large round twice. The rest of the reservation covers the statements.
+            frame.reserve(offer.count_bytes() + INITIAL_FRAME_BYTES / 2);
+        }
         message.serialize(frame).expect("writing to a Vec cannot fail");
         state.byte_count += frame.len() - previous_length;
         state.last_frame_message_count += 1;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bucketlog_proof::Digest;
-use futures::StreamExt;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
@@ -130,18 +130,27 @@ impl Vault {
         let mut results = run_transfers(jobs.map(|job| self.clone().save_pack(job)));
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0 };
         let mut index_time = Instant::now();
-        while let Some(result) = results.next().await {
-            let (output, saved) = result?;
+        // An index record waits behind the packs in flight, so further packs start meanwhile.
+        let mut index_appends = FuturesUnordered::new();
+        loop {
+            let (output, saved) = tokio::select! {
+                Some(result) = results.next() => result?,
+                Some(result) = index_appends.next() => {
+                    result?;
+                    continue;
+                }
+                else => return Ok(upload),
+            };
             upload.outputs.push(output);
             let Some((operation, byte_count)) = saved else { continue };
             upload.operations.push(operation);
             upload.byte_count += byte_count;
-            if upload.operations.len() >= MAX_UNINDEXED_PACKS || index_time.elapsed() >= INDEX_INTERVAL {
-                self.append_record(std::mem::take(&mut upload.operations)).await?;
+            let is_index_due = upload.operations.len() >= MAX_UNINDEXED_PACKS || index_time.elapsed() >= INDEX_INTERVAL;
+            if is_index_due && index_appends.is_empty() {
+                index_appends.push(self.append_record(std::mem::take(&mut upload.operations)));
                 index_time = Instant::now();
             }
         }
-        Ok(upload)
     }
 
     /// Returns the job's output, and the index and compressed length of its pack unless that is empty.
