@@ -89,7 +89,7 @@ pub enum Command {
         /// The entry's sequence number, from 0
         sequence: u64,
     },
-    /// Check a proof, receipt or archive offline, with the genesis file alone
+    /// Check a proof, receipt, evidence file or archive offline, with the genesis file alone
     Verify {
         /// The file to check; `-` is stdin
         file: PathBuf,

@@ -1,14 +1,14 @@
 //! The global options, and the network, profile and bucket that they select.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::cluster::NETWORK_FILE_NAME;
 use bucketlog::files::load_genesis;
 use bucketlog_client::{Bucket, Client, ClientConfig, DiskStore, MemoryStore, StateStore};
-use bucketlog_proof::{Genesis, NetworkId};
+use bucketlog_proof::{BucketId, Genesis, NetworkId};
 use bucketlog_vault::{BucketAccess, Keys, Profile};
 use clap::Args;
 use etcetera::BaseStrategy;
@@ -34,6 +34,9 @@ pub struct Context {
     /// Read from this export archive, with no network; a profile without keys reads its recovery phrase from stdin
     #[arg(long, global = true, value_name = "FILE")]
     pub archive: Option<PathBuf>,
+    /// The bucket of [`Self::open_session`].
+    #[arg(skip)]
+    pub opened_bucket: OnceLock<BucketId>,
 }
 
 /// A profile's open bucket.
@@ -88,6 +91,7 @@ impl Context {
         })?;
         let keys = Keys::derive(&phrase);
         let bucket = self.open_bucket(genesis, &profile, &keys, &access).await?;
+        self.opened_bucket.get_or_init(|| bucket.id());
         Ok(Session { network, profile, keys, access, bucket })
     }
 

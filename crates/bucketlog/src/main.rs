@@ -25,7 +25,7 @@ const EXIT_VERIFICATION_FAILED: u8 = 3;
 
 fn main() -> ExitCode {
     let Arguments { context, command } = Arguments::parse();
-    match commands::run_command(&context, command) {
+    match commands::run_command(&context, command).map_err(|error| commands::explain_unavailability(&context, error)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::print_diagnostic(&format!("error: {error:#}"));
@@ -54,6 +54,8 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
 /// Returns the next step after an SDK error, whose own message does not refer to the command line.
 fn get_hint(error: &ClientError) -> Option<&'static str> {
     match error {
+        // A shortage of offers names its own next step.
+        ClientError::Unavailable { reason } if reason.contains("`bucketlog ") => None,
         ClientError::Unavailable { .. } => {
             Some("retry, or raise --timeout; a local cluster is resumed by `bucketlog cluster up`")
         }

@@ -30,6 +30,11 @@ pub fn print_diagnostic(text: &str) {
     writeln!(io::stderr(), "{}", escape_text(text.trim_end())).ok();
 }
 
+/// Returns `count` with `noun`, in the plural unless `count` is 1.
+pub fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// Aligns the columns of `rows` under `header`.
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let to_single_line = |cell: String| cell.replace(['\n', '\t'], " ");

@@ -100,7 +100,11 @@ async fn query_peers(node: &Node, own_report: NodeReport, may_omit_nodes: bool) 
         return Ok(derive_survey_floor(&reports));
     }
     if !may_omit_nodes || !has_reliable_majority(&reports, node_count) {
-        return Err("too few nodes are up to rule out a rollback; start another node, or see is_disk_trusted");
+        return Err(if reports.iter().all(|report| report.is_empty) {
+            "a new network needs all of its nodes; start the others, and check their addresses in network_file"
+        } else {
+            "too few nodes are up to rule out a rollback; start another node, or see is_disk_trusted"
+        });
     }
     survey_behind_fence(node, own_report, derive_survey_floor(&reports).vote.term.saturating_add(1)).await
 }

@@ -109,7 +109,7 @@ fn a_rejected_purchase_changes_no_bucket() {
     let before = [0, 1].map(|index| harness.get_agreement(index));
     let both = Purchase { buckets: [0, 1, 1].map(get_bucket_id).into(), ..create_purchase(0, 6, 0) };
     let mut purchase = |sender, purchase| harness.execute_action(sender, MarketAction::Purchase(purchase));
-    assert!(matches!(purchase(PAYER, both), Err(MarketRejection::Ineligible { .. })));
+    assert!(matches!(purchase(PAYER, both), Err(MarketRejection::PlanTooLarge { .. })));
     assert!(matches!(purchase(get_operator(0), create_purchase(0, 2, 0)), Err(MarketRejection::NotPayer { .. })));
     let endless = Purchase { min_paid_until_ms: u64::MAX, ..create_purchase(0, 0, 0) };
     assert!(matches!(purchase(PAYER, endless), Err(MarketRejection::TermTooLong { .. })));

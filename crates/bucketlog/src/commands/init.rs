@@ -9,6 +9,7 @@ use bucketlog_proof::Primaries;
 use bucketlog_vault::{BucketAccess, Keys, PhraseError, RecoveryPhrase};
 use serde_json::{Value, json};
 
+use super::market::check_not_deleted;
 use super::read_input;
 use crate::context::Context;
 use crate::output::print_diagnostic;
@@ -62,6 +63,9 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
     profile.save_phrase(&phrase)?;
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     profile.save_access(client.network_id(), &access)?;
+    if let Err(error) = check_not_deleted(&client.get_agreement(bucket.id()).await?) {
+        print_diagnostic(&format!("warning: {error}"));
+    }
     let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
 }

@@ -17,17 +17,21 @@ mod node;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
-use bucketlog_client::ImportOptions;
+use bucketlog_client::{Error as ClientError, ImportOptions};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::arguments::{Command, LedgerCommand, ProviderCommand};
 use crate::context::Context;
 
 const MAX_WORKER_THREADS: usize = 8;
+/// Bounds the delay that [`explain_unavailability`] adds when the ledger is unavailable too.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
@@ -75,7 +79,19 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+/// Returns `error`, or its cause if that is the deletion of the command's bucket, for which no primary answers.
+pub fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow::Error {
+    let (Some(ClientError::Unavailable { .. }), Some(bucket)) = (error.downcast_ref(), context.opened_bucket.get())
+    else {
+        return error;
+    };
+    let fetch_agreement = async {
+        Ok(timeout(AGREEMENT_TIMEOUT, context.create_transient_client()?.get_agreement(*bucket)).await??)
+    };
+    block_on(fetch_agreement).ok().and_then(|agreement| market::check_not_deleted(&agreement).err()).unwrap_or(error)
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     run_on_runtime(Builder::new_current_thread(), command)
 }
 
@@ -86,7 +102,7 @@ fn block_on_threads(command: impl Future<Output = Result<()>>) -> Result<()> {
     run_on_runtime(builder, command)
 }
 
-fn run_on_runtime(mut builder: Builder, command: impl Future<Output = Result<()>>) -> Result<()> {
+fn run_on_runtime<T>(mut builder: Builder, command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for a name lookup that has already timed out.

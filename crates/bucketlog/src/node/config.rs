@@ -95,7 +95,9 @@ pub fn write_node_config(
     table.insert("network_file".into(), Value::try_from(network_file)?);
     table.insert("data_directory".into(), "data".into());
     table.extend(settings);
-    let text = format!("# Relative paths are resolved against this file's directory.\n{table}");
+    // Tables are inline, so that a line that an operator appends is a top-level key.
+    let lines: String = table.iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
+    let text = format!("# Relative paths are resolved against this file's directory.\n{lines}");
     create_file(config_file, text.as_bytes(), PUBLIC_MODE)
         .with_context(|| format!("cannot create {}", config_file.display()))
 }

@@ -48,7 +48,7 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
     let certificate = config.operator.to_signed_digest(&genesis.network_id(), &key.public_key());
     ensure!(
         DirectVerifier.verify_signature(&certificate).is_ok(),
-        "the [operator] certificate in {} is not for this provider key and network; check key_file and network_file",
+        "the `operator` certificate in {} is not for this provider key and network; check key_file and network_file",
         config_file.display()
     );
     build_runtime(config.threads)?.block_on(async { run_provider(config, key, genesis).await })

@@ -80,7 +80,7 @@ fn invalid_configuration_is_rejected_with_its_cause() {
         let config_file = node.config_file();
         let valid = fs::read_to_string(&config_file).unwrap();
         let cases = [
-            (format!("thread_count = 2\n{valid}"), "unknown field `thread_count`"),
+            (format!("{valid}thread_count = 2\n"), "unknown field `thread_count`, expected one of"),
             (valid.replace("key_file =", "# key_file ="), "missing key `key_file`"),
             (valid.replace("node.key", "absent.key"), "absent.key"),
             (valid.replace("node.key", "../provider-1/node.key"), "check key_file"),

@@ -170,7 +170,7 @@ fn quota_and_capacity_are_enforced() {
     let (user, blob) = (market.create_owner(), generate_bytes(QUOTA_BYTES as usize * 3 / 5));
     user.append_blob(&blob);
     user.assert_failure(&["append", "-"], &blob, 1, "bucketlog fund --quota");
-    user.assert_failure(&["fund", "--quota", "2GB"], b"", 1, "bytes of free capacity");
+    user.assert_failure(&["fund", "--quota", "2GB"], b"", 1, "first move the bucket");
     user.get_json(&["fund", "--quota", "1MB"]);
     wait_until("the primaries know the quota", || {
         user.run_command(&["append", "-"], &blob).status.success().then_some(())
@@ -240,6 +240,7 @@ fn pruning_deletes_only_buckets_past_their_grace_period() {
         assert_eq!(market.run_operator_command(index, &["status"])["bucket_count"], 1);
     }
     abandoned.assert_failure(&["status"], b"", 1, "have deleted it");
+    abandoned.assert_failure(&["--timeout", "5s", "ls"], b"", 1, "have deleted it");
     abandoned.assert_failure(&["fund"], b"", 1, "was deleted after its grace period");
     assert_eq!((paid.read_blob(0), paid.append_blob(b"note")), (vec![7; 1000], 1));
 }

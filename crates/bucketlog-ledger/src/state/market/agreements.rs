@@ -290,7 +290,7 @@ impl<S: Store> View<'_, S> {
                 let offer = listing.offer.as_ref().ok_or(Ineligibility::NoOffer);
                 let result =
                     offer.and_then(|offer| offer.check_capacity(listing.load.reserved_bytes, plan.quota_bytes));
-                result.map_err(|reason| MarketRejection::Ineligible { provider, reason })?;
+                result.map_err(|reason| MarketRejection::PlanTooLarge { provider, reason })?;
             }
         }
         for (prices, provider) in row.prices.iter_mut().zip(&record.primaries.0) {

@@ -63,6 +63,11 @@ pub enum MarketRejection {
     WrongOperator { provider: ProviderId, operator: PublicKey },
     #[error("provider {provider} cannot take the bucket: {reason}; `bucketlog providers` lists the others")]
     Ineligible { provider: ProviderId, reason: Ineligibility },
+    #[error(
+        "primary {provider} cannot hold the larger plan: {reason}; buy less, or first move the bucket with `bucketlog \
+         migrate --to` to others that `bucketlog providers` lists"
+    )]
+    PlanTooLarge { provider: ProviderId, reason: Ineligibility },
     #[error("price {price} exceeds the network's max_price of {max_price} credits; choose a lower one")]
     PriceTooHigh { price: Credits, max_price: Credits },
     #[error("the provider's earnings are {earnings} credits, less than {requested}; omit the amount to withdraw all")]
@@ -77,7 +82,7 @@ pub enum MarketRejection {
         "bucket {bucket} was deleted after its grace period; create another with `bucketlog import` or a new --profile"
     )]
     Closed { bucket: BucketId },
-    #[error("only the payer and the owner of bucket {bucket} can pay for it")]
+    #[error("only the payer and the owner of bucket {bucket} can pay for it; use the key of one of them")]
     NotPayer { bucket: BucketId },
     #[error("bucket {bucket} would be paid for more than 120 months; choose a shorter term")]
     TermTooLong { bucket: BucketId },

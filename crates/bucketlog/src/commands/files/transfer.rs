@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{check_skipped, convert_error, describe_conflicts, format_path, report_skipped, show_progress};
 use crate::context::Context;
-use crate::output::write_data;
+use crate::output::{format_count, write_data};
 
 /// The most bytes of a file that `get` shows on a terminal.
 const MAX_TERMINAL_BYTES: u64 = 16 << 20;
@@ -35,20 +35,20 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
         _ => error,
     })?;
     let (path, size) = (format_path(&report.path), HumanBytes(report.byte_count));
+    let files = format_count(report.file_count, "file");
     let mut text = match report.version {
-        None => format!("{path} is up to date: {} files, {size}.", report.file_count),
+        None => format!("{path} is up to date: {files}, {size}."),
         Some(version) => format!(
-            "Saved {path} as version {version}: {} files, {size}. {} paths changed, {} removed, {} uploaded.",
-            report.file_count,
-            report.changed_count,
+            "Saved {path} as version {version}: {files}, {size}. {} changed, {} removed, {} uploaded.",
+            format_count(report.changed_count, "path"),
             report.removed_count,
             HumanBytes(report.uploaded_bytes)
         ),
     };
     if report.unseen_count > 0 {
         text += &format!(
-            "\nKept {} paths that another device stored; `bucketlog get` downloads them.",
-            report.unseen_count
+            "\nKept {} that another device stored; `bucketlog get` downloads them.",
+            format_count(report.unseen_count, "path")
         );
     }
     let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
@@ -79,20 +79,20 @@ pub async fn get_tree(
         return print_file(vault, remote, version).await;
     }
     let report = show_progress(vault, "Restoring", vault.get_tree(remote, local, version)).await?;
-    let text = format!("Restored {} files, {}.", report.file_count, HumanBytes(report.byte_count));
+    let text = format!("Restored {}, {}.", format_count(report.file_count, "file"), HumanBytes(report.byte_count));
     context.print_result(json!({ "file_count": report.file_count, "byte_count": report.byte_count }), &text)
 }
 
 pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, keeps_history: bool) -> Result<()> {
     if keeps_history {
         let removed_count = vault.remove_tree(remote).await.map_err(convert_error)?;
-        let text = format!("Removed {removed_count} paths. `bucketlog history` lists their versions.");
+        let text = format!("Removed {}. `bucketlog history` lists the versions.", format_count(removed_count, "path"));
         return context.print_result(json!({ "removed_count": removed_count }), &text);
     }
     let (removed_count, report) = show_progress(vault, "Rewriting", vault.delete_tree(remote)).await?;
     let (mut json, text) = describe_garbage(&report);
     json["removed_count"] = removed_count.into();
-    context.print_result(json, &format!("Removed {removed_count} paths with their history. {text}"))
+    context.print_result(json, &format!("Removed {} with all versions. {text}", format_count(removed_count, "path")))
 }
 
 pub async fn collect_garbage(
@@ -113,7 +113,7 @@ pub async fn collect_garbage(
 fn describe_garbage(report: &GarbageReport) -> (Value, String) {
     let GarbageReport { deleted_pack_count, rewritten_bytes, unfinished_pack_count, lacks_quota } = *report;
     let mut text =
-        format!("Deleted {deleted_pack_count} packs, after moving {} out of them.", HumanBytes(rewritten_bytes));
+        format!("Deleted {}, after moving {} to new ones.", format_count(deleted_pack_count, "pack"), HumanBytes(rewritten_bytes));
     if unfinished_pack_count > 0 {
         text += &format!(
             "\nKept {unfinished_pack_count} packs of unfinished uploads; `bucketlog gc --unfinished` deletes them."

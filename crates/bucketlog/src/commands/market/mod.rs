@@ -16,7 +16,7 @@ pub use self::arguments::{MarketCommand, OperatorCommand};
 pub use self::genesis::MarketOptions;
 pub use self::operator::run_operator_command;
 pub use self::selection::{describe_plan, plan_to_json};
-pub use self::status::describe_term;
+pub use self::status::{check_not_deleted, describe_term};
 use crate::context::Context;
 
 pub async fn run_market_command(context: &Context, command: MarketCommand) -> Result<()> {

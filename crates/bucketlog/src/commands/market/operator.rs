@@ -58,7 +58,7 @@ async fn prune_buckets(
             .execute_action(&load_operator_key(selector)?, MarketAction::Close { provider, buckets: buckets.to_vec() })
             .await?;
     }
-    let outcome = if is_dry_run { "Nothing was deleted." } else { "Their primaries delete them." };
+    let outcome = if is_dry_run || expired.is_empty() { "Nothing was deleted." } else { "Their primaries delete them." };
     context.print_result(
         json!({ "buckets": expired }),
         &format!("Buckets past their grace period: {}. {outcome}", expired.len()),
@@ -141,6 +141,9 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
             (false, _) => "keep the provider running until its buckets have moved".to_owned(),
             (true, true) => {
                 "stop the provider, and run `bucketlog provider unstake` after the unbonding period".to_owned()
+            }
+            (true, false) if listing.finances.earnings > Credits::ZERO => {
+                "run `bucketlog provider withdraw` for the remaining earnings".to_owned()
             }
             (true, false) => return None,
         }

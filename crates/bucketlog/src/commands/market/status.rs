@@ -17,12 +17,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
     let bucket = session.bucket.id();
     let (record, agreement, listings) =
         futures::try_join!(session.bucket.refresh_record(), client.get_agreement(bucket), client.list_listings())?;
-    ensure!(
-        !agreement.is_closed,
-        "bucket {bucket} was unpaid from {}, and its providers have deleted it; restore an archive with `bucketlog import`, \
-         or start again with another --profile",
-        format_time(agreement.limits.paid_until_ms)
-    );
+    check_not_deleted(&agreement)?;
     let head = session.bucket.head().await;
 
     let last_audit = load_last_audit(&session.profile, &session.network, &bucket)?;
@@ -86,6 +81,16 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
         let transaction = Transaction::sign(operation, session.keys.signing_key(), &session.network);
         client.ledger().submit(&transaction).await.map_err(bucketlog_client::Error::from)?;
     }
+    Ok(())
+}
+
+pub fn check_not_deleted(agreement: &Agreement) -> Result<()> {
+    ensure!(
+        !agreement.is_closed,
+        "the bucket was unpaid from {}, and its providers have deleted it; restore an archive with `bucketlog import`, \
+         or start again with another --profile",
+        format_time(agreement.limits.paid_until_ms)
+    );
     Ok(())
 }
 
