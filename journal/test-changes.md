@@ -36,3 +36,10 @@ The checker's owner made these changes. Each former violation is still one, exce
 | Only buckets that waited for a timeout count toward the limit that ends the read-back. | Stricter. 100 lapsed receipts used to end it. |
 | New: `missing_evidence`. | Stricter. |
 | New: `--external-faults`. | A `--network` run gets the rules of `--faults`. It used to judge no verdict against the faults, and to count every lapsed receipt. |
+
+## The end of a paid term
+
+`an_unpaid_bucket_is_read_only_and_exportable_until_it_is_funded` expected a refusal as soon as the ledger reported the term's
+end. A primary judges by its estimate of ledger time, which lags by up to the ledger's tick of 500 ms, so the test failed once
+the command started 50 ms faster. It now repeats the append until it is refused, and requires the receipt of each accepted
+one to be dated within the term.

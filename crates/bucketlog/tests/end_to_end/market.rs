@@ -1,5 +1,6 @@
 //! A network without test credits, on which every step is paid for.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
@@ -10,7 +11,7 @@ use bucketlog_proof::Credits;
 use bucketlog_proof::market::{Allocation, MarketConfig, Plan};
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, User, generate_bytes, wait_until};
+use crate::harness::{TestCluster, User, assert_failure, generate_bytes, wait_until};
 
 const QUOTA_BYTES: u64 = 100_000;
 
@@ -193,7 +194,17 @@ fn an_unpaid_bucket_is_read_only_and_exportable_until_it_is_funded() {
         user.run_command(&["append", "-"], b"note").status.success().then_some(())
     });
     wait_until("the term ends", || (user.get_json(&["status"])["is_paid"] == false).then_some(()));
-    user.assert_failure(&["append", "-"], b"unpaid", 1, "read-only");
+    // A primary's estimate of ledger time lags by up to a tick. Until it reaches the term's end, appends still succeed.
+    let paid_until_ms = user.get_json(&["status"])["limits"]["paid_until_ms"].as_u64().unwrap();
+    let refusal = wait_until("an append is refused", || {
+        let output = user.run_command(&["append", "-", "--receipt", "receipt.json"], b"unpaid");
+        if output.status.success() {
+            let file: Value = serde_json::from_slice(&fs::read(user.get_path("receipt.json")).unwrap()).unwrap();
+            assert!(file["receipt"]["proposal"]["time_ms"].as_u64().unwrap() < paid_until_ms, "{file}");
+        }
+        (!output.status.success()).then_some(output)
+    });
+    assert_failure(&refusal, 1, "read-only");
     assert_eq!(user.read_blob(0), b"note");
     user.get_json(&["export", "archive"]);
     user.get_json(&["verify", "archive"]);
