@@ -85,9 +85,8 @@ pub fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow
     else {
         return error;
     };
-    let fetch_agreement = async {
-        Ok(timeout(AGREEMENT_TIMEOUT, context.create_transient_client()?.get_agreement(*bucket)).await??)
-    };
+    let fetch_agreement =
+        async { Ok(timeout(AGREEMENT_TIMEOUT, context.create_transient_client()?.get_agreement(*bucket)).await??) };
     block_on(fetch_agreement).ok().and_then(|agreement| market::check_not_deleted(&agreement).err()).unwrap_or(error)
 }
 

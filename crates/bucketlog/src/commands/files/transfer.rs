@@ -112,8 +112,11 @@ pub async fn collect_garbage(
 
 fn describe_garbage(report: &GarbageReport) -> (Value, String) {
     let GarbageReport { deleted_pack_count, rewritten_bytes, unfinished_pack_count, lacks_quota } = *report;
-    let mut text =
-        format!("Deleted {}, after moving {} to new ones.", format_count(deleted_pack_count, "pack"), HumanBytes(rewritten_bytes));
+    let mut text = format!(
+        "Deleted {}, after moving {} to new ones.",
+        format_count(deleted_pack_count, "pack"),
+        HumanBytes(rewritten_bytes)
+    );
     if unfinished_pack_count > 0 {
         text += &format!(
             "\nKept {unfinished_pack_count} packs of unfinished uploads; `bucketlog gc --unfinished` deletes them."

@@ -58,7 +58,8 @@ async fn prune_buckets(
             .execute_action(&load_operator_key(selector)?, MarketAction::Close { provider, buckets: buckets.to_vec() })
             .await?;
     }
-    let outcome = if is_dry_run || expired.is_empty() { "Nothing was deleted." } else { "Their primaries delete them." };
+    let outcome =
+        if is_dry_run || expired.is_empty() { "Nothing was deleted." } else { "Their primaries delete them." };
     context.print_result(
         json!({ "buckets": expired }),
         &format!("Buckets past their grace period: {}. {outcome}", expired.len()),
