@@ -41,6 +41,9 @@ struct Options {
     /// Writes between two waits for a sync.
     #[arg(long, default_value_t = 256)]
     batch: usize,
+    /// Starts each shard's batches on a fixed schedule, and counts their latency from the scheduled time.
+    #[arg(long)]
+    batch_interval_us: Option<u64>,
     #[arg(long, default_value_t = 1)]
     entries_per_write: usize,
     #[arg(long, default_value_t = 256)]
@@ -113,12 +116,14 @@ fn main() {
     let payload_bytes = (options.blob_bytes * options.entries_per_write) as f64;
     latencies.sort();
     println!(
-        "{:.0} writes/s, {:.0} MB/s of blobs, {:.0} syncs/s, batch latency p50 {:.1?} p99 {:.1?}",
+        "{:.0} writes/s, {:.0} MB/s of blobs, {:.0} syncs/s, batch latency p50 {:.1?} p99 {:.1?} p99.9 {:.1?} max {:.1?}",
         write_count / seconds,
         write_count * payload_bytes / seconds / 1e6,
         (sum_statistics(|value| value.sync_count) - first_sync_count) / seconds,
         latencies[latencies.len() / 2],
         latencies[latencies.len() * 99 / 100],
+        latencies[latencies.len() * 999 / 1000],
+        latencies[latencies.len() - 1],
     );
     print!("CPU per write: {:.1} us", cpu_seconds / write_count * 1e6);
     for (name, first_seconds) in thread_names.into_iter().zip(first_thread_seconds) {
@@ -219,8 +224,11 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
     let mut entries = SignedEntry::sign_entries(vec![entry], &SigningKey::from_seed(&[3; 32]), &NetworkId([1; 32]));
     entries.resize(options.entries_per_write, entries[0].clone());
     let mut time_us = 0;
-    let mut write_batch = || {
-        let start = Instant::now();
+    let interval = options.batch_interval_us.map(Duration::from_micros);
+    let first_start = Instant::now() + interval.unwrap_or_default().mul_f64(random.random());
+    let write_batch = |batch_index: usize| {
+        let start = interval.map_or_else(Instant::now, |interval| first_start + interval * batch_index as u32);
+        thread::sleep(start.saturating_duration_since(Instant::now()));
         for _ in 0..options.batch {
             let bucket = buckets[random.random_range(0..buckets.len())];
             let state = store.load_bucket(&bucket).unwrap().unwrap();
@@ -250,7 +258,7 @@ fn write_entries(store: &mut Store, buckets: &[BucketId], options: &Options) -> 
         wait_for_capacity(store);
         start.elapsed()
     };
-    let latencies = (0..options.writes / options.shards / options.batch).map(|_| write_batch()).collect();
+    let latencies = (0..options.writes / options.shards / options.batch).map(write_batch).collect();
     store.sync_journal().unwrap();
     latencies
 }
