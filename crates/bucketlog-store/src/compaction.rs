@@ -71,6 +71,7 @@ impl Shared {
         }
         let sizes = journal.segments.list_sizes(journal.get_end());
         let Some(positions) = self.state.global.read().summary.usage.select_segment(&self.config, &sizes) else {
+            self.flush_tombstones();
             return Ok(false);
         };
         let start = positions.start;

@@ -1,4 +1,4 @@
-//! The threads that flush and compact the index. Both sleep without a timer until they have work.
+//! The threads that flush and compact the index. They sleep without a timer until they have work.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
 use crate::StoreConfig;
+use crate::index::Tree;
 use crate::journal::frame::RecordKind;
 use crate::progress::is_disk_full;
 use crate::state::SnapshotId;
@@ -15,6 +16,8 @@ use crate::store::Shared;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// `has_capacity` is false while the memtable exceeds its flush threshold by this factor.
 const MAX_MEMTABLE_FACTOR: usize = 3;
+/// Fewer tombstones than this wait for the next regular flush.
+const MIN_FLUSHED_TOMBSTONES: u64 = 8192;
 
 /// Returns the share of its limits at which the next flush starts. It is random, so that providers with equal load do
 /// not all flush at once.
@@ -86,14 +89,20 @@ impl Shared {
         }
     }
 
-    pub fn run_compactions(&self) {
-        while self.compaction_signal.wait_for_work() {
-            match self.retry_while_full(&self.compaction_signal, || self.tree.compact_once()) {
-                Ok(true) => self.compaction_signal.request_work(),
-                Ok(false) => (),
-                Err(error) => return self.stop_after_index_error(error),
-            }
-            self.is_compaction_behind.store(self.tree.is_compaction_behind(), Ordering::Relaxed);
+    pub fn run_first_tier_compactions(&self) {
+        self.run_compactions(&self.compaction_signals[0], Tree::compact_first_tier);
+    }
+
+    pub fn run_later_tier_compactions(&self) {
+        self.run_compactions(&self.compaction_signals[1], Tree::compact_later_tiers);
+    }
+
+    /// Starts a flush if that would free much of the index, which an idle store would otherwise keep.
+    pub fn flush_tombstones(&self) {
+        let count = self.state.stripes.iter().map(|stripe| stripe.read().memtables.active.tombstone_count).sum();
+        if count >= MIN_FLUSHED_TOMBSTONES && self.tree.is_worth_purging(count) {
+            self.flush_percent.store(0, Ordering::Relaxed);
+            self.flush_signal.request_work();
         }
     }
 
@@ -103,6 +112,17 @@ impl Shared {
         self.state.unflushed_bytes.load(Ordering::Relaxed) as u64 * 100
             >= (self.config.memtable_bytes as u64).saturating_mul(percent)
             || tail_bytes.saturating_mul(100) >= self.config.replay_bytes.saturating_mul(percent)
+    }
+
+    fn run_compactions(&self, signal: &Signal, compact_tree: fn(&Tree) -> Result<bool, StorageError>) {
+        while signal.wait_for_work() {
+            match self.retry_while_full(signal, || compact_tree(&self.tree)) {
+                Ok(true) => self.compaction_signals.iter().for_each(Signal::request_work),
+                Ok(false) => (),
+                Err(error) => return self.stop_after_index_error(error),
+            }
+            self.is_compaction_behind.store(self.tree.is_compaction_behind(), Ordering::Relaxed);
+        }
     }
 
     fn flush_memtables(&self) -> Result<(), StorageError> {
@@ -124,7 +144,7 @@ impl Shared {
         if self.tree.is_compaction_behind() {
             self.is_compaction_behind.store(true, Ordering::Relaxed);
         }
-        self.compaction_signal.request_work();
+        self.compaction_signals.iter().for_each(Signal::request_work);
         self.journal_compactor.signal.request_work();
         self.flush_signal.request_work();
         Ok(())

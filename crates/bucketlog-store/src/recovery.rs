@@ -139,7 +139,9 @@ impl Recovery<'_> {
                 let id = SnapshotId { location, nonce: decode_body!() };
                 self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
                 self.state.finish_flush();
-                while self.tree.is_compaction_behind() && self.tree.compact_once()? {}
+                if self.tree.is_compaction_behind() {
+                    while self.tree.compact_first_tier()? || self.tree.compact_later_tiers()? {}
+                }
             }
         }
         Ok(true)

@@ -95,7 +95,7 @@ impl Store {
             state,
             flush_signal: Signal::default(),
             flush_percent: draw_flush_percent().into(),
-            compaction_signal: Signal::default(),
+            compaction_signals: Default::default(),
             journal_compactor: JournalCompactor::default(),
             is_compaction_behind: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
@@ -109,7 +109,7 @@ impl Store {
         store.drop_damaged_pending()?;
         store.sync_journal()?;
         store.shared.flush_signal.request_work();
-        store.shared.compaction_signal.request_work();
+        store.shared.compaction_signals.iter().for_each(Signal::request_work);
         store.shared.journal_compactor.signal.request_work();
         Ok(store)
     }
@@ -260,7 +260,8 @@ pub(crate) struct Shared {
     pub state: State,
     pub flush_signal: Signal,
     pub flush_percent: AtomicU64,
-    pub compaction_signal: Signal,
+    /// For the index's first tier, and for its later tiers.
+    pub compaction_signals: [Signal; 2],
     pub journal_compactor: JournalCompactor,
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
@@ -305,7 +306,8 @@ impl Workers {
         let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
         workers.spawn(SYNC_THREAD_NAME, |shared| SyncWorker::run(&shared.journal, &shared.config))?;
         workers.spawn("store-flush", Shared::run_flushes)?;
-        workers.spawn("store-compact", Shared::run_compactions)?;
+        workers.spawn("store-compact", Shared::run_first_tier_compactions)?;
+        workers.spawn("store-compact", Shared::run_later_tier_compactions)?;
         workers.spawn("store-reclaim", Shared::run_journal_compactions)?;
         Ok(workers)
     }
@@ -330,7 +332,7 @@ impl Workers {
     fn stop(&self) {
         let mut threads = self.threads.lock();
         self.shared.flush_signal.request_stop();
-        self.shared.compaction_signal.request_stop();
+        self.shared.compaction_signals.iter().for_each(Signal::request_stop);
         self.shared.journal_compactor.signal.request_stop();
         self.shared.journal.start_close();
         for thread in threads.drain(..) {
@@ -338,6 +340,7 @@ impl Workers {
             let _ = thread.join();
             // The sync thread is first. Once it has exited, the flush thread must not wait for it.
             self.shared.journal.set_failure(io::Error::other("the store is closed").into());
+            self.shared.tree.start_close();
         }
         // A caller of `compact_journal` must not replace a file after the directory has been opened again.
         let _compaction_lock = self.shared.journal_compactor.lock.lock();

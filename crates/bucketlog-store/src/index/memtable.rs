@@ -57,13 +57,15 @@ impl Memtables {
 pub(crate) struct Memtable {
     tables: [HashMap<Key, Span>; Table::COUNT],
     arena: Vec<u8>,
+    pub tombstone_count: u64,
 }
 
 impl Memtable {
     /// Returns an empty memtable that takes as many rows as this one without reallocating.
     fn build_successor(&self) -> Self {
         let build_table = |table: &HashMap<_, _>| HashMap::with_capacity(table.len());
-        Self { tables: self.tables.each_ref().map(build_table), arena: Vec::with_capacity(self.arena.len() * 9 / 8) }
+        let arena = Vec::with_capacity(self.arena.len() * 9 / 8);
+        Self { tables: self.tables.each_ref().map(build_table), arena, tombstone_count: 0 }
     }
 
     /// Returns the encoded value.
@@ -76,6 +78,7 @@ impl Memtable {
 
     pub fn delete_row(&mut self, key: Key) {
         self.insert_row(key, &());
+        self.tombstone_count += 1;
     }
 
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {

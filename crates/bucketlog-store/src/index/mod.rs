@@ -6,8 +6,10 @@
 mod head;
 mod memtable;
 mod rows;
+mod tiers;
 mod tree;
 mod varint;
+mod writeback;
 
 pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
 pub(crate) use memtable::{Memtable, Memtables};

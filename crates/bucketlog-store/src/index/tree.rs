@@ -5,22 +5,33 @@ use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bucketlog_protocol::StorageError;
-use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::CompactionStrategy;
 use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
+use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Slice};
+use parking_lot::{Mutex, RwLock};
 
+use super::tiers::TIER_COUNT;
+use super::writeback::{TableDirectory, Writeback, WritebackFactory};
 use super::{Key, Memtable, Table};
 use crate::progress::is_data_unreadable;
 
-/// The number of flushed memtables that are merged into the next level at once.
-const LEVEL_0_RUN_COUNT: u8 = 16;
-const TABLE_BYTES: u64 = 16 << 20;
+/// Tables with ascending, disjoint key ranges.
+type Run = Vec<lsm_tree::Table>;
 
 pub(crate) struct Tree {
     tree: AnyTree,
-    sequence_counter: SequenceNumberCounter,
+    /// A copy of the tree's runs, by level, the newest first. The tree locks its own list during the five syncs that
+    /// replace its manifest, and a write must not wait for those.
+    levels: RwLock<Vec<Vec<Run>>>,
+    /// Held while `levels` is being replaced.
+    refresh_lock: Mutex<()>,
+    /// Held while a tier is being merged.
+    pub(super) tier_locks: [Mutex<()>; TIER_COUNT],
+    table_directory: Arc<TableDirectory>,
 }
 
 impl Tree {
@@ -30,9 +41,15 @@ impl Tree {
             verify_manifest(path)?;
         }
         let sequence_counter = SequenceNumberCounter::new(1);
+        let table_directory = Arc::new(TableDirectory {
+            path: path.join(lsm_tree::file::TABLES_FOLDER),
+            id_counter: Default::default(),
+            is_closing: false.into(),
+        });
         // Filters and block indexes grow with the entry count, so they are partitioned and read through the cache.
         let config = Config::new(path, sequence_counter.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+            .with_compaction_filter_factory(Some(Arc::new(WritebackFactory(Arc::clone(&table_directory)))))
             .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true));
@@ -40,11 +57,27 @@ impl Tree {
             .map_err(|_| StorageError::Damaged("index: a table cannot be parsed".into()))?
             .map_err(convert_error)?;
         sequence_counter.fetch_max(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, sequence_counter })
+        if let AnyTree::Standard(tree) = &tree {
+            table_directory.id_counter.get_or_init(|| tree.table_id_counter.clone());
+        }
+        let (levels, refresh_lock, tier_locks) = Default::default();
+        let tree = Self { tree, levels, refresh_lock, tier_locks, table_directory };
+        tree.refresh_levels();
+        Ok(tree)
     }
 
     pub fn get_value(&self, key: &Key) -> Result<Option<Slice>, StorageError> {
-        self.tree.get(key.as_slice(), SeqNo::MAX).map_err(convert_error)
+        let key = key.as_slice();
+        let key_hash = standard_bloom::Builder::get_hash(key);
+        for run in self.levels.read().iter().flatten() {
+            let table = run.get(run.partition_point(|table| **table.metadata.key_range.max() < *key));
+            if let Some(table) = table.filter(|table| **table.metadata.key_range.min() <= *key)
+                && let Some(row) = table.get(key, SeqNo::MAX, key_hash).map_err(convert_error)?
+            {
+                return Ok((!row.is_tombstone()).then_some(row.value));
+            }
+        }
+        Ok(None)
     }
 
     /// Lists the keys and values in `range`, in order.
@@ -59,6 +92,7 @@ impl Tree {
 
     /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
     pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
+        let mut writeback = Writeback::new(&self.table_directory);
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
         let mut rows = Vec::new();
         for table_index in 0..Table::COUNT {
@@ -71,28 +105,50 @@ impl Tree {
                         _ => ingestion.write(key.as_slice(), value),
                     };
                     result.map_err(convert_error)?;
+                    writeback.add_row(key.as_slice().len() + value.len())?;
                 }
             }
         }
-        ingestion.finish().map_err(convert_error)
+        ingestion.finish().map_err(convert_error)?;
+        self.refresh_levels();
+        Ok(())
     }
 
-    /// Performs one compaction step, and returns false if none was due.
-    pub fn compact_once(&self) -> Result<bool, StorageError> {
-        let strategy = Leveled::default().with_l0_threshold(LEVEL_0_RUN_COUNT).with_table_target_size(TABLE_BYTES);
-        let sequence = self.sequence_counter.get();
-        // No reader uses a snapshot, so every overwritten value may be dropped.
-        self.tree.compact(Arc::new(strategy), SeqNo::MAX).map_err(convert_error)?;
-        Ok(self.sequence_counter.get() != sequence)
-    }
-
-    /// Returns true if compaction is so far behind that reads have become slow.
-    pub fn is_compaction_behind(&self) -> bool {
-        self.tree.l0_run_count() > 3 * usize::from(LEVEL_0_RUN_COUNT)
+    /// Makes running flushes and merges fail soon. The next start removes their files.
+    pub fn start_close(&self) {
+        self.table_directory.is_closing.store(true, Ordering::Relaxed);
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.tree.disk_space()
+        self.sum_tables(|table| table.metadata.file_size)
+    }
+
+    /// Returns the number of rows in all tables, and how many of them are tombstones.
+    pub(super) fn count_rows(&self) -> (u64, u64) {
+        (self.sum_tables(|table| table.metadata.item_count), self.sum_tables(lsm_tree::Table::tombstone_count))
+    }
+
+    pub(super) fn count_runs(&self, level: u8) -> usize {
+        self.levels.read().get(usize::from(level)).map_or(0, Vec::len)
+    }
+
+    pub(super) fn run_strategy(&self, strategy: impl CompactionStrategy + 'static) -> Result<(), StorageError> {
+        // No reader uses a snapshot, so every overwritten value may be dropped.
+        self.tree.compact(Arc::new(strategy), SeqNo::MAX).map_err(convert_error)?;
+        self.refresh_levels();
+        Ok(())
+    }
+
+    fn sum_tables(&self, get_value: fn(&lsm_tree::Table) -> u64) -> u64 {
+        self.levels.read().iter().flatten().flatten().map(get_value).sum()
+    }
+
+    fn refresh_levels(&self) {
+        let _refresh_lock = self.refresh_lock.lock();
+        let version = self.tree.current_version();
+        let levels = version.iter_levels().map(|level| level.iter().map(|run| run.to_vec()).collect()).collect();
+        // Dropping the last reference to a table removes its file, so that happens after `levels` is unlocked.
+        let _previous_levels = std::mem::replace(&mut *self.levels.write(), levels);
     }
 }
 

@@ -1,0 +1,75 @@
+//! Size-tiered compaction: a row is rewritten once for each tier, however large the index is.
+//!
+//! Tier `n` is the tree's level `2 * n`. Its runs are merged into the empty level below it, and the result then moves
+//! into the next tier as one more run.
+
+use lsm_tree::compaction::{MoveDown, PullDown};
+use bucketlog_protocol::StorageError;
+
+use super::Tree;
+
+pub(super) const TIER_COUNT: usize = 4;
+/// The number of runs at which each tier is merged.
+const MAX_RUN_COUNTS: [usize; TIER_COUNT] = [16, 8, 8, 8];
+const LAST_TIER: usize = TIER_COUNT - 1;
+/// The whole tree is merged when at least one row in this many is a tombstone.
+const ROWS_PER_TOMBSTONE: u64 = 8;
+
+impl Tree {
+    /// Merges the flushed memtables if there are enough, and returns whether it did.
+    pub fn compact_first_tier(&self) -> Result<bool, StorageError> {
+        let is_due = self.is_tier_full(0);
+        if is_due {
+            self.merge_tier(0)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Performs one merge of the later tiers, which can take minutes. Returns false if none was due.
+    pub fn compact_later_tiers(&self) -> Result<bool, StorageError> {
+        let (row_count, tombstone_count) = self.count_rows();
+        if tombstone_count * ROWS_PER_TOMBSTONE > row_count || self.is_tier_full(LAST_TIER) {
+            (0..LAST_TIER - 1).try_for_each(|tier| self.merge_tier(tier))?;
+            // Only a merge into the last level drops tombstones.
+            self.finish_merge(LAST_TIER - 1)?;
+            self.run_strategy(PullDown(get_level(LAST_TIER - 1), get_level(LAST_TIER)))?;
+            return Ok(true);
+        }
+        let Some(tier) = (1..LAST_TIER).find(|&tier| self.is_tier_full(tier)) else { return Ok(false) };
+        self.merge_tier(tier).map(|()| true)
+    }
+
+    /// Returns true if a flush of `tombstone_count` tombstones would by itself start a merge of the whole tree.
+    pub fn is_worth_purging(&self, tombstone_count: u64) -> bool {
+        tombstone_count * (ROWS_PER_TOMBSTONE - 1) > self.count_rows().0
+    }
+
+    /// Returns true if compaction is so far behind that reads have become slow.
+    pub fn is_compaction_behind(&self) -> bool {
+        self.count_runs(0) > 3 * MAX_RUN_COUNTS[0]
+    }
+
+    fn is_tier_full(&self, tier: usize) -> bool {
+        self.count_runs(get_level(tier)) >= MAX_RUN_COUNTS[tier]
+    }
+
+    fn merge_tier(&self, tier: usize) -> Result<(), StorageError> {
+        let (_lock, level) = (self.tier_locks[tier].lock(), get_level(tier));
+        // A crash may have interrupted the previous merge.
+        self.finish_merge(tier)?;
+        if self.count_runs(level) > 0 {
+            self.run_strategy(PullDown(level, level + 1))?;
+        }
+        self.finish_merge(tier)
+    }
+
+    /// Moves the result of a merge of `tier`, if there is one, into the next tier.
+    fn finish_merge(&self, tier: usize) -> Result<(), StorageError> {
+        let level = get_level(tier) + 1;
+        if self.count_runs(level) == 0 { Ok(()) } else { self.run_strategy(MoveDown(level, level + 1)) }
+    }
+}
+
+fn get_level(tier: usize) -> u8 {
+    2 * tier as u8
+}
