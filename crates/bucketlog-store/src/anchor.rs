@@ -16,6 +16,7 @@ use crate::journal::Appender;
 use crate::journal::frame::{Location, RecordKind};
 use crate::record::{AnchorChunk, AnchorRecord};
 use crate::state::GlobalState;
+use crate::store::Shared;
 use crate::{Store, StoredCheckpoint};
 
 const CHUNK_LEAF_COUNT: usize = 256;
@@ -75,9 +76,7 @@ impl Store {
 
     fn build_anchor_proof(&self, checkpoint: &StoredCheckpoint) -> Result<Option<AnchorProof>, StorageError> {
         let (journal, position) = (&self.shared.journal, checkpoint.position);
-        let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
-        let unflushed_row = self.shared.state.global.read().memtables.find_first_location(&later_anchors)?;
-        let Some(location) = self.shared.find_first_location(&later_anchors, unflushed_row)? else { return Ok(None) };
+        let Some(location) = self.shared.find_anchor(position)? else { return Ok(None) };
         let anchor: AnchorRecord = journal.read_record(RecordKind::Anchor, location)?;
         let chunk_index = anchor.chunks.partition_point(|chunk| chunk.location.position < position);
         let leaves = match anchor.chunks.get(chunk_index) {
@@ -95,8 +94,19 @@ impl Store {
     }
 }
 
+impl Shared {
+    /// Returns the location of the first anchor after `position`.
+    pub fn find_anchor(&self, position: u64) -> Result<Option<Location>, StorageError> {
+        let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
+        let unflushed_row = self.state.global.read().memtables.find_first_location(&later_anchors)?;
+        self.find_first_location(&later_anchors, unflushed_row)
+    }
+}
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AnchorState {
+    /// The position of the latest anchor.
+    pub last_position: u64,
     /// The leaves since the last chunk.
     pub open_leaves: Vec<Digest>,
     /// The chunks since the last anchor.
@@ -131,6 +141,7 @@ impl GlobalState {
         let anchors = &mut self.summary.anchors;
         anchors.open_leaves.clear();
         anchors.open_chunks.clear();
+        anchors.last_position = location.position;
         anchors.unconfirmed.push(anchor);
         anchor
     }

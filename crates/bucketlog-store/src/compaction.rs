@@ -1,4 +1,4 @@
-//! Rewrites journal segments without deleted blobs, deleted logs, superseded votes and padding.
+//! Rewrites journal segments without deleted blobs, packed rounds, deleted logs, superseded votes and padding.
 //!
 //! A record keeps its position, so the index does not change, and replaying the remaining records gives the same
 //! state. A record is removed only after the record that supersedes it is durable.
@@ -6,19 +6,17 @@
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use borsh::BorshDeserialize;
-use bucketlog_proof::{BucketId, EntryHeader};
 use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
 
 use crate::Store;
-use crate::index::{BlobState, HeadPrefix};
 use crate::journal::compacted::CompactedWriter;
-use crate::journal::frame::{HEADER_BYTES, Header, Location, RecordKind};
+use crate::journal::frame::{HEADER_BYTES, Header};
 use crate::journal::scan::{ScanItem, scan_segment};
 use crate::maintenance::Signal;
+use crate::pack::get_unix_seconds;
 use crate::progress::{is_data_unreadable, is_disk_full};
-use crate::record::{EMPTY_ENTRY_RECORD_BYTES, UpdateRecord};
+use crate::retention::Retention;
 use crate::store::Shared;
 
 #[derive(Default)]
@@ -27,14 +25,6 @@ pub(crate) struct JournalCompactor {
     /// Held during each step.
     pub lock: Mutex<()>,
     pub written_bytes: AtomicU64,
-}
-
-/// What compaction keeps of a record.
-enum Retention {
-    Nothing,
-    Everything,
-    /// An entry of the log, without the writer's signature and, if it is deleted, without the blob.
-    Entry(BlobState),
 }
 
 impl Store {
@@ -69,9 +59,10 @@ impl Shared {
         if !self.is_flush_due() && self.remove_deleted_rows()? {
             return Ok(true);
         }
+        self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
         let sizes = journal.segments.list_sizes(journal.get_end());
         let Some(positions) = self.state.global.read().summary.usage.select_segment(&self.config, &sizes) else {
-            self.flush_tombstones();
+            self.flush_obsolete_rows();
             return Ok(false);
         };
         let start = positions.start;
@@ -109,72 +100,28 @@ impl Shared {
     }
 
     fn copy_needed_records(&self, start: u64, mut writer: CompactedWriter) -> Result<u64, StorageError> {
-        let seed = self.journal.seed;
+        let (seed, mut retention) = (self.journal.seed, Retention::new(self));
         let end = scan_segment(&self.journal.segments, seed, start, &mut |item| {
             self.journal.progress.check_failure()?;
             let (kind, location, body) = match item {
                 ScanItem::Record { kind, location, body } => (kind, location, body),
                 // An invalid byte makes a later replay find the gap too.
-                ScanItem::Gap(range) => return Ok(writer.append_bytes(range.start - start, &[0xff])?),
+                ScanItem::Gap(range) => {
+                    retention.handle_replay_start();
+                    return Ok(writer.append_bytes(range.start - start, &[0xff])?);
+                }
                 ScanItem::Compacted => return Ok(()),
             };
-            let mut header_only_body = [0; EMPTY_ENTRY_RECORD_BYTES as usize - HEADER_BYTES];
-            let body = match self.decide_retention(kind, location, body)? {
-                Retention::Nothing => return Ok(()),
-                Retention::Entry(blob) if blob.deleted_by.is_some() => {
-                    // The last 4 bytes are the blob's length.
-                    let header_length = header_only_body.len() - 4;
-                    header_only_body[..header_length].copy_from_slice(&body[..header_length]);
-                    &header_only_body
-                }
-                Retention::Entry(blob) => body.get(..blob.get_record_length() as usize - HEADER_BYTES).unwrap_or(body),
-                Retention::Everything => body,
-            };
+            let Some((kind, body)) = retention.retain_record(kind, location.position, body)? else { return Ok(()) };
             let offset = location.position - start;
-            writer.append_bytes(offset, &Header::new(kind, body).to_bytes(seed, location.position))?;
-            Ok(writer.append_bytes(offset + HEADER_BYTES as u64, body)?)
+            writer.append_bytes(offset, &Header::new(kind, &body).to_bytes(seed, location.position))?;
+            Ok(writer.append_bytes(offset + HEADER_BYTES as u64, &body)?)
         })?;
         Ok(writer.finish(end - start)?)
     }
 
-    fn decide_retention(&self, kind: RecordKind, location: Location, body: &[u8]) -> Result<Retention, StorageError> {
-        match kind {
-            RecordKind::Identity | RecordKind::Commit => Ok(Retention::Nothing),
-            RecordKind::Entry => match EntryHeader::deserialize(&mut { body }) {
-                Ok(header) => self.decide_entry_retention(&header, location.position),
-                Err(_) => Ok(Retention::Everything),
-            },
-            RecordKind::Update => {
-                let Ok(record) = borsh::from_slice::<UpdateRecord>(body) else { return Ok(Retention::Everything) };
-                let prefix = self.get_prefix(&record.bucket)?;
-                // Each update replaces the pending votes, so a later checkpoint supersedes an update of those alone.
-                let needed_from =
-                    if record.is_pending_only() { prefix.get_round_start() } else { prefix.log_start.unwrap_or(0) };
-                Ok(if location.position < needed_from { Retention::Nothing } else { Retention::Everything })
-            }
-            _ => Ok(Retention::Everything),
-        }
-    }
-
-    fn decide_entry_retention(&self, header: &EntryHeader, position: u64) -> Result<Retention, StorageError> {
-        let bucket_key = self.hasher.hash_bucket(&header.bucket);
-        // A staged entry moves from the current round to the pending votes to the log, so this order cannot miss it.
-        let round_start = self.get_prefix(&header.bucket)?.get_round_start();
-        let pending = self.state.get_stripe(bucket_key).read().get_pending(&header.bucket)?;
-        let mut staged_ids = pending.iter().flat_map(|pending| pending.list_staged());
-        if staged_ids.any(|staged| (staged.position..staged.position + u64::from(staged.length)).contains(&position)) {
-            return Ok(Retention::Everything);
-        }
-        // A repair journals the new copy before it changes the row.
-        let _row_lock = self.state.lock_rows(bucket_key);
-        Ok(match self.find_entry_row(bucket_key, &self.get_prefix(&header.bucket)?, &header.id())? {
-            Some((_, row)) if row.location.position == position => Retention::Entry(row.blob),
-            _ if position < round_start => Retention::Nothing,
-            _ => Retention::Everything,
-        })
-    }
-
-    fn get_prefix(&self, bucket: &BucketId) -> Result<HeadPrefix, StorageError> {
-        Ok(self.get_head_prefix(self.hasher.hash_bucket(bucket))?.unwrap_or_default())
+    /// Returns the latest time of a pack whose checkpoints no dispute can need any more.
+    pub fn get_expired_unix_seconds(&self) -> u64 {
+        get_unix_seconds().saturating_sub(self.config.dispute_retention.as_secs())
     }
 }

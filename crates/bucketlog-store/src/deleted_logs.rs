@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_protocol::StorageError;
 
-use crate::index::{BucketKey, Key};
+use crate::index::{BucketKey, IndexedEntry, Key};
 use crate::store::Shared;
 
 /// The rows that are removed while a stripe is locked.
@@ -24,22 +24,21 @@ impl Shared {
         let first_log = self.state.global.read().summary.deleted_logs.front().copied();
         let Some(DeletedLog { log_key, size }) = first_log else { return Ok(false) };
         let remaining_size = size.saturating_sub(STEP_ROW_COUNT);
-        let rows = self.state.read_entry_rows(&self.tree, log_key, remaining_size..size);
-        let rows = rows.map_err(|error| self.handle_index_error(error))?;
+        let entries = self.read_entry_rows(log_key, remaining_size..size)?;
+        let get_id = |(sequence, entry): (u64, &IndexedEntry)| match entry {
+            IndexedEntry::Row(row) => Some(row.id),
+            // Compaction may have removed the pack first. Its ID rows then stay, unused.
+            IndexedEntry::Packed(pack) => Some(self.try_load_pack(*pack).ok()?.get_entries(sequence).first()?.1.id),
+        };
+        let ids: Vec<_> = (remaining_size..).zip(&entries).filter_map(get_id).collect();
 
         let mut stripe = self.state.get_stripe(log_key).write();
         let summary = &mut self.state.global.write().summary;
-        let (memtable, segments) = (&mut stripe.memtables.active, &self.journal.segments);
+        let memtable = &mut stripe.memtables.active;
         let previous_byte_count = memtable.get_byte_count();
-        for (sequence, row) in (remaining_size..).zip(&rows) {
-            memtable.delete_row(Key::for_entry(log_key, sequence));
-            memtable.delete_row(Key::for_entry_id(log_key, self.hasher.hash_entry_id(&row.id)));
-            summary.usage.release_bytes(segments, row.location.position, row.blob.get_record_length());
-        }
-        let rounds = rows.chunk_by(|left, right| left.checkpoint_location == right.checkpoint_location);
-        for location in rounds.filter_map(|round| round[0].checkpoint_location) {
-            summary.usage.release_bytes(segments, location.position, location.length);
-        }
+        (remaining_size..size).for_each(|sequence| memtable.delete_row(Key::for_entry(log_key, sequence)));
+        ids.iter().for_each(|id| memtable.delete_row(Key::for_entry_id(log_key, self.hasher.hash_entry_id(id))));
+        summary.usage.release_entries(&self.journal.segments, &entries);
         summary.deleted_logs[0].size = remaining_size;
         summary.deleted_logs.pop_front_if(|log| log.size == 0);
         self.schedule_flush(memtable.get_byte_count() - previous_byte_count);

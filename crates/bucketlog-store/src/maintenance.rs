@@ -16,8 +16,8 @@ use crate::store::Shared;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// `has_capacity` is false while the memtable exceeds its flush threshold by this factor.
 const MAX_MEMTABLE_FACTOR: usize = 3;
-/// Fewer tombstones than this wait for the next regular flush.
-const MIN_FLUSHED_TOMBSTONES: u64 = 8192;
+/// Fewer obsolete rows than this wait for the next regular flush.
+const MIN_FLUSHED_OBSOLETE_ROWS: u64 = 8192;
 
 /// Returns the share of its limits at which the next flush starts. It is random, so that providers with equal load do
 /// not all flush at once.
@@ -98,9 +98,9 @@ impl Shared {
     }
 
     /// Starts a flush if that would free much of the index, which an idle store would otherwise keep.
-    pub fn flush_tombstones(&self) {
-        let count = self.state.stripes.iter().map(|stripe| stripe.read().memtables.active.tombstone_count).sum();
-        if count >= MIN_FLUSHED_TOMBSTONES && self.tree.is_worth_purging(count) {
+    pub fn flush_obsolete_rows(&self) {
+        let count = self.state.stripes.iter().map(|stripe| stripe.read().memtables.active.obsolete_count).sum();
+        if count >= MIN_FLUSHED_OBSOLETE_ROWS && self.tree.is_worth_purging(count) {
             self.flush_percent.store(0, Ordering::Relaxed);
             self.flush_signal.request_work();
         }

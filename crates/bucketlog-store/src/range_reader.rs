@@ -9,7 +9,7 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::StoredEntry;
 use bytes::Bytes;
 
-use crate::index::{BucketKey, EntryRow, Key, Tree, decode_row};
+use crate::index::{BucketKey, EntryRow, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
 use crate::progress::build_input_error;
@@ -27,7 +27,7 @@ const MAX_SPAN_BYTES: u64 = 4 << 20;
 /// The bytes of one read, and the entries in them.
 struct Span<'a> {
     location: Location,
-    rows: &'a [EntryRow],
+    rows: &'a [&'a EntryRow],
 }
 
 impl Shared {
@@ -39,11 +39,11 @@ impl Shared {
     ) -> Result<Vec<StoredEntry>, StorageError> {
         let mut rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
         loop {
-            let entries = self.read_intact_entries(&rows)?;
+            let entries = self.read_indexed_entries(bucket, sequences.start, &rows, max_bytes)?;
             if !entries.is_empty() || rows.is_empty() {
                 return Ok(entries);
             }
-            // The entry may have been deleted and compacted away since its row was read.
+            // The entry may have been deleted or packed, and compacted away, since its row was read.
             let current_rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
             if current_rows.first() == rows.first() {
                 self.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
@@ -53,8 +53,42 @@ impl Shared {
         }
     }
 
+    /// Returns the rows of a log at `sequences`. Fails unless all exist.
+    pub fn read_entry_rows(&self, log_key: BucketKey, sequences: Range<u64>) -> Result<Vec<IndexedEntry>, StorageError> {
+        self.state.read_entry_rows(&self.tree, log_key, sequences).map_err(|error| self.handle_index_error(error))
+    }
+
+    /// Returns the entries of `rows`, which start at `first_sequence`, up to the first damaged one or `max_bytes`.
+    fn read_indexed_entries(
+        &self,
+        bucket: &BucketId,
+        first_sequence: u64,
+        rows: &[IndexedEntry],
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>, StorageError> {
+        let unpacked_rows: Vec<_> = rows.iter().filter_map(IndexedEntry::as_row).collect();
+        let mut unpacked_entries = self.read_intact_entries(&unpacked_rows)?.into_iter();
+        let (mut entries, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
+        for (sequence, row) in (first_sequence..).zip(rows) {
+            let stored = match row {
+                IndexedEntry::Row(_) => unpacked_entries.next(),
+                IndexedEntry::Packed(pack) => {
+                    let (entry, row) = self.read_packed_entry(bucket, *pack, sequence)?;
+                    Some(row.to_stored_entry(entry))
+                }
+            };
+            let Some(stored) = stored else { break };
+            byte_count += stored.entry.blob.len();
+            entries.push(stored);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
     /// Returns the entries of `rows` up to the first damaged one.
-    fn read_intact_entries(&self, rows: &[EntryRow]) -> Result<Vec<StoredEntry>, StorageError> {
+    pub fn read_intact_entries(&self, rows: &[&EntryRow]) -> Result<Vec<StoredEntry>, StorageError> {
         let spans = self.list_spans(rows);
         spans.iter().skip(1).for_each(|span| self.journal.prefetch_bytes(span.location));
         let read_bytes = |location| self.journal.read_bytes(location).map(|bytes| bytes.map(Bytes::from));
@@ -65,11 +99,11 @@ impl Shared {
                 let entry = match &span_bytes {
                     Some(bytes) => self.verify_entry(bytes, span.location.position, row),
                     // The unreadable block may belong to another record of the span.
-                    None => read_bytes(row.location)?
+                    None => read_bytes(row.get_read_location())?
                         .and_then(|bytes| self.verify_entry(&bytes, row.location.position, row)),
                 };
                 let Some(entry) = entry else { return Ok(entries) };
-                entries.push(StoredEntry { byte_offset: row.byte_offset, entry, deleted_by: row.blob.deleted_by });
+                entries.push(row.to_stored_entry(entry));
             }
         }
         Ok(entries)
@@ -87,24 +121,19 @@ impl Shared {
         (entry.header.id() == row.id && entry.blob.len() == row.blob.get_stored_length() as usize).then_some(entry)
     }
 
-    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`. The location of a deleted entry
-    /// covers only its header.
+    /// Returns the rows at `sequences`, up to the one whose blob reaches `max_bytes`.
     fn list_entry_rows(
         &self,
         bucket: &BucketId,
         sequences: Range<u64>,
         max_bytes: u64,
-    ) -> Result<Vec<EntryRow>, StorageError> {
+    ) -> Result<Vec<IndexedEntry>, StorageError> {
         let log_key = self.get_log_key(bucket)?;
         let end = sequences.end.min(sequences.start.saturating_add(MAX_RANGE_ENTRIES));
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         for page in split_pages(sequences.start..end) {
-            let page_rows = self.state.read_entry_rows(&self.tree, log_key, page);
-            for mut row in page_rows.map_err(|error| self.handle_index_error(error))? {
-                if row.blob.deleted_by.is_some() {
-                    row.location.length = EMPTY_ENTRY_RECORD_BYTES;
-                }
-                byte_count += u64::from(row.blob.get_stored_length());
+            for row in self.read_entry_rows(log_key, page)? {
+                byte_count += row.as_row().map_or(0, |row| u64::from(row.blob.get_stored_length()));
                 rows.push(row);
                 if byte_count >= max_bytes {
                     return Ok(rows);
@@ -114,24 +143,36 @@ impl Shared {
         Ok(rows)
     }
 
-    fn list_spans<'a>(&self, mut rows: &'a [EntryRow]) -> Vec<Span<'a>> {
+    fn list_spans<'a>(&self, mut rows: &'a [&'a EntryRow]) -> Vec<Span<'a>> {
         let mut spans = Vec::new();
         while let Some(first_row) = rows.first() {
             let position = first_row.location.position;
             // Adjacent records are in one batch. Others may be read together only from one file.
             let file_end = self.journal.get_file_end(position);
-            let is_near = |pair: &&[EntryRow]| {
-                let (previous, next) = (pair[0].location, pair[1].location);
+            let is_near = |pair: &&[&EntryRow]| {
+                let (previous, next) = (pair[0].get_read_location(), pair[1].get_read_location());
                 let max_gap_bytes = if next.get_end() <= file_end { MAX_SPAN_GAP_BYTES } else { 0 };
                 next.position.checked_sub(previous.get_end()).is_some_and(|gap_bytes| gap_bytes <= max_gap_bytes)
                     && next.get_end() - position <= MAX_SPAN_BYTES
             };
             let last_index = rows.windows(2).take_while(is_near).count();
-            let location = Location { position, length: (rows[last_index].location.get_end() - position) as u32 };
+            let location = Location { position, length: (rows[last_index].get_read_location().get_end() - position) as u32 };
             spans.push(Span { location, rows: &rows[..=last_index] });
             rows = &rows[last_index + 1..];
         }
         spans
+    }
+}
+
+impl EntryRow {
+    /// Returns the bytes that a read needs. Of a deleted entry, that is only the header.
+    fn get_read_location(&self) -> Location {
+        let length = if self.blob.deleted_by.is_some() { EMPTY_ENTRY_RECORD_BYTES } else { self.location.length };
+        Location { length, ..self.location }
+    }
+
+    fn to_stored_entry(&self, entry: Entry) -> StoredEntry {
+        StoredEntry { byte_offset: self.byte_offset, entry, deleted_by: self.blob.deleted_by }
     }
 }
 
@@ -142,7 +183,7 @@ impl State {
         tree: &Tree,
         log_key: BucketKey,
         sequences: Range<u64>,
-    ) -> Result<Vec<EntryRow>, StorageError> {
+    ) -> Result<Vec<IndexedEntry>, StorageError> {
         let mut rows = Vec::new();
         for page in split_pages(sequences) {
             for (sequence, row) in page.clone().zip(self.read_page(tree, log_key, page)?) {
@@ -158,7 +199,7 @@ impl State {
         tree: &Tree,
         log_key: BucketKey,
         sequences: Range<u64>,
-    ) -> Result<Vec<Option<EntryRow>>, StorageError> {
+    ) -> Result<Vec<Option<IndexedEntry>>, StorageError> {
         let build_key = |sequence| Key::for_entry(log_key, sequence);
         let stripe = self.get_stripe(log_key).read();
         let get_unflushed_row = |sequence| {

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest, EntryHeader, Leaf, NodeId, SignedCheckpoint, SignedEntry};
 use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
 use bucketlog_protocol::{LogReader, StorageError};
@@ -12,16 +12,15 @@ use foldhash::HashMap;
 
 use crate::Store;
 use crate::directory::Marker;
-use crate::index::{BucketKey, EntryRow, HeadPrefix, Key, Table, decode_row};
+use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Table, Varint, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
 use crate::progress::build_input_error;
 use crate::record::{UpdateRecord, decode_entry};
-
 use crate::store::Shared;
 
 /// A checkpoint whose anchor [`Store::prove_anchor`] can find.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StoredCheckpoint {
     pub signed: SignedCheckpoint,
     pub(crate) position: u64,
@@ -30,11 +29,8 @@ pub struct StoredCheckpoint {
 impl LogReader for Store {
     /// On a thread other than the bucket's writer, `pending` may be newer than the other fields.
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
-        let bucket_key = self.shared.hasher.hash_bucket(bucket);
-        let Some(row) = self.shared.get_head_row(bucket_key)? else { return Ok(None) };
-        let stripe = self.shared.state.get_stripe(bucket_key).read();
-        let head = stripe.summary.providers.decode_head(*bucket, &row)?;
-        let pending = stripe.get_pending(bucket)?;
+        let Some(head) = self.shared.load_head(bucket)? else { return Ok(None) };
+        let pending = self.shared.state.get_stripe(self.shared.hasher.hash_bucket(bucket)).read().get_pending(bucket)?;
         Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
     }
 
@@ -55,14 +51,7 @@ impl LogReader for Store {
     }
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
-        let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
-        let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
-        let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
-        let row = self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)?;
-        match usize::from(node.level).checked_sub(1) {
-            Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),
-            None => Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id }.hash()),
-        }
+        self.shared.get_node(bucket, self.shared.get_log_key(bucket)?, node)
     }
 
     /// Also stops early after 65,536 entries, and before a damaged entry unless that entry is the first.
@@ -76,9 +65,8 @@ impl LogReader for Store {
     }
 
     fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError> {
-        let shared = &*self.shared;
-        let rows = shared.state.read_entry_rows(&shared.tree, shared.get_log_key(bucket)?, sequences);
-        let blobs = rows.map_err(|error| shared.handle_index_error(error))?.into_iter().map(|row| row.blob);
+        let rows = self.shared.read_entry_rows(self.shared.get_log_key(bucket)?, sequences)?;
+        let blobs = rows.iter().filter_map(IndexedEntry::as_row).map(|row| row.blob);
         Ok(blobs.filter(|blob| blob.is_deletable).map(|blob| u64::from(blob.get_stored_length())).sum())
     }
 
@@ -89,14 +77,23 @@ impl LogReader for Store {
 
 impl Store {
     pub fn get_latest_checkpoint(&self, bucket: &BucketId) -> Result<Option<StoredCheckpoint>, StorageError> {
-        let prefix = self.shared.get_head_prefix(self.shared.hasher.hash_bucket(bucket))?;
-        let location = prefix.and_then(|prefix| prefix.checkpoint_location);
-        let checkpoint = location.map(|location| self.shared.read_checkpoint(location)).transpose();
-        // The rebuild takes the bucket back to its last intact update, from which it can catch up.
-        checkpoint.map_err(|error| self.shared.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex]))
+        let get_location = || Ok::<_, StorageError>(self.shared.get_prefix(bucket)?.checkpoint_location);
+        loop {
+            let Some(location) = get_location()? else { return Ok(None) };
+            let result = self.shared.read_checkpoint(location).map(Some);
+            // Compaction may have removed the record since it was the latest.
+            if result.is_ok() || get_location()? == Some(location) {
+                // The rebuild takes the bucket back to its last intact update, from which it can catch up.
+                return result
+                    .map_err(|error| self.shared.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex]));
+            }
+        }
     }
 
     /// Returns the earliest intact stored checkpoint that includes the entry at `sequence`, if there is one.
+    ///
+    /// For a deleted blob or a delete entry, that may be a later one than was first stored. It is then in the same
+    /// anchor, until `dispute_retention` has passed.
     pub fn find_earliest_checkpoint(
         &self,
         bucket: &BucketId,
@@ -104,20 +101,25 @@ impl Store {
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
         let log_key = shared.get_log_key(bucket)?;
-        let Some(row) = shared.get_row::<EntryRow>(log_key, &Key::for_entry(log_key, sequence))? else {
-            return Ok(None);
-        };
-        let build_key = |size| Key::for_catch_up_checkpoint(log_key, size);
-        let location = match row.checkpoint_location {
-            Some(location) => Some(location),
-            None => {
-                let later_sizes = build_key(sequence + 1)..=build_key(u64::MAX);
-                let unflushed_row =
-                    shared.state.get_stripe(log_key).read().memtables.find_first_location(&later_sizes)?;
-                shared.find_first_location(&later_sizes, unflushed_row)?
+        let get_row = || shared.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence));
+        let Some(row) = get_row()? else { return Ok(None) };
+        let location = match &row {
+            IndexedEntry::Row(row) => row.has_checkpoint.then_some(row.update),
+            IndexedEntry::Packed(location) => {
+                let checkpoints = &shared.load_pack(bucket, *location)?.record.checkpoints;
+                if let Some(stored) = checkpoints.iter().find(|stored| stored.signed.checkpoint.size > sequence) {
+                    return Ok(Some(stored.clone()));
+                }
+                None
             }
         };
+        let location = match location {
+            Some(location) => Some(location),
+            None => shared.find_catch_up_checkpoint(log_key, sequence + 1)?,
+        };
         match location.map(|location| shared.read_checkpoint(location)).transpose() {
+            // The entry has been packed since its row was read.
+            Err(StorageError::Damaged(_)) if get_row()? != Some(row) => self.find_earliest_checkpoint(bucket, sequence),
             Err(StorageError::Damaged(reason)) => {
                 tracing::warn!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
                 self.get_latest_checkpoint(bucket)
@@ -170,6 +172,15 @@ impl Shared {
         self.get_head_row(bucket)?.as_deref().map(HeadPrefix::from_row).transpose()
     }
 
+    /// Returns the default for an unknown bucket.
+    pub fn get_prefix(&self, bucket: &BucketId) -> Result<HeadPrefix, StorageError> {
+        Ok(self.get_head_prefix(self.hasher.hash_bucket(bucket))?.unwrap_or_default())
+    }
+
+    pub fn load_head(&self, bucket: &BucketId) -> Result<Option<Head<'static>>, StorageError> {
+        self.state.load_head(&self.tree, self.hasher.hash_bucket(bucket), *bucket).map_err(|error| self.handle_index_error(error))
+    }
+
     /// Returns the key of the rows of the bucket's current log.
     pub fn get_log_key(&self, bucket: &BucketId) -> Result<BucketKey, StorageError> {
         let bucket_key = self.hasher.hash_bucket(bucket);
@@ -182,11 +193,46 @@ impl Shared {
         bucket_key: BucketKey,
         prefix: &HeadPrefix,
         entry_id: &Digest,
-    ) -> Result<Option<(u64, EntryRow)>, StorageError> {
+    ) -> Result<Option<(u64, IndexedEntry)>, StorageError> {
         let (log_key, id_key) = (prefix.get_log_key(bucket_key), self.hasher.hash_entry_id(entry_id));
-        let Some(sequence) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else { return Ok(None) };
-        let row = self.get_row::<EntryRow>(log_key, &Key::for_entry(log_key, sequence))?;
-        Ok(row.filter(|row| row.id == *entry_id).map(|row| (sequence, row)))
+        let Some(Varint(sequence)) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else {
+            return Ok(None);
+        };
+        let row = self.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence))?;
+        // For a packed entry the keyed hash must do, because a write does not wait for the journal's disk.
+        Ok(row.filter(|row| row.as_row().is_none_or(|row| row.id == *entry_id)).map(|row| (sequence, row)))
+    }
+
+    /// Returns the location of the pack that holds the entry at `sequence`, if that entry is packed.
+    pub fn find_pack(&self, bucket: &BucketId, sequence: u64) -> Result<Option<Location>, StorageError> {
+        let log_key = self.get_log_key(bucket)?;
+        Ok(match self.get_row(log_key, &Key::for_entry(log_key, sequence))? {
+            Some(IndexedEntry::Packed(location)) => Some(location),
+            _ => None,
+        })
+    }
+
+    pub fn get_node(&self, bucket: &BucketId, log_key: BucketKey, node: NodeId) -> Result<Digest, StorageError> {
+        let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
+        let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
+        let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
+        let row = self.get_entry_row(bucket, log_key, sequence)?;
+        match usize::from(node.level).checked_sub(1) {
+            Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),
+            None => Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id }.hash()),
+        }
+    }
+
+    /// Returns true if a checkpoint of `size` entries has ended a catch-up.
+    pub fn has_catch_up_checkpoint(&self, log_key: BucketKey, size: u64) -> Result<bool, StorageError> {
+        Ok(self.get_row::<Location>(log_key, &Key::for_catch_up_checkpoint(log_key, size))?.is_some())
+    }
+
+    /// Returns the first update that ended a catch-up with at least `min_size` entries.
+    fn find_catch_up_checkpoint(&self, log_key: BucketKey, min_size: u64) -> Result<Option<Location>, StorageError> {
+        let keys = Key::for_catch_up_checkpoint(log_key, min_size)..=Key::for_catch_up_checkpoint(log_key, u64::MAX);
+        let unflushed_row = self.state.get_stripe(log_key).read().memtables.find_first_location(&keys)?;
+        self.find_first_location(&keys, unflushed_row)
     }
 
     pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -218,14 +264,23 @@ impl Shared {
         log_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        self.get_row(log_key, &Key::for_entry(log_key, sequence))?
-            .ok_or_else(|| build_input_error(format!("bucket {bucket} has no entry {sequence}")))
+        match self.get_row(log_key, &Key::for_entry(log_key, sequence))? {
+            Some(IndexedEntry::Row(row)) => Ok(row),
+            Some(IndexedEntry::Packed(pack)) => Ok(self.read_packed_entry(bucket, pack, sequence)?.1),
+            None => Err(build_input_error(format!("bucket {bucket} has no entry {sequence}"))),
+        }
     }
 
     fn read_checkpoint(&self, location: Location) -> Result<StoredCheckpoint, StorageError> {
         let position = location.position;
-        let record: UpdateRecord = self.journal.read_record(RecordKind::Update, location)?;
-        let build_error = || StorageError::Damaged(format!("update at journal position {position} has no checkpoint"));
-        Ok(StoredCheckpoint { signed: record.checkpoint.ok_or_else(build_error)?.into_owned(), position })
+        let checkpoint = match self.journal.read_record::<UpdateRecord>(RecordKind::Update, location) {
+            Ok(record) => record.checkpoint.map(|signed| StoredCheckpoint { signed: signed.into_owned(), position }),
+            // A log ends with a pack if the update after it was lost.
+            Err(error @ StorageError::Damaged(_)) => {
+                self.try_load_pack(location).map_err(|_| error)?.record.checkpoints.last().cloned()
+            }
+            Err(error) => return Err(error),
+        };
+        checkpoint.ok_or_else(|| StorageError::Damaged(format!("journal position {position} has no checkpoint")))
     }
 }

@@ -2,16 +2,17 @@
 //!
 //! An `Entry` record holds an [`Entry`], followed by its `WriterSignature` if it was staged. An
 //! `AnchorChunk` holds leaf hashes, an `AnchorConfirmation` a root, and an `IndexSnapshot` a random `u64`.
+//! [`crate::pack`] defines its own records.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest, Entry, EntryHeader, SignedCheckpoint};
+use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, SignedCheckpoint};
 use bucketlog_protocol::storage::BucketInfo;
 use bytes::Bytes;
 
-use crate::index::BlobState;
+use crate::index::{BlobState, varint};
 use crate::journal::frame::{HEADER_BYTES, Location};
 
 /// The length of an `Entry` record without blob and signature: the frame, an [`EntryHeader`] and the blob's length.
@@ -22,14 +23,19 @@ pub(crate) const EMPTY_ENTRY_RECORD_BYTES: u32 = HEADER_BYTES as u32 + 117 + 4;
 pub(crate) struct UpdateRecord<'a> {
     pub bucket: BucketId,
     /// With `previous_round`, lets replay skip the updates that follow a lost one.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub previous_size: u64,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub previous_round: u64,
     /// True if the update starts from an empty log, which discards the previous one.
     pub is_log_deleted: bool,
+    /// True if the largest blob would not fit the quota before or after the update.
+    pub is_near_quota: bool,
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
     pub entries: Vec<EntrySummary>,
     /// The highest time in the write IDs of `entries`, or 0.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub max_write_time_us: u64,
     /// The effect of the delete entries among `entries`, in their order.
     pub deletions: Vec<DeletedRange>,
@@ -58,6 +64,18 @@ pub(crate) struct DeletedRange {
     pub sequences: Range<u64>,
     /// The delete entry's sequence number.
     pub deleted_by: u64,
+}
+
+/// Lists what the delete entries among `entries` cover, if the first has `first_sequence`.
+pub(crate) fn list_deletions<'a>(entries: impl Iterator<Item = &'a Entry>, first_sequence: u64) -> Vec<DeletedRange> {
+    let mut ranges = Vec::new();
+    for (deleted_by, entry) in (first_sequence..).zip(entries) {
+        if let Some(deletion) = Deletion::from_entry(entry) {
+            ranges
+                .extend(deletion.list_ranges_below(deleted_by).map(|sequences| DeletedRange { sequences, deleted_by }));
+        }
+    }
+    ranges
 }
 
 /// Points an entry at a new copy.

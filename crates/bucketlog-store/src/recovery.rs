@@ -2,19 +2,20 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bucketlog_proof::{Checkpoint, LogPosition};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
 
 use crate::StoreConfig;
 use crate::directory::{Directory, DiskIdentity, Marker};
-use crate::index::{EntryRow, Head, HeadPrefix, Key, KeyHasher, Table, Tree, decode_row};
+use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Table, Tree, decode_row};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
 use crate::journal::segments::Segments;
 use crate::journal::verify_record;
+use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::state::{Snapshot, SnapshotId, State};
@@ -26,6 +27,7 @@ pub(crate) struct Recovery<'a> {
     /// The position at which the journal continues.
     pub end: u64,
     hasher: KeyHasher,
+    seed: u64,
     segments: &'a Segments,
 }
 
@@ -85,6 +87,7 @@ fn replay_journal<'a>(
         tree,
         end: start,
         hasher,
+        seed,
         segments,
     };
     recovery.end = scan_journal(segments, seed, start, |item| {
@@ -102,11 +105,21 @@ fn replay_journal<'a>(
 }
 
 fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> Result<bool, StorageError> {
-    let bytes = match segments.read_bytes(id.location) {
-        Err(error) if is_data_unreadable(&error) => return Ok(false),
+    Ok(read_record(segments, seed, RecordKind::IndexSnapshot, id.location)? == Some(id.nonce))
+}
+
+/// Returns `None` if the record is damaged or gone.
+fn read_record<T: BorshDeserialize>(
+    segments: &Segments,
+    seed: u64,
+    kind: RecordKind,
+    location: Location,
+) -> Result<Option<T>, StorageError> {
+    let bytes = match segments.read_bytes(location) {
+        Err(error) if is_data_unreadable(&error) => return Ok(None),
         result => result?,
     };
-    Ok(verify_record(&bytes, seed, id.location.position, RecordKind::IndexSnapshot) == Some(&id.nonce.to_le_bytes()))
+    Ok(verify_record(&bytes, seed, location.position, kind).and_then(|body| borsh::from_slice(body).ok()))
 }
 
 impl Recovery<'_> {
@@ -129,6 +142,8 @@ impl Recovery<'_> {
                     self.replay_update(decode_body!(), location)? || self.state.global.get_mut().summary.has_gaps
                 );
             }
+            RecordKind::Pack => self.replay_pack(&decode_body!(), location)?,
+            RecordKind::PackReference => self.replay_pack_reference(decode_body!())?,
             RecordKind::Repair => self.replay_repair(decode_body!())?,
             RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
             RecordKind::Boot => self.state.global.get_mut().apply_boot(&decode_body!()),
@@ -151,8 +166,7 @@ impl Recovery<'_> {
     fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
         let stripe = self.state.get_stripe(bucket_key);
-        let decode_head = |row: Arc<[u8]>| stripe.read().summary.providers.decode_head(record.bucket, &row);
-        let stored_head = self.state.get_head_row(&self.tree, bucket_key)?.map(decode_head).transpose()?;
+        let stored_head = self.state.load_head(&self.tree, bucket_key, record.bucket)?;
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
             prefix: HeadPrefix::default(),
@@ -176,13 +190,45 @@ impl Recovery<'_> {
         Ok(true)
     }
 
+    /// Applies `record` unless the log lacks its entries, for which an earlier gap or a deleted log is the reason.
+    fn replay_pack(&mut self, record: &PackRecord, location: Location) -> Result<(), StorageError> {
+        let (bucket_key, sequences) = (self.hasher.hash_bucket(&record.bucket), record.get_sequences());
+        let Some(head) = self.state.load_head(&self.tree, bucket_key, record.bucket)? else { return Ok(()) };
+        if head.prefix.log_start == record.log_start && head.end.frontier.size() >= sequences.end {
+            let log_key = head.prefix.get_log_key(bucket_key);
+            let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
+            rows.retain(|row| row.as_row().is_some());
+            self.state.global.get_mut().add_pack(self.segments, record, location, &rows);
+            self.state.get_stripe(log_key).write().apply_pack(log_key, record, location);
+        }
+        Ok(())
+    }
+
+    /// Appends the rest of a pack, if `reference` continues the bucket's state. A missing pack is not reported here: it
+    /// belongs to a deleted log, or the scan finds the damage when it reaches the pack's position.
+    fn replay_pack_reference(&mut self, reference: PackReference) -> Result<(), StorageError> {
+        let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
+        let bucket_key = self.hasher.hash_bucket(&bucket);
+        if let Some(head) = self.state.load_head(&self.tree, bucket_key, bucket)?
+            && (head.end.frontier.size(), head.checkpoint.round) == (previous_size.0, previous_round.0)
+            && let Some(record) = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?
+            && (record.bucket, record.log_start) == (bucket, head.prefix.log_start)
+            && record.get_sequences().contains(&previous_size.0)
+            && let Some(pack) = record.unpack(location)
+        {
+            self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location)?;
+        }
+        Ok(())
+    }
+
     fn replay_repair(&mut self, record: RepairRecord) -> Result<(), StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
         let Some(head_row) = self.state.get_head_row(&self.tree, bucket_key)? else { return Ok(()) };
         let log_key = HeadPrefix::from_row(&head_row)?.get_log_key(bucket_key);
         let key = Key::for_entry(log_key, record.sequence);
-        let row = self.state.read_row(&self.tree, log_key, &key, decode_row::<EntryRow>)?;
-        if let Some(row) = row.filter(|row| row.id == record.id) {
+        let row = self.state.read_row(&self.tree, log_key, &key, decode_row)?;
+        if let Some(IndexedEntry::Row(row)) = row
+ && row.id == record.id {
             let mut stripe = self.state.get_stripe(log_key).write();
             self.state.move_entry(self.segments, &mut stripe, key, row, record.location);
         }

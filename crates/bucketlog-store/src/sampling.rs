@@ -1,4 +1,4 @@
-//! Index lookups with which audits choose bytes. They read nothing from the journal, and all of them block.
+//! Index lookups with which audits choose bytes. They read only packs from the journal, and all of them block.
 
 use bucketlog_proof::audit::ByteRange;
 use bucketlog_proof::{BucketId, Checkpoint};

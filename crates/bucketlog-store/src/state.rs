@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::BucketId;
 use bucketlog_protocol::StorageError;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, HeadCache, Key, KeyHasher, Memtable, Memtables, Table, Tree, build_head_cache};
+use crate::index::{BucketKey, Head, HeadCache, Key, KeyHasher, Memtable, Memtables, Table, Tree, build_head_cache};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
@@ -124,6 +125,11 @@ impl State {
         let load_row =
             || self.read_row(tree, bucket, &Key::for_head(bucket), |value| Ok(value.into())).map_err(Some)?.ok_or(None);
         self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
+    }
+
+    pub fn load_head(&self, tree: &Tree, key: BucketKey, bucket: BucketId) -> Result<Option<Head<'static>>, StorageError> {
+        let decode_head = |row: Arc<[u8]>| self.get_stripe(key).read().summary.providers.decode_head(bucket, &row);
+        self.get_head_row(tree, key)?.map(decode_head).transpose()
     }
 
     /// Freezes all memtables at the record that `write_record` returns, and adds the snapshot row. Returns the

@@ -22,6 +22,7 @@ use crate::journal::frame::RecordKind;
 use crate::journal::segments::Segments;
 use crate::journal::sync::SyncWorker;
 use crate::maintenance::{Signal, draw_flush_percent};
+use crate::pack::{PackCache, build_pack_cache};
 use crate::progress::{build_input_error, clone_error};
 use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
@@ -93,6 +94,7 @@ impl Store {
             hasher: KeyHasher(identity.secret),
 
             state,
+            pack_cache: build_pack_cache(),
             flush_signal: Signal::default(),
             flush_percent: draw_flush_percent().into(),
             compaction_signals: Default::default(),
@@ -258,6 +260,7 @@ pub(crate) struct Shared {
 
     pub hasher: KeyHasher,
     pub state: State,
+    pub pack_cache: PackCache,
     pub flush_signal: Signal,
     pub flush_percent: AtomicU64,
     /// For the index's first tier, and for its later tiers.

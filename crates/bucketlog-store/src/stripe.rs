@@ -5,7 +5,7 @@ use bucketlog_proof::BucketId;
 use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
-use crate::index::{BucketKey, EntryRow, Head, Key, KeyHasher, Memtables, ProviderTable, decode_row};
+use crate::index::{BucketKey, EntryRow, Head, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row};
 use crate::journal::frame::Location;
 use crate::record::{EntrySummary, UpdateRecord};
 
@@ -49,17 +49,14 @@ impl Stripe {
     pub fn append_entries(&mut self, log_key: BucketKey, record: &UpdateRecord, location: Location, head: &mut Head) {
         let memtable = &mut self.memtables.active;
         head.prefix.max_write_time_us = head.prefix.max_write_time_us.max(record.max_write_time_us);
-        let checkpoint_location = record.checkpoint.is_some().then_some(location);
+        let (update, has_checkpoint) = (location, record.checkpoint.is_some());
         for &EntrySummary { id, blob, location } in &record.entries {
             let (sequence, byte_offset) = (head.end.frontier.size(), head.end.byte_count);
-            let mut nodes = Vec::with_capacity(sequence.trailing_ones() as usize);
-            head.end.append_entry(record.bucket, id, blob.length, |node, hash| {
-                nodes.extend((node.level > 0).then_some(hash));
-            });
-            let row = EntryRow { id, byte_offset, location, blob, checkpoint_location, nodes };
-            memtable.insert_row(Key::for_entry(log_key, sequence), &row);
+            let nodes = EntryRow::append_leaf(&mut head.end, record.bucket, id, blob.length);
+            let row = EntryRow { id, byte_offset, location, blob, update, has_checkpoint, nodes };
+            memtable.insert_row(Key::for_entry(log_key, sequence), &IndexedEntry::Row(row));
             let entry_id = self.hasher.hash_entry_id(&id);
-            memtable.insert_row(Key::for_entry_id(log_key, entry_id), &sequence);
+            memtable.insert_row(Key::for_entry_id(log_key, entry_id), &Varint(sequence));
             self.summary.entry_count += 1;
             self.summary.blob_bytes += u64::from(blob.length);
         }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use crate::anchor::hash_checkpoint;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, Key, Tree, decode_row};
+use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::Location;
 use crate::journal::segments::Segments;
 use crate::record::UpdateRecord;
@@ -22,7 +22,7 @@ pub(crate) struct PreparedUpdate<'a> {
     is_new_bucket: bool,
     anchor_leaf: Option<Digest>,
     /// The rows of the earlier updates' entries that the update's deletions cover.
-    covered_rows: HashMap<u64, EntryRow>,
+    covered_rows: HashMap<u64, IndexedEntry>,
 }
 
 impl<'a> PreparedUpdate<'a> {
@@ -96,7 +96,7 @@ impl State {
         stripe.summary.live_blob_bytes += head.checkpoint.live_byte_count;
         if let Some(info) = record.info {
             memtable.insert_row(Key::for_bucket(bucket_key), &(record.bucket, info.incarnation));
-            head.info = info;
+            (head.info, head.prefix.info_position) = (info, location.position);
         }
         let row = stripe.summary.providers.build_row(head.prefix, &head.info, head.end, head.checkpoint);
         self.head_cache.insert(bucket_key, memtable.insert_row(Key::for_head(bucket_key), &row).into());
@@ -107,7 +107,7 @@ impl State {
         let usage = &mut self.global.write().summary.usage;
         usage.release_bytes(segments, row.location.position, row.blob.get_record_length());
         usage.add_bytes(segments, location.position, row.blob.get_record_length());
-        stripe.memtables.active.insert_row(key, &EntryRow { location, ..row });
+        stripe.memtables.active.replace_row(key, &IndexedEntry::Row(EntryRow { location, ..row }));
     }
 
     fn delete_blobs(
@@ -116,19 +116,20 @@ impl State {
         stripe: &mut Stripe,
         log_key: BucketKey,
         record: &UpdateRecord<'_>,
-        covered_rows: &HashMap<u64, EntryRow>,
+        covered_rows: &HashMap<u64, IndexedEntry>,
     ) {
         let mut released = Vec::new();
         for deletion in &record.deletions {
             for sequence in deletion.sequences.clone() {
                 let (memtable, key) = (&mut stripe.memtables.active, Key::for_entry(log_key, sequence));
                 // The active memtable has the rows that this update has added or changed.
-                let newer_row = memtable.get_value(&key).and_then(|value| decode_row::<EntryRow>(value).ok());
-                let Some(mut row) = newer_row.or_else(|| covered_rows.get(&sequence).cloned()) else { continue };
+                let newer_row = memtable.get_value(&key).and_then(|value| decode_row(value).ok());
+                let row = newer_row.or_else(|| covered_rows.get(&sequence).cloned());
+                let Some(IndexedEntry::Row(mut row)) = row else { continue };
                 if row.blob.is_deletable && row.blob.deleted_by.is_none_or(|other| other > deletion.deleted_by) {
                     released.push((row.location.position, row.blob.get_stored_length()));
                     row.blob.deleted_by = Some(deletion.deleted_by);
-                    memtable.insert_row(key, &row);
+                    memtable.replace_row(key, &IndexedEntry::Row(row));
                 }
             }
         }

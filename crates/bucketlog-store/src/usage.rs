@@ -6,6 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StoreConfig;
+use crate::index::IndexedEntry;
 use crate::journal::segments::Segments;
 
 /// A segment's positions, and the length of its file.
@@ -21,6 +22,9 @@ pub(crate) struct SegmentUsage {
     needed_bytes: u64,
     /// The bytes of blobs and logs that were deleted since the segment was last compacted.
     deleted_bytes: u64,
+    /// The bytes of packs' checkpoints that expire, and the time of the latest such pack.
+    expiring_bytes: u64,
+    pack_unix_seconds: u64,
 }
 
 impl JournalUsage {
@@ -32,6 +36,37 @@ impl JournalUsage {
         let usage = self.get_usage_mut(segments, position);
         usage.needed_bytes = usage.needed_bytes.saturating_sub(byte_count.into());
         usage.deleted_bytes += u64::from(byte_count);
+    }
+
+    /// Releases the records of consecutive entries: their own and their updates, or their packs.
+    pub fn release_entries(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
+        let mut previous_location = None;
+        for entry in entries {
+            let location = match entry {
+                IndexedEntry::Row(row) => {
+                    self.release_bytes(segments, row.location.position, row.blob.get_record_length());
+                    row.update
+                }
+                IndexedEntry::Packed(location) => *location,
+            };
+            if previous_location.replace(location) != Some(location) {
+                self.release_bytes(segments, location.position, location.length);
+            }
+        }
+    }
+
+    pub fn add_expiring_bytes(&mut self, segments: &Segments, position: u64, byte_count: u64, unix_seconds: u64) {
+        let usage = self.get_usage_mut(segments, position);
+        usage.expiring_bytes += byte_count;
+        usage.pack_unix_seconds = usage.pack_unix_seconds.max(unix_seconds);
+    }
+
+    /// Counts the checkpoints of the packs up to `expired_unix_seconds` as deleted.
+    pub fn release_expired_bytes(&mut self, expired_unix_seconds: u64) {
+        for usage in self.0.values_mut().filter(|usage| usage.pack_unix_seconds <= expired_unix_seconds) {
+            usage.needed_bytes = usage.needed_bytes.saturating_sub(usage.expiring_bytes);
+            usage.deleted_bytes += std::mem::take(&mut usage.expiring_bytes);
+        }
     }
 
     pub fn get_usage(&self, start: u64) -> SegmentUsage {

@@ -3,15 +3,16 @@
 use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::{BucketId, Deletion, Entry, EntryKind, SignedEntry, encode};
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::{BucketId, Entry, EntryKind, SignedEntry, encode};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
-use crate::index::{BlobState, EntryRow, Head, Key};
+use crate::index::{BlobState, Head, IndexedEntry, Key};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::progress::build_input_error;
-use crate::record::{DeletedRange, EntrySummary, RepairRecord, UpdateRecord};
+use crate::record::{EntrySummary, RepairRecord, UpdateRecord, list_deletions};
 use crate::update::PreparedUpdate;
 
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
@@ -74,7 +75,12 @@ impl Store {
         let _row_lock = shared.state.lock_rows(shared.hasher.hash_bucket(bucket));
         let log_key = shared.get_log_key(bucket)?;
         let (key, id) = (Key::for_entry(log_key, sequence), entry.header.id());
-        let Some(row) = shared.get_row::<EntryRow>(log_key, &key)?.filter(|row| row.id == id) else { return Ok(false) };
+        let row = match shared.get_row(log_key, &key)? {
+            Some(IndexedEntry::Row(row)) if row.id == id => row,
+            // The damaged record is no longer needed.
+            Some(IndexedEntry::Packed(pack)) => return Ok(shared.read_packed_entry(bucket, pack, sequence)?.1.id == id),
+            _ => return Ok(false),
+        };
         let blob: &[u8] = match row.blob.deleted_by {
             Some(_) => &[],
             None if entry.verify_blob().is_ok() => &entry.blob,
@@ -117,6 +123,7 @@ impl Store {
             previous_size: update.previous_end.frontier.size(),
             previous_round: update.previous_checkpoint.round,
             is_log_deleted,
+            is_near_quota: is_near_quota(&update),
             info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
             entries: self.summarize_entries(update.entries)?,
             max_write_time_us: update
@@ -125,7 +132,7 @@ impl Store {
                 .map(|entry| entry.header.write_id.get_time_us())
                 .max()
                 .unwrap_or(0),
-            deletions: list_deletions(update.entries, update.previous_end.frontier.size()),
+            deletions: list_deletions(update.entries.iter(), update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
         };
@@ -208,16 +215,11 @@ impl Store {
     }
 }
 
-/// Lists what the delete entries among `entries` cover, if the first has `first_sequence`.
-fn list_deletions(entries: NewEntries<'_>, first_sequence: u64) -> Vec<DeletedRange> {
-    let mut ranges = Vec::new();
-    for (deleted_by, entry) in (first_sequence..).zip(entries.iter()) {
-        if let Some(deletion) = Deletion::from_entry(entry) {
-            ranges
-                .extend(deletion.list_ranges_below(deleted_by).map(|sequences| DeletedRange { sequences, deleted_by }));
-        }
-    }
-    ranges
+/// Returns true if a checkpoint on either side of `update` could prove that some blob did not fit the quota.
+fn is_near_quota(update: &BucketUpdate<'_>) -> bool {
+    let later_bytes = update.checkpoint.map_or(0, |signed| signed.checkpoint.live_byte_count);
+    let live_bytes = later_bytes.max(update.previous_checkpoint.live_byte_count);
+    update.info.limits.is_some_and(|limits| limits.quota_bytes.saturating_sub(live_bytes) < MAX_BLOB_BYTES as u64)
 }
 
 fn check_write_size<'a>(entries: impl ExactSizeIterator<Item = &'a Entry>) -> Result<(), StorageError> {

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use super::varint::Varint;
+use super::varint::{self, Varint};
 use super::{BucketKey, decode_row};
 use crate::journal::frame::Location;
 
@@ -39,6 +39,9 @@ pub(crate) struct HeadPrefix {
     pub checkpoint_location: Option<Location>,
     /// The position of the update that deleted the bucket's previous log, if it had one.
     pub log_start: Option<u64>,
+    /// The position of the latest update that changed the bucket's info.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub info_position: u64,
 }
 
 impl HeadPrefix {

@@ -57,7 +57,8 @@ impl Memtables {
 pub(crate) struct Memtable {
     tables: [HashMap<Key, Span>; Table::COUNT],
     arena: Vec<u8>,
-    pub tombstone_count: u64,
+    /// The rows that delete or replace the row of an entry.
+    pub obsolete_count: u64,
 }
 
 impl Memtable {
@@ -65,7 +66,7 @@ impl Memtable {
     fn build_successor(&self) -> Self {
         let build_table = |table: &HashMap<_, _>| HashMap::with_capacity(table.len());
         let arena = Vec::with_capacity(self.arena.len() * 9 / 8);
-        Self { tables: self.tables.each_ref().map(build_table), arena, tombstone_count: 0 }
+        Self { tables: self.tables.each_ref().map(build_table), arena, obsolete_count: 0 }
     }
 
     /// Returns the encoded value.
@@ -76,9 +77,14 @@ impl Memtable {
         &self.arena[offset..]
     }
 
+    /// Like `insert_row`, for a key whose earlier value takes space until a merge drops it.
+    pub fn replace_row(&mut self, key: Key, value: &impl BorshSerialize) {
+        self.insert_row(key, value);
+        self.obsolete_count += 1;
+    }
+
     pub fn delete_row(&mut self, key: Key) {
-        self.insert_row(key, &());
-        self.tombstone_count += 1;
+        self.replace_row(key, &());
     }
 
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {

@@ -8,10 +8,11 @@ mod memtable;
 mod rows;
 mod tiers;
 mod tree;
-mod varint;
+pub(crate) mod varint;
 mod writeback;
 
 pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
 pub(crate) use memtable::{Memtable, Memtables};
-pub(crate) use rows::{BlobState, BucketKey, EntryRow, Key, KeyHasher, Table, decode_row};
+pub(crate) use rows::{BlobState, BucketKey, EntryRow, IndexedEntry, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;
+pub(crate) use varint::Varint;

@@ -1,10 +1,11 @@
 //! The index's keys and values. Values are in Borsh.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest};
+use bucketlog_proof::{BucketId, Digest, LogPosition};
 use bucketlog_protocol::StorageError;
 use siphasher::sip128::SipHasher24;
 
+use super::varint;
 use crate::journal::frame::Location;
 use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
@@ -18,7 +19,7 @@ pub(crate) enum Table {
     Buckets,
     /// Bucket to [`super::Head`].
     Heads,
-    /// Log and sequence number to [`EntryRow`].
+    /// Log and sequence number to [`IndexedEntry`].
     Entries,
     /// Log and entry ID to sequence number.
     EntryIds,
@@ -140,6 +141,7 @@ pub(crate) fn decode_row<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Storage
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlobState {
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub length: u32,
     /// False for policy and delete entries.
     pub is_deletable: bool,
@@ -161,11 +163,39 @@ impl BlobState {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntryRow {
     pub id: Digest,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub byte_offset: u64,
     pub location: Location,
     pub blob: BlobState,
-    /// The update that appended the entry, if it has a checkpoint.
-    pub checkpoint_location: Option<Location>,
+    /// The update that appended the entry.
+    pub update: Location,
+    /// True if `update` has a checkpoint.
+    pub has_checkpoint: bool,
     /// The MMR nodes that this entry completes, from level 1 up.
     pub nodes: Vec<Digest>,
+}
+
+impl EntryRow {
+    /// Advances `end` past an entry, and returns the `nodes` of its row.
+    pub fn append_leaf(end: &mut LogPosition, bucket: BucketId, id: Digest, blob_length: u32) -> Vec<Digest> {
+        let mut nodes = Vec::with_capacity(end.frontier.size().trailing_ones() as usize);
+        end.append_entry(bucket, id, blob_length, |node, hash| nodes.extend((node.level > 0).then_some(hash)));
+        nodes
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum IndexedEntry {
+    Row(EntryRow),
+    /// A deleted blob or a delete entry, in the [`crate::pack`] at this location.
+    Packed(Location),
+}
+
+impl IndexedEntry {
+    pub fn as_row(&self) -> Option<&EntryRow> {
+        match self {
+            Self::Row(row) => Some(row),
+            Self::Packed(_) => None,
+        }
+    }
 }

@@ -3,6 +3,8 @@
 //! Tier `n` is the tree's level `2 * n`. Its runs are merged into the empty level below it, and the result then moves
 //! into the next tier as one more run.
 
+use std::sync::atomic::Ordering;
+
 use lsm_tree::compaction::{MoveDown, PullDown};
 use bucketlog_protocol::StorageError;
 
@@ -12,8 +14,8 @@ pub(super) const TIER_COUNT: usize = 4;
 /// The number of runs at which each tier is merged.
 const MAX_RUN_COUNTS: [usize; TIER_COUNT] = [16, 8, 8, 8];
 const LAST_TIER: usize = TIER_COUNT - 1;
-/// The whole tree is merged when at least one row in this many is a tombstone.
-const ROWS_PER_TOMBSTONE: u64 = 8;
+/// The whole tree is merged when at least one row in this many is obsolete.
+const ROWS_PER_OBSOLETE_ROW: u64 = 8;
 
 impl Tree {
     /// Merges the flushed memtables if there are enough, and returns whether it did.
@@ -28,7 +30,10 @@ impl Tree {
     /// Performs one merge of the later tiers, which can take minutes. Returns false if none was due.
     pub fn compact_later_tiers(&self) -> Result<bool, StorageError> {
         let (row_count, tombstone_count) = self.count_rows();
-        if tombstone_count * ROWS_PER_TOMBSTONE > row_count || self.is_tier_full(LAST_TIER) {
+        // A restart resets the counter, but the tables know their tombstones.
+        let obsolete_count = self.obsolete_count.load(Ordering::Relaxed).max(tombstone_count);
+        if obsolete_count * ROWS_PER_OBSOLETE_ROW > row_count || self.is_tier_full(LAST_TIER) {
+            self.obsolete_count.store(0, Ordering::Relaxed);
             (0..LAST_TIER - 1).try_for_each(|tier| self.merge_tier(tier))?;
             // Only a merge into the last level drops tombstones.
             self.finish_merge(LAST_TIER - 1)?;
@@ -39,9 +44,9 @@ impl Tree {
         self.merge_tier(tier).map(|()| true)
     }
 
-    /// Returns true if a flush of `tombstone_count` tombstones would by itself start a merge of the whole tree.
-    pub fn is_worth_purging(&self, tombstone_count: u64) -> bool {
-        tombstone_count * (ROWS_PER_TOMBSTONE - 1) > self.count_rows().0
+    /// Returns true if a flush of `obsolete_count` rows would by itself start a merge of the whole tree.
+    pub fn is_worth_purging(&self, obsolete_count: u64) -> bool {
+        obsolete_count * (ROWS_PER_OBSOLETE_ROW - 1) > self.count_rows().0
     }
 
     /// Returns true if compaction is so far behind that reads have become slow.

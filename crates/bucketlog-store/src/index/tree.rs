@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_protocol::StorageError;
 use lsm_tree::compaction::CompactionStrategy;
@@ -31,6 +31,8 @@ pub(crate) struct Tree {
     refresh_lock: Mutex<()>,
     /// Held while a tier is being merged.
     pub(super) tier_locks: [Mutex<()>; TIER_COUNT],
+    /// The rows that flushes have deleted or replaced since the whole tree was last merged.
+    pub(super) obsolete_count: AtomicU64,
     table_directory: Arc<TableDirectory>,
 }
 
@@ -60,8 +62,8 @@ impl Tree {
         if let AnyTree::Standard(tree) = &tree {
             table_directory.id_counter.get_or_init(|| tree.table_id_counter.clone());
         }
-        let (levels, refresh_lock, tier_locks) = Default::default();
-        let tree = Self { tree, levels, refresh_lock, tier_locks, table_directory };
+        let (levels, refresh_lock, tier_locks, obsolete_count) = Default::default();
+        let tree = Self { tree, levels, refresh_lock, tier_locks, obsolete_count, table_directory };
         tree.refresh_levels();
         Ok(tree)
     }
@@ -111,6 +113,7 @@ impl Tree {
         }
         ingestion.finish().map_err(convert_error)?;
         self.refresh_levels();
+        self.obsolete_count.fetch_add(memtables.iter().map(|memtable| memtable.obsolete_count).sum(), Ordering::Relaxed);
         Ok(())
     }
 

@@ -4,7 +4,6 @@
 //! XXH3 is seeded with the disk's secret and the record's position, so a scan can find the next record after a
 //! damaged region without being misled by stale data or by the contents of a blob.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) const HEADER_BYTES: usize = 16;
@@ -27,10 +26,12 @@ pub(crate) enum RecordKind {
     Anchor,
     AnchorConfirmation,
     IndexSnapshot,
+    Pack,
+    PackReference,
 }
 
 impl RecordKind {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 13] = [
         Self::Identity,
         Self::Commit,
         Self::Entry,
@@ -42,11 +43,13 @@ impl RecordKind {
         Self::Anchor,
         Self::AnchorConfirmation,
         Self::IndexSnapshot,
+        Self::Pack,
+        Self::PackReference,
     ];
 }
 
 /// The bytes of one or more adjacent records, headers included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Location {
     pub position: u64,
     pub length: u32,

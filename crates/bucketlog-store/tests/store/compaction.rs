@@ -27,12 +27,6 @@ fn fill_and_delete(store: &mut Store, count: u64) -> ModelBucket {
     bucket
 }
 
-fn reopen_without_index(disk: &TestDisk, store: Store) -> Store {
-    drop(store);
-    fs::remove_dir_all(disk.get_path("index")).unwrap();
-    disk.open_store()
-}
-
 #[test]
 fn steady_writes_and_deletes_stay_below_twice_the_live_bytes() {
     let mut disk = TestDisk::new();
@@ -70,7 +64,7 @@ fn deleted_log_is_reclaimed_in_the_background_and_can_be_copied_again() {
     buckets[0].copy(&mut store, &[100, 700, 10_000], true).unwrap();
     verify_buckets(&buckets, &store).unwrap();
 
-    let store = reopen_without_index(&disk, store);
+    let store = disk.reopen_without_index(store);
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
 }
@@ -90,7 +84,7 @@ fn power_loss_at_each_sync_of_a_compaction_loses_nothing() {
 
         let store = disk.open_store();
         bucket.verify(&store).unwrap();
-        let store = reopen_without_index(&disk, store);
+        let store = disk.reopen_without_index(store);
         assert!(!store.has_lost_state());
         bucket.verify(&store).unwrap();
         if is_complete {
@@ -184,7 +178,7 @@ fn damage_to_one_copy_of_a_compacted_table_loses_nothing() {
         let length = fs::metadata(&path).unwrap().len() as usize;
         [0, length - 5 * 4096, length - 4 * 4096].into_iter().for_each(|offset| flip_bit(&path, offset + 5, 0));
     }
-    let store = reopen_without_index(&disk, disk.open_store());
+    let store = disk.reopen_without_index(disk.open_store());
     assert!(!store.has_lost_state());
     bucket.verify(&store).unwrap();
 }
@@ -202,7 +196,7 @@ fn compaction_keeps_the_evidence_of_a_damaged_update() {
     store.compact_journal().unwrap();
     assert!(count_journal_bytes(&disk) < 1 << 20);
 
-    let store = reopen_without_index(&disk, store);
+    let store = disk.reopen_without_index(store);
     assert!(store.has_lost_state());
     bucket.verify(&store).unwrap();
 }

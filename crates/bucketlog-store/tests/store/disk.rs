@@ -129,6 +129,12 @@ impl TestDisk {
         Store::open(self.config.clone()).unwrap()
     }
 
+    pub fn reopen_without_index(&self, store: Store) -> Store {
+        drop(store);
+        fs::remove_dir_all(self.get_path("index")).unwrap();
+        self.open_store()
+    }
+
     pub fn lock_faults(&self) -> MutexGuard<'_, Faults> {
         self.layer.0.lock().unwrap()
     }
@@ -154,13 +160,21 @@ impl TestDisk {
         Backup { directory: self.get_path(name), files }
     }
 
+    pub fn contains_pattern(&self, pattern: &[u8]) -> bool {
+        self.find_pattern(pattern).is_some()
+    }
+
     /// Flips a bit of the last copy of `pattern` in the journal.
     pub fn damage_pattern(&self, pattern: &[u8]) {
+        let (offset, path) = self.find_pattern(pattern).unwrap();
+        flip_bit(&path, offset, 0);
+    }
+
+    fn find_pattern(&self, pattern: &[u8]) -> Option<(usize, PathBuf)> {
         let find_pattern = |path: PathBuf| {
             Some((fs::read(&path).unwrap().windows(pattern.len()).rposition(|window| window == pattern)?, path))
         };
-        let (offset, path) = self.list_files("journal").into_iter().rev().find_map(find_pattern).unwrap();
-        flip_bit(&path, offset, 0);
+        self.list_files("journal").into_iter().rev().find_map(find_pattern)
     }
 }
 

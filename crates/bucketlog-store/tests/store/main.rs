@@ -7,4 +7,5 @@ mod disks;
 mod faults;
 mod features;
 mod model;
+mod packs;
 mod random_operations;

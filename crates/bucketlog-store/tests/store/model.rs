@@ -106,6 +106,10 @@ impl ModelBucket {
         self.write_update(store, None, NewEntries::Copied { entries, deleted_by }, has_checkpoint, None)
     }
 
+    pub fn copy_entries(&mut self, store: &mut Store, entries: NewEntries<'_>) -> Result<(), StorageError> {
+        self.write_update(store, None, entries, false, None)
+    }
+
     pub fn set_incarnation(&mut self, store: &mut Store, incarnation: u32) -> Result<(), StorageError> {
         let info = BucketInfo { incarnation, ..self.state.info.clone() };
         self.write_update(store, Some(info), NewEntries::None, false, self.staged.clone())

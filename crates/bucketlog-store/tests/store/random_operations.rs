@@ -146,23 +146,20 @@ fn run_seed(seed: u64, mut disk: TestDisk, apply_operation: ApplyOperation) {
 }
 
 /// `STORE_TEST_SEEDS` sets the number of seeds.
-fn run_seeds(build_disk: fn() -> TestDisk, apply_operation: ApplyOperation) {
+pub fn run_seeds<T: Send>(run_seed: fn(u64) -> T) -> Vec<T> {
     let seed_count = std::env::var("STORE_TEST_SEEDS").map_or(16, |count| count.parse().unwrap());
     std::thread::scope(|scope| {
-        for first_seed in 0..8 {
-            scope.spawn(move || {
-                (first_seed..seed_count).step_by(8).for_each(|seed| run_seed(seed, build_disk(), apply_operation))
-            });
-        }
-    });
+        let start_thread = |first_seed| scope.spawn(move || Vec::from_iter((first_seed..seed_count).step_by(8).map(run_seed)));
+        Vec::from_iter((0..8).map(start_thread)).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 #[test]
 fn random_operations_match_the_model_across_power_losses() {
-    run_seeds(TestDisk::new, Model::apply_random_operation);
+    run_seeds(|seed| run_seed(seed, TestDisk::new(), Model::apply_random_operation));
 }
 
 #[test]
 fn deletions_and_compactions_match_the_model_across_power_losses() {
-    run_seeds(TestDisk::with_eager_compaction, Model::apply_with_deletions);
+    run_seeds(|seed| run_seed(seed, TestDisk::with_eager_compaction(), Model::apply_with_deletions));
 }

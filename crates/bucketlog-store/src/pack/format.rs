@@ -1,0 +1,160 @@
+//! The records of a pack, and their expansion into entries and rows.
+
+use std::ops::{Range, RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{
+    BucketId, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, PublicKey, SignedCheckpoint, WriteId, encode,
+};
+use bucketlog_protocol::storage::StoredEntry;
+use bytes::Bytes;
+
+use crate::StoredCheckpoint;
+use crate::index::{BlobState, EntryRow, Varint};
+use crate::journal::frame::Location;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackRecord {
+    pub bucket: BucketId,
+    /// The `log_start` of the bucket's head.
+    pub log_start: Option<u64>,
+    /// The positions of the first and the last update that the pack replaces.
+    update_positions: [Varint; 2],
+    pub unix_seconds: u64,
+    start: LogPosition,
+    writers: Vec<PublicKey>,
+    entries: Vec<PackedEntry>,
+    /// In the log's order. Compaction later removes all but the last.
+    pub checkpoints: Vec<StoredCheckpoint>,
+}
+
+/// Stands in for the updates of a pack from one of them on.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackReference {
+    pub bucket: BucketId,
+    /// Those of the update whose position it has.
+    pub previous_size: Varint,
+    pub previous_round: Varint,
+    pub pack: Location,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PackedEntry {
+    write_id: WriteId,
+    writer_index: Varint,
+    content: Content,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Content {
+    DeletedBlob {
+        length: Varint,
+        hash: Digest,
+        deleted_by: Varint,
+    },
+    /// The start and the length of each range.
+    Deletion(Vec<[Varint; 2]>),
+}
+
+impl PackRecord {
+    /// Returns `None` unless each of `entries`, which follow `start`, is a deleted blob or a delete entry.
+    pub fn new(
+        (bucket, log_start): (BucketId, Option<u64>),
+        update_positions: RangeInclusive<u64>,
+        start: LogPosition,
+        entries: &[StoredEntry],
+        checkpoints: Vec<StoredCheckpoint>,
+    ) -> Option<Self> {
+        let mut writers: Vec<_> = entries.iter().map(|stored| stored.entry.header.writer).collect();
+        writers.sort_unstable();
+        writers.dedup();
+        let pack_entry = |StoredEntry { entry, deleted_by, .. }: &StoredEntry| {
+            let EntryHeader { write_id, writer, blob_length, blob_hash: hash, .. } = entry.header;
+            let content = match *deleted_by {
+                Some(sequence) => {
+                    Content::DeletedBlob { length: Varint(blob_length.into()), hash, deleted_by: Varint(sequence) }
+                }
+                None => {
+                    let pack_range = |range: &Range<u64>| [range.start, range.end - range.start].map(Varint);
+                    Content::Deletion(Deletion::from_entry(entry)?.ranges().iter().map(pack_range).collect())
+                }
+            };
+            Some(PackedEntry { write_id, writer_index: Varint(writers.binary_search(&writer).ok()? as u64), content })
+        };
+        let entries = entries.iter().map(pack_entry).collect::<Option<_>>()?;
+        let update_positions = [*update_positions.start(), *update_positions.end()].map(Varint);
+        let unix_seconds = super::get_unix_seconds();
+        Some(Self { bucket, log_start, update_positions, unix_seconds, start, writers, entries, checkpoints })
+    }
+
+    pub fn get_sequences(&self) -> Range<u64> {
+        let first_sequence = self.start.frontier.size();
+        first_sequence..first_sequence.saturating_add(self.entries.len() as u64)
+    }
+
+    pub fn get_update_positions(&self) -> RangeInclusive<u64> {
+        self.update_positions[0].0..=self.update_positions[1].0
+    }
+
+    pub fn get_last_checkpoint(&self) -> Option<&SignedCheckpoint> {
+        self.checkpoints.last().map(|stored| &stored.signed)
+    }
+
+    /// Returns the bytes that [`Self::remove_dispute_checkpoints`] would free.
+    pub fn count_dispute_bytes(&self) -> u64 {
+        self.checkpoints.iter().rev().skip(1).map(|stored| encode(stored).len() as u64).sum()
+    }
+
+    /// Removes the checkpoints that only answer disputes. Replay needs the last one.
+    pub fn remove_dispute_checkpoints(&mut self) {
+        self.checkpoints.drain(..self.checkpoints.len().saturating_sub(1));
+    }
+
+    /// Restores the entries of the record at `location`. Returns `None` if it is malformed.
+    pub fn unpack(self, location: Location) -> Option<Pack> {
+        self.start.frontier.check_peak_count().ok()?;
+        let (mut end, mut entries) = (self.start.clone(), Vec::with_capacity(self.entries.len()));
+        end.frontier.size().checked_add(self.entries.len() as u64)?;
+        for packed in &self.entries {
+            let (entry, deleted_by) = self.unpack_entry(packed)?;
+            let (id, byte_offset) = (entry.header.id(), end.byte_count);
+            let blob = BlobState { length: entry.header.blob_length, is_deletable: deleted_by.is_some(), deleted_by };
+            let nodes = EntryRow::append_leaf(&mut end, self.bucket, id, blob.length);
+            let row = EntryRow { id, byte_offset, location, blob, update: location, has_checkpoint: false, nodes };
+            entries.push((entry, row));
+        }
+        Some(Pack { record: self, entries })
+    }
+
+    fn unpack_entry(&self, packed: &PackedEntry) -> Option<(Entry, Option<u64>)> {
+        let (bucket, write_id) = (self.bucket, packed.write_id);
+        let writer = *self.writers.get(usize::try_from(packed.writer_index.0).ok()?)?;
+        match &packed.content {
+            &Content::DeletedBlob { length, hash: blob_hash, deleted_by } => {
+                let blob_length = length.0.try_into().ok()?;
+                let header = EntryHeader { bucket, kind: EntryKind::Blob, write_id, writer, blob_length, blob_hash };
+                Some((Entry { header, blob: Bytes::new() }, Some(deleted_by.0)))
+            }
+            Content::Deletion(ranges) => {
+                let unpack_range = |[start, length]: &[Varint; 2]| Some(start.0..start.0.checked_add(length.0)?);
+                let blob = encode(&ranges.iter().map(unpack_range).collect::<Option<Vec<_>>>()?);
+                Some((Entry::new(bucket, EntryKind::Delete, write_id, writer, blob.into()).ok()?, None))
+            }
+        }
+    }
+}
+
+/// A pack with its entries restored.
+pub(crate) struct Pack {
+    pub record: PackRecord,
+    /// The rows' locations are those of the pack.
+    entries: Vec<(Entry, EntryRow)>,
+}
+
+impl Pack {
+    /// Returns the entries from `sequence` on, which is none if the pack does not contain it.
+    pub fn get_entries(&self, sequence: u64) -> &[(Entry, EntryRow)] {
+        let index = sequence.checked_sub(self.record.get_sequences().start).and_then(|index| index.try_into().ok());
+        index.and_then(|index: usize| self.entries.get(index..)).unwrap_or_default()
+    }
+}

@@ -1,0 +1,20 @@
+//! Packs: the least that a log must keep of a run of deleted blobs and delete entries.
+//!
+//! A pack is one record that replaces the entry records and the updates of whole rounds. The entries' index rows then
+//! only point to it. It is written at the journal's end, so compaction leaves a [`PackReference`] where its updates
+//! were, and replay applies the pack from there.
+
+mod apply;
+mod format;
+mod reader;
+mod writer;
+
+pub(crate) use format::{Pack, PackRecord, PackReference};
+pub(crate) use reader::{PackCache, build_pack_cache};
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// Returns the time by which packs are dated, in seconds since the Unix epoch.
+pub(crate) fn get_unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}

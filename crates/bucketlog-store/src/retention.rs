@@ -1,0 +1,157 @@
+//! Decides what compaction keeps of each record of one segment, and packs the deleted entries that it meets.
+
+use std::borrow::Cow;
+use std::ops::{Range, RangeInclusive};
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{BucketId, EntryHeader, encode};
+use bucketlog_protocol::StorageError;
+use foldhash::{HashMap, HashSet};
+
+use crate::index::{IndexedEntry, Varint};
+use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
+use crate::pack::{PackRecord, PackReference};
+use crate::record::UpdateRecord;
+use crate::store::Shared;
+
+/// What takes a record's position. It is never longer than the record.
+pub(crate) type Retained<'a> = Option<(RecordKind, Cow<'a, [u8]>)>;
+
+pub(crate) struct Retention<'a> {
+    shared: &'a Shared,
+    /// For each bucket, the entries that were last examined for packing.
+    examined_runs: HashMap<BucketId, Range<u64>>,
+    /// By a pack's position, the positions of the updates that it replaces.
+    packed_updates: HashMap<u64, RangeInclusive<u64>>,
+    /// The positions of the packs that have a reference since the last point at which replay can start.
+    referenced_packs: HashSet<u64>,
+}
+
+impl<'a> Retention<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        let (examined_runs, packed_updates, referenced_packs) = Default::default();
+        Self { shared, examined_runs, packed_updates, referenced_packs }
+    }
+
+    /// Call it for the segment's records in order. A record that cannot be decoded is kept.
+    pub fn retain_record<'b>(
+        &mut self,
+        kind: RecordKind,
+        position: u64,
+        body: &'b [u8],
+    ) -> Result<Retained<'b>, StorageError> {
+        let whole_record = Some((kind, Cow::Borrowed(body)));
+        macro_rules! decode_body {
+            () => {
+                match BorshDeserialize::deserialize(&mut { body }) {
+                    Ok(record) => record,
+                    Err(_) => return Ok(whole_record),
+                }
+            };
+        }
+        Ok(match kind {
+            RecordKind::Identity | RecordKind::Commit => None,
+            RecordKind::Entry => self.retain_entry(&decode_body!(), position, body)?.map(|body| (kind, body)),
+            RecordKind::Update => { let record = decode_body!(); self.retain_update(&record, position, whole_record)? },
+            RecordKind::Pack => self.retain_pack(decode_body!(), position)?.map(|body| (kind, body.into())),
+            RecordKind::PackReference => {
+                let PackReference { bucket, previous_size, pack, .. } = decode_body!();
+                self.referenced_packs.insert(pack.position);
+                let is_current = self.shared.find_pack(&bucket, previous_size.0)? == Some(pack);
+                whole_record.filter(|_| is_current)
+            }
+            RecordKind::IndexSnapshot => {
+                self.handle_replay_start();
+                whole_record
+            }
+            _ => whole_record,
+        })
+    }
+
+    /// Makes the next packed updates leave references again, because replay may not see the earlier ones.
+    pub fn handle_replay_start(&mut self) {
+        self.referenced_packs.clear();
+    }
+
+    /// Keeps an entry of the log without the writer's signature and, if it is deleted, without the blob.
+    fn retain_entry<'b>(
+        &mut self,
+        header: &EntryHeader,
+        position: u64,
+        body: &'b [u8],
+    ) -> Result<Option<Cow<'b, [u8]>>, StorageError> {
+        let (shared, bucket) = (self.shared, &header.bucket);
+        let bucket_key = shared.hasher.hash_bucket(bucket);
+        // A staged entry moves from the current round to the pending votes to the log, so this order cannot miss it.
+        let round_start = shared.get_prefix(bucket)?.get_round_start();
+        let pending = shared.state.get_stripe(bucket_key).read().get_pending(bucket)?;
+        let mut staged_ids = pending.iter().flat_map(|pending| pending.list_staged());
+        if staged_ids.any(|staged| (staged.position..staged.position + u64::from(staged.length)).contains(&position)) {
+            return Ok(Some(body.into()));
+        }
+        let find_row = || {
+            // A repair journals the new copy before it changes the row.
+            let _row_lock = shared.state.lock_rows(bucket_key);
+            Ok::<_, StorageError>(match shared.find_entry_row(bucket_key, &shared.get_prefix(bucket)?, &header.id())? {
+                Some((sequence, IndexedEntry::Row(row))) if row.location.position == position => Some((sequence, row)),
+                _ => None,
+            })
+        };
+        let mut found = find_row()?;
+        if let Some((sequence, row)) = &found
+            && (row.blob.deleted_by.is_some() || !row.blob.is_deletable)
+            && !self.examined_runs.get(bucket).is_some_and(|run| run.contains(sequence))
+        {
+            self.examined_runs.insert(*bucket, shared.pack_run(bucket, *sequence)?);
+            found = find_row()?;
+        }
+        Ok(match found {
+            Some((_, row)) if row.blob.deleted_by.is_some() => Some(encode(&(header, &[] as &[u8])).into()),
+            Some((_, row)) => body.get(..row.blob.get_record_length() as usize - HEADER_BYTES).or(Some(body)).map(Cow::from),
+            None => (position >= round_start).then_some(body.into()),
+        })
+    }
+
+    fn retain_update<'b>(
+        &mut self,
+        record: &UpdateRecord<'_>,
+        position: u64,
+        whole_record: Retained<'b>,
+    ) -> Result<Retained<'b>, StorageError> {
+        let prefix = self.shared.get_prefix(&record.bucket)?;
+        // Each update replaces the pending votes, so a later checkpoint supersedes an update of those alone.
+        let needed_from =
+            if record.is_pending_only() { prefix.get_round_start() } else { prefix.log_start.unwrap_or(0) };
+        if position < needed_from {
+            return Ok(None);
+        }
+        let pack = if record.entries.is_empty() { None } else { self.find_replacing_pack(record, position)? };
+        let Some(pack) = pack else { return Ok(whole_record) };
+        let (previous_size, previous_round) = (Varint(record.previous_size), Varint(record.previous_round));
+        let reference = PackReference { bucket: record.bucket, previous_size, previous_round, pack };
+        let is_first = self.referenced_packs.insert(pack.position);
+        Ok(is_first.then(|| (RecordKind::PackReference, encode(&reference).into())))
+    }
+
+    /// Returns the intact pack that replaces the update at `position`. After lost state, a pack may instead hold
+    /// another copy of its entries.
+    fn find_replacing_pack(&mut self, record: &UpdateRecord<'_>, position: u64) -> Result<Option<Location>, StorageError> {
+        let Some(location) = self.shared.find_pack(&record.bucket, record.previous_size)? else { return Ok(None) };
+        if !self.packed_updates.contains_key(&location.position) {
+            let pack: PackRecord = match self.shared.journal.read_record(RecordKind::Pack, location) {
+                Err(StorageError::Damaged(_)) => return Ok(None),
+                result => result?,
+            };
+            self.packed_updates.insert(location.position, pack.get_update_positions());
+        }
+        Ok(self.packed_updates[&location.position].contains(&position).then_some(location))
+    }
+
+    fn retain_pack(&self, mut record: PackRecord, position: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        if record.unix_seconds <= self.shared.get_expired_unix_seconds() {
+            record.remove_dispute_checkpoints();
+        }
+        let current_pack = self.shared.find_pack(&record.bucket, record.get_sequences().start)?;
+        Ok(current_pack.filter(|location| location.position == position).map(|_| encode(&record)))
+    }
+}

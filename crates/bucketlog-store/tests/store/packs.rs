@@ -1,0 +1,236 @@
+//! Packing of deleted entries.
+
+use std::fs;
+use std::time::Duration;
+
+use bucketlog_proof::market::Limits;
+use bucketlog_proof::mmr::hash_leaf;
+use bucketlog_proof::{Canonical, Digest, Entry};
+use bucketlog_protocol::storage::NewEntries;
+use bucketlog_protocol::{LogReader, Storage, StorageError};
+use bucketlog_store::Store;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::disk::{TestDisk, wait_until};
+use crate::model::ModelBucket;
+use crate::random_operations::run_seeds;
+
+const BLOB_BYTES: usize = 8000;
+
+/// Saves `count` blobs and deletes each in the next round. Seals an anchor after every `anchor_interval` blobs.
+fn save_and_delete(store: &mut Store, bucket: &mut ModelBucket, count: usize, anchor_interval: usize) {
+    for index in 1..=count {
+        let sequence = bucket.entries.len() as u64;
+        bucket.save(store, &[BLOB_BYTES]);
+        bucket.delete(store, sequence..sequence + 1).unwrap();
+        if index % anchor_interval == 0 {
+            store.seal_anchor().unwrap();
+            store.sync_journal().unwrap();
+        }
+    }
+}
+
+/// Returns the round of the checkpoint that proves each entry, and the root of that checkpoint's anchor.
+fn list_proofs(store: &Store, bucket: &ModelBucket) -> Vec<(u64, Digest)> {
+    let prove_entry = |sequence| {
+        let stored = store.find_earliest_checkpoint(&bucket.id, sequence).unwrap().unwrap();
+        assert!(stored.signed.checkpoint.size > sequence && bucket.checkpoints.contains(&stored.signed));
+        let proof = store.prove_anchor(&stored).unwrap().unwrap();
+        assert_eq!(proof.inclusion.compute_root(hash_leaf(&stored.signed.digest().0)).unwrap(), proof.root);
+        (stored.signed.checkpoint.round, proof.root)
+    };
+    (0..bucket.entries.len() as u64).map(prove_entry).collect()
+}
+
+fn count_checkpoints(store: &Store, bucket: &ModelBucket) -> usize {
+    list_proofs(store, bucket).chunk_by(|left, right| left.0 == right.0).count()
+}
+
+/// Returns a disk that `fill_store` has filled without compaction, and that compacts from its next start on.
+fn fill_disk(fill_store: impl FnOnce(&mut Store)) -> TestDisk {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.min_deleted_bytes) = (1 << 20, u64::MAX);
+    fill_store(&mut disk.open_store());
+    disk.config.min_deleted_bytes = 16 << 10;
+    disk
+}
+
+fn open_compacted(disk: &TestDisk) -> Store {
+    let store = disk.open_store();
+    store.compact_journal().unwrap();
+    store
+}
+
+#[test]
+fn deleted_blob_and_its_delete_entry_keep_under_500_bytes() {
+    let mut bucket = ModelBucket::new(0);
+    let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 1000, 20));
+    let store = open_compacted(&disk);
+    // Each of the segments, which are small here, takes up to 28 KiB beyond its records.
+    let table_bytes = disk.list_segments().len() as u64 * (28 << 10);
+    let journal_bytes = store.get_statistics().journal_file_bytes.saturating_sub(table_bytes);
+    assert!(journal_bytes < 1000 * 300, "{journal_bytes} bytes");
+    wait_until(|| store.get_statistics().index_bytes < 1000 * 200);
+    bucket.verify(&store).unwrap();
+    let store = disk.reopen_without_index(store);
+    assert!(!store.has_lost_state());
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn packed_entry_stays_provable_in_its_first_anchor_until_the_retention_ends() {
+    let (mut bucket, mut first_proofs) = (ModelBucket::new(0), Vec::new());
+    let mut disk = fill_disk(|store| {
+        save_and_delete(store, &mut bucket, 300, 2);
+        first_proofs = list_proofs(store, &bucket);
+    });
+    let list_roots = |proofs: &[(u64, Digest)]| proofs.iter().map(|proof| proof.1).collect::<Vec<_>>();
+    let store = disk.reopen_without_index(open_compacted(&disk));
+    assert_eq!(list_roots(&list_proofs(&store, &bucket)), list_roots(&first_proofs));
+    assert!(count_checkpoints(&store, &bucket) < 160);
+    drop(store);
+
+    disk.config.dispute_retention = Duration::ZERO;
+    let store = disk.reopen_without_index(open_compacted(&disk));
+    assert!(count_checkpoints(&store, &bucket) < 10);
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn checkpoints_near_the_quota_are_all_kept() {
+    let mut bucket = ModelBucket::new(0);
+    bucket.state.info.limits = Some(Limits { quota_bytes: 1 << 20, write_limit_bytes: 1 << 40, paid_until_ms: 1 });
+    let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 100, 20));
+    let store = open_compacted(&disk);
+    assert!(!disk.contains_pattern(&bucket.entries[50].header.id().0), "the entry is not packed");
+    bucket.verify_earliest_checkpoints(&store);
+}
+
+#[test]
+fn changes_of_info_between_packed_rounds_survive_a_rebuild() {
+    let mut bucket = ModelBucket::new(0);
+    let disk = fill_disk(|store| {
+        for incarnation in 2..5 {
+            bucket.set_incarnation(store, incarnation).unwrap();
+            save_and_delete(store, &mut bucket, 40, 10);
+        }
+    });
+    let store = disk.reopen_without_index(open_compacted(&disk));
+    assert!(count_checkpoints(&store, &bucket) < 20);
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn damaged_pack_is_lost_state_and_its_entries_can_be_copied_again() {
+    let mut bucket = ModelBucket::new(0);
+    let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    drop(open_compacted(&disk));
+    disk.damage_pattern(&bucket.entries[400].header.blob_hash.0);
+    let store = disk.open_store();
+    assert!(store.has_lost_state() || matches!(bucket.verify(&store), Err(StorageError::Damaged(_))));
+    store.close();
+
+    let mut store = disk.open_store();
+    assert!(store.has_lost_state());
+    store.acknowledge_lost_state().unwrap();
+    bucket.roll_back(store.load_bucket(&bucket.id).unwrap());
+    assert!((1..=400).contains(&bucket.entries.len()));
+    bucket.verify(&store).unwrap();
+    save_and_delete(&mut store, &mut bucket, 200, 20);
+    store.compact_journal().unwrap();
+    let store = disk.reopen_without_index(store);
+    assert!(!store.has_lost_state());
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn copied_history_is_packed_once_the_log_reaches_its_deletions() {
+    let (mut source, mut copy) = (ModelBucket::new(0), ModelBucket::new(0));
+    fill_disk(|store| {
+        source.save(store, &[1; 600]);
+        source.save(store, &[1; 200]);
+        source.delete(store, 0..800).unwrap();
+    });
+    let disk = fill_disk(|store| {
+        for entries in source.entries[..800].chunks(100) {
+            let remove_blob = |entry: &Entry| Entry { blob: Default::default(), ..entry.clone() };
+            let deleted: Vec<_> = entries.iter().map(remove_blob).collect();
+            copy.copy_entries(store, NewEntries::Copied { entries: &deleted, deleted_by: &[Some(800); 100] }).unwrap();
+        }
+        copy.entries = source.entries[..800].to_vec();
+        copy.delete(store, 0..800).unwrap();
+        save_and_delete(store, &mut copy, 40, 10);
+    });
+    let store = disk.reopen_without_index(open_compacted(&disk));
+    assert!(!disk.contains_pattern(&copy.entries[500].header.id().0));
+    assert_eq!(list_proofs(&store, &copy)[500].0, 1);
+    copy.verify(&store).unwrap();
+}
+
+/// Applies a random step of a workload in which most blobs are soon deleted.
+fn apply_random_step(store: &mut Store, bucket: &mut ModelBucket, random: &mut StdRng) -> Result<(), StorageError> {
+    let size = bucket.entries.len() as u64;
+    match random.random_range(0..200) {
+        _ if bucket.staged.is_some() => bucket.commit(store),
+        0..80 => bucket.vote(store, &[1500; 3][..random.random_range(1..4)]),
+        80..140 => bucket.vote_entries(store, vec![bucket.build_deletion(size.saturating_sub(30)..size.max(4) - 3)]),
+        140..155 => bucket.copy(store, &[1500; 2], random.random()),
+        155..158 => bucket.set_incarnation(store, random.random_range(1..1000)),
+        158..160 => bucket.commit(store),
+        160..185 => store.seal_anchor().map(drop),
+        185..199 => store.compact_journal(),
+        _ if random.random_bool(0.3) => bucket.delete_log(store),
+        _ => store.sync_journal(),
+    }
+}
+
+/// Returns the number of checkpoints that packing has removed.
+fn run_seed(seed: u64) -> usize {
+    println!("seed {seed}");
+    let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::with_eager_compaction());
+    disk.config.memtable_bytes = [8 << 10, 64 << 10, 1 << 30][random.random_range(0..3)];
+    let (mut store, mut bucket, mut removed_count) = (disk.open_store(), ModelBucket::new(0), 0);
+    for _ in 0..6 {
+        let mut faults = disk.lock_faults();
+        (faults.remaining_sync_count, faults.tear_seed) = (Some(random.random_range(0..60)), Some(random.random()));
+        drop(faults);
+        bucket.sequence = 0;
+        let mut history = vec![bucket.clone()];
+        while history.len() < 300 && apply_random_step(&mut store, &mut bucket, &mut random).is_ok() {
+            history.push(bucket.clone());
+        }
+        disk.cut_power(&store);
+        let durable_index = history.iter().rposition(|model| model.sequence <= store.get_durable_sequence()).unwrap();
+        store = if random.random() { disk.reopen_without_index(store) } else { disk.open_store() };
+        assert!(!store.has_lost_state());
+        let state = store.load_bucket(&bucket.id).unwrap();
+        let is_recovered = |model: &ModelBucket| state == model.is_created.then(|| model.state.clone());
+        bucket = history.drain(durable_index..).rev().find(is_recovered).expect("a durable update is lost");
+        bucket.verify(&store).unwrap();
+        store.seal_anchor().unwrap();
+        let mut proven = bucket.clone();
+        proven.entries.truncate(bucket.state.checkpoint.size as usize);
+        let first_count = bucket.checkpoints.chunk_by(|left, right| left.checkpoint.size == right.checkpoint.size).count();
+        removed_count += first_count.saturating_sub(count_checkpoints(&store, &proven) + 1);
+    }
+    removed_count
+}
+
+#[test]
+fn packing_matches_the_model_across_power_losses() {
+    assert!(run_seeds(run_seed).into_iter().sum::<usize>() > 0, "nothing was packed");
+}
+
+#[test]
+fn index_rows_of_a_deleted_log_are_reclaimed() {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.memtable_bytes) = (4 << 20, 1 << 20);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    (0..10).for_each(|_| bucket.copy(&mut store, &[0; 4000], false).unwrap());
+    wait_until(|| store.get_statistics().index_bytes > 3 << 20);
+    bucket.delete_log(&mut store).unwrap();
+    let count_bytes = |path: &std::path::PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.len());
+    wait_until(|| disk.list_files("index").iter().map(count_bytes).sum::<u64>() < 1 << 20);
+    bucket.verify(&store).unwrap();
+}
