@@ -43,3 +43,10 @@ The checker's owner made these changes. Each former violation is still one, exce
 end. A primary judges by its estimate of ledger time, which lags by up to the ledger's tick of 500 ms, so the test failed once
 the command started 50 ms faster. It now repeats the append until it is refused, and requires the receipt of each accepted
 one to be dated within the term.
+
+## The earliest checkpoint of a deleted entry
+
+`deletions_and_compactions_match_the_model_across_power_losses` required the first stored checkpoint of every entry, and
+failed once [packs](packs.md) kept only the last one in each anchor. That is the intended change. The model now records
+where anchors end. For a deleted blob or a delete entry it accepts any checkpoint from the first to the end of that one's
+anchor, which answers a dispute equally. For every other entry the rule, the seeds and the workload are unchanged.

@@ -54,7 +54,11 @@ impl Shared {
     }
 
     /// Returns the rows of a log at `sequences`. Fails unless all exist.
-    pub fn read_entry_rows(&self, log_key: BucketKey, sequences: Range<u64>) -> Result<Vec<IndexedEntry>, StorageError> {
+    pub fn read_entry_rows(
+        &self,
+        log_key: BucketKey,
+        sequences: Range<u64>,
+    ) -> Result<Vec<IndexedEntry>, StorageError> {
         self.state.read_entry_rows(&self.tree, log_key, sequences).map_err(|error| self.handle_index_error(error))
     }
 
@@ -156,7 +160,8 @@ impl Shared {
                     && next.get_end() - position <= MAX_SPAN_BYTES
             };
             let last_index = rows.windows(2).take_while(is_near).count();
-            let location = Location { position, length: (rows[last_index].get_read_location().get_end() - position) as u32 };
+            let location =
+                Location { position, length: (rows[last_index].get_read_location().get_end() - position) as u32 };
             spans.push(Span { location, rows: &rows[..=last_index] });
             rows = &rows[last_index + 1..];
         }

@@ -30,7 +30,8 @@ impl LogReader for Store {
     /// On a thread other than the bucket's writer, `pending` may be newer than the other fields.
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
         let Some(head) = self.shared.load_head(bucket)? else { return Ok(None) };
-        let pending = self.shared.state.get_stripe(self.shared.hasher.hash_bucket(bucket)).read().get_pending(bucket)?;
+        let pending =
+            self.shared.state.get_stripe(self.shared.hasher.hash_bucket(bucket)).read().get_pending(bucket)?;
         Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
     }
 
@@ -178,7 +179,9 @@ impl Shared {
     }
 
     pub fn load_head(&self, bucket: &BucketId) -> Result<Option<Head<'static>>, StorageError> {
-        self.state.load_head(&self.tree, self.hasher.hash_bucket(bucket), *bucket).map_err(|error| self.handle_index_error(error))
+        self.state
+            .load_head(&self.tree, self.hasher.hash_bucket(bucket), *bucket)
+            .map_err(|error| self.handle_index_error(error))
     }
 
     /// Returns the key of the rows of the bucket's current log.

@@ -228,7 +228,8 @@ impl Recovery<'_> {
         let key = Key::for_entry(log_key, record.sequence);
         let row = self.state.read_row(&self.tree, log_key, &key, decode_row)?;
         if let Some(IndexedEntry::Row(row)) = row
- && row.id == record.id {
+            && row.id == record.id
+        {
             let mut stripe = self.state.get_stripe(log_key).write();
             self.state.move_entry(self.segments, &mut stripe, key, row, record.location);
         }

@@ -52,7 +52,10 @@ impl<'a> Retention<'a> {
         Ok(match kind {
             RecordKind::Identity | RecordKind::Commit => None,
             RecordKind::Entry => self.retain_entry(&decode_body!(), position, body)?.map(|body| (kind, body)),
-            RecordKind::Update => { let record = decode_body!(); self.retain_update(&record, position, whole_record)? },
+            RecordKind::Update => {
+                let record = decode_body!();
+                self.retain_update(&record, position, whole_record)?
+            }
             RecordKind::Pack => self.retain_pack(decode_body!(), position)?.map(|body| (kind, body.into())),
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
@@ -92,10 +95,14 @@ impl<'a> Retention<'a> {
         let find_row = || {
             // A repair journals the new copy before it changes the row.
             let _row_lock = shared.state.lock_rows(bucket_key);
-            Ok::<_, StorageError>(match shared.find_entry_row(bucket_key, &shared.get_prefix(bucket)?, &header.id())? {
-                Some((sequence, IndexedEntry::Row(row))) if row.location.position == position => Some((sequence, row)),
-                _ => None,
-            })
+            Ok::<_, StorageError>(
+                match shared.find_entry_row(bucket_key, &shared.get_prefix(bucket)?, &header.id())? {
+                    Some((sequence, IndexedEntry::Row(row))) if row.location.position == position => {
+                        Some((sequence, row))
+                    }
+                    _ => None,
+                },
+            )
         };
         let mut found = find_row()?;
         if let Some((sequence, row)) = &found
@@ -107,7 +114,9 @@ impl<'a> Retention<'a> {
         }
         Ok(match found {
             Some((_, row)) if row.blob.deleted_by.is_some() => Some(encode(&(header, &[] as &[u8])).into()),
-            Some((_, row)) => body.get(..row.blob.get_record_length() as usize - HEADER_BYTES).or(Some(body)).map(Cow::from),
+            Some((_, row)) => {
+                body.get(..row.blob.get_record_length() as usize - HEADER_BYTES).or(Some(body)).map(Cow::from)
+            }
             None => (position >= round_start).then_some(body.into()),
         })
     }
@@ -135,7 +144,11 @@ impl<'a> Retention<'a> {
 
     /// Returns the intact pack that replaces the update at `position`. After lost state, a pack may instead hold
     /// another copy of its entries.
-    fn find_replacing_pack(&mut self, record: &UpdateRecord<'_>, position: u64) -> Result<Option<Location>, StorageError> {
+    fn find_replacing_pack(
+        &mut self,
+        record: &UpdateRecord<'_>,
+        position: u64,
+    ) -> Result<Option<Location>, StorageError> {
         let Some(location) = self.shared.find_pack(&record.bucket, record.previous_size)? else { return Ok(None) };
         if !self.packed_updates.contains_key(&location.position) {
             let pack: PackRecord = match self.shared.journal.read_record(RecordKind::Pack, location) {

@@ -127,7 +127,12 @@ impl State {
         self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
     }
 
-    pub fn load_head(&self, tree: &Tree, key: BucketKey, bucket: BucketId) -> Result<Option<Head<'static>>, StorageError> {
+    pub fn load_head(
+        &self,
+        tree: &Tree,
+        key: BucketKey,
+        bucket: BucketId,
+    ) -> Result<Option<Head<'static>>, StorageError> {
         let decode_head = |row: Arc<[u8]>| self.get_stripe(key).read().summary.providers.decode_head(bucket, &row);
         self.get_head_row(tree, key)?.map(decode_head).transpose()
     }

@@ -5,7 +5,9 @@ use bucketlog_proof::BucketId;
 use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
-use crate::index::{BucketKey, EntryRow, Head, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row};
+use crate::index::{
+    BucketKey, EntryRow, Head, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row,
+};
 use crate::journal::frame::Location;
 use crate::record::{EntrySummary, UpdateRecord};
 

@@ -5,8 +5,8 @@
 
 use std::sync::atomic::Ordering;
 
-use lsm_tree::compaction::{MoveDown, PullDown};
 use bucketlog_protocol::StorageError;
+use lsm_tree::compaction::{MoveDown, PullDown};
 
 use super::Tree;
 

@@ -113,7 +113,8 @@ impl Tree {
         }
         ingestion.finish().map_err(convert_error)?;
         self.refresh_levels();
-        self.obsolete_count.fetch_add(memtables.iter().map(|memtable| memtable.obsolete_count).sum(), Ordering::Relaxed);
+        self.obsolete_count
+            .fetch_add(memtables.iter().map(|memtable| memtable.obsolete_count).sum(), Ordering::Relaxed);
         Ok(())
     }
 

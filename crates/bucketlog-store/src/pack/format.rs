@@ -4,7 +4,8 @@ use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, PublicKey, SignedCheckpoint, WriteId, encode,
+    BucketId, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, PublicKey, SignedCheckpoint, WriteId,
+    encode,
 };
 use bucketlog_protocol::storage::StoredEntry;
 use bytes::Bytes;

@@ -34,7 +34,12 @@ impl Weighter<u64, Arc<Pack>> for EntryCounter {
 pub(crate) fn build_pack_cache() -> PackCache {
     let mut builder = OptionsBuilder::new();
     let options = builder.shards(1).estimated_items_capacity(256).weight_capacity(CACHED_ENTRY_COUNT).build();
-    Cache::with_options(options.expect("both capacities are set"), EntryCounter, Default::default(), DefaultLifecycle::default())
+    Cache::with_options(
+        options.expect("both capacities are set"),
+        EntryCounter,
+        Default::default(),
+        DefaultLifecycle::default(),
+    )
 }
 
 impl Shared {

@@ -143,8 +143,10 @@ impl Shared {
         }
         let frontier = Frontier::load(first.record.previous_size, |node| self.get_node(&log.bucket, log.key, node))?;
         let start = LogPosition { frontier, byte_count: rows[0].byte_offset };
-        let (positions, checkpoints) = (first.location.position..=last.location.position, self.select_checkpoints(candidates)?);
-        let Some(record) = PackRecord::new((log.bucket, log.prefix.log_start), positions, start, &entries, checkpoints) else {
+        let (positions, checkpoints) =
+            (first.location.position..=last.location.position, self.select_checkpoints(candidates)?);
+        let Some(record) = PackRecord::new((log.bucket, log.prefix.log_start), positions, start, &entries, checkpoints)
+        else {
             return Ok(());
         };
 

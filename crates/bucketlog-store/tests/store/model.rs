@@ -16,6 +16,8 @@ pub struct ModelBucket {
     pub state: BucketState,
     pub entries: Vec<Entry>,
     pub checkpoints: Vec<SignedCheckpoint>,
+    /// The length of `checkpoints` at each call of `handle_anchor`.
+    anchor_ends: Vec<usize>,
     pub staged: Option<(StagedId, Vec<SignedEntry>)>,
     pub is_created: bool,
     /// The sequence number of the last update.
@@ -31,7 +33,8 @@ impl ModelBucket {
         let info = BucketInfo::new(record, 1);
         let state =
             BucketState { info, end: LogPosition::default(), checkpoint: Checkpoint::initial(id), pending: None };
-        Self { id, state, entries: Vec::new(), checkpoints: Vec::new(), staged: None, is_created: false, sequence: 0 }
+        let (entries, checkpoints, anchor_ends) = Default::default();
+        Self { id, state, entries, checkpoints, anchor_ends, staged: None, is_created: false, sequence: 0 }
     }
 
     /// Returns the next entries. Their contents depend only on the bucket, their sequence number and their length.
@@ -126,6 +129,7 @@ impl ModelBucket {
         });
         self.entries.truncate(self.state.end.frontier.size() as usize);
         self.checkpoints.truncate(self.state.checkpoint.round as usize);
+        self.anchor_ends.retain(|&end| end <= self.checkpoints.len());
         self.staged = None;
     }
 
@@ -164,11 +168,27 @@ impl ModelBucket {
         Ok(())
     }
 
+    /// Records that an anchor was sealed after the latest checkpoint.
+    pub fn handle_anchor(&mut self) {
+        self.anchor_ends.push(self.checkpoints.len());
+    }
+
+    /// Requires the first checkpoint of each entry. For a deleted blob or a delete entry, which may be packed, a later
+    /// one in the same anchor is also correct.
     pub fn verify_earliest_checkpoints(&self, store: &Store) {
-        for sequence in 0..=self.entries.len() as u64 {
-            let expected = self.checkpoints.iter().find(|signed| signed.checkpoint.size > sequence);
-            let actual = store.find_earliest_checkpoint(&self.id, sequence).unwrap();
-            assert_eq!(actual.as_ref().map(|stored| &stored.signed), expected);
+        let deleting_sequences = list_deleting_sequences(&self.entries);
+        for sequence in 0..=self.entries.len() {
+            let actual = store.find_earliest_checkpoint(&self.id, sequence as u64).unwrap();
+            let Some(first) = self.checkpoints.iter().position(|signed| signed.checkpoint.size > sequence as u64)
+            else {
+                assert_eq!(actual, None);
+                continue;
+            };
+            let is_live = deleting_sequences.get(sequence) == Some(&None)
+                && self.entries[sequence].header.kind != EntryKind::Delete;
+            let anchor_end = self.anchor_ends.iter().find(|&&end| end > first).filter(|_| !is_live);
+            let expected = &self.checkpoints[first..anchor_end.map_or(first + 1, |&end| end)];
+            assert!(expected.contains(&actual.unwrap().signed), "entry {sequence}");
         }
     }
 

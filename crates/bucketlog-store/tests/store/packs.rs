@@ -178,7 +178,7 @@ fn apply_random_step(store: &mut Store, bucket: &mut ModelBucket, random: &mut S
         140..155 => bucket.copy(store, &[1500; 2], random.random()),
         155..158 => bucket.set_incarnation(store, random.random_range(1..1000)),
         158..160 => bucket.commit(store),
-        160..185 => store.seal_anchor().map(drop),
+        160..185 => store.seal_anchor().map(|_| bucket.handle_anchor()),
         185..199 => store.compact_journal(),
         _ if random.random_bool(0.3) => bucket.delete_log(store),
         _ => store.sync_journal(),
@@ -209,9 +209,12 @@ fn run_seed(seed: u64) -> usize {
         bucket = history.drain(durable_index..).rev().find(is_recovered).expect("a durable update is lost");
         bucket.verify(&store).unwrap();
         store.seal_anchor().unwrap();
+        bucket.handle_anchor();
+        bucket.verify_earliest_checkpoints(&store);
         let mut proven = bucket.clone();
         proven.entries.truncate(bucket.state.checkpoint.size as usize);
-        let first_count = bucket.checkpoints.chunk_by(|left, right| left.checkpoint.size == right.checkpoint.size).count();
+        let first_count =
+            bucket.checkpoints.chunk_by(|left, right| left.checkpoint.size == right.checkpoint.size).count();
         removed_count += first_count.saturating_sub(count_checkpoints(&store, &proven) + 1);
     }
     removed_count

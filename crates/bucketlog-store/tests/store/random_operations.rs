@@ -30,7 +30,7 @@ impl Model {
             6..12 => bucket.commit(store)?,
             12..15 => bucket.copy(store, &blob_lengths, random.random())?,
             15 => bucket.set_incarnation(store, random.random_range(1..4))?,
-            16 => _ = store.seal_anchor()?,
+            16 => return self.seal_anchor(store),
             17 => store.sync_journal()?,
             _ => {
                 let (set_key, deleted_key) = (format!("a{}", random.random_range(0..3)), "a1");
@@ -60,6 +60,12 @@ impl Model {
         Ok(())
     }
 
+    fn seal_anchor(&mut self, store: &Store) -> Result<(), StorageError> {
+        store.seal_anchor()?;
+        self.buckets.iter_mut().for_each(ModelBucket::handle_anchor);
+        Ok(())
+    }
+
     fn is_state_of(&self, store: &Store) -> bool {
         let is_stored = |bucket: &ModelBucket| {
             store.load_bucket(&bucket.id).unwrap() == bucket.is_created.then(|| bucket.state.clone())
@@ -67,7 +73,7 @@ impl Model {
         self.buckets.iter().all(is_stored) && self.metadata == store.list_metadata("a").into_iter().collect()
     }
 
-    fn verify(&self, store: &Store) {
+    fn verify(&mut self, store: &Store) {
         assert!(self.is_state_of(store));
         verify_buckets(&self.buckets, store).unwrap();
         let list_ids = |is_selected: fn(&&ModelBucket) -> bool| {
@@ -79,7 +85,7 @@ impl Model {
         let statistics = store.get_statistics();
         assert_eq!(statistics.bucket_count, list_ids(|bucket| bucket.is_created).len() as u64);
         assert_eq!(statistics.entry_count, self.buckets.iter().map(|bucket| bucket.entries.len() as u64).sum::<u64>());
-        store.seal_anchor().unwrap();
+        self.seal_anchor(store).unwrap();
         for bucket in &self.buckets {
             bucket.verify_earliest_checkpoints(store);
             for sequence in 0..bucket.state.checkpoint.size {
@@ -149,7 +155,8 @@ fn run_seed(seed: u64, mut disk: TestDisk, apply_operation: ApplyOperation) {
 pub fn run_seeds<T: Send>(run_seed: fn(u64) -> T) -> Vec<T> {
     let seed_count = std::env::var("STORE_TEST_SEEDS").map_or(16, |count| count.parse().unwrap());
     std::thread::scope(|scope| {
-        let start_thread = |first_seed| scope.spawn(move || Vec::from_iter((first_seed..seed_count).step_by(8).map(run_seed)));
+        let start_thread =
+            |first_seed| scope.spawn(move || Vec::from_iter((first_seed..seed_count).step_by(8).map(run_seed)));
         Vec::from_iter((0..8).map(start_thread)).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     })
 }
