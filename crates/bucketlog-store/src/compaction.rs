@@ -22,8 +22,8 @@ use crate::store::Shared;
 #[derive(Default)]
 pub(crate) struct JournalCompactor {
     pub signal: Signal,
-    /// Held during each step.
-    pub lock: Mutex<()>,
+    /// Held during each step. The value is true if the last selection found a segment.
+    pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
 }
 
@@ -52,7 +52,7 @@ impl Shared {
 
     /// Returns false if there was nothing to do.
     fn run_compaction_step(&self) -> Result<bool, StorageError> {
-        let _lock = self.journal_compactor.lock.lock();
+        let mut is_running = self.journal_compactor.lock.lock();
         let journal = &self.journal;
         journal.progress.check_failure()?;
         // Removing rows faster than they are flushed would stop writes. The flush signals its end.
@@ -61,7 +61,9 @@ impl Shared {
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
         let sizes = journal.segments.list_sizes(journal.get_end());
-        let Some(positions) = self.state.global.read().summary.usage.select_segment(&self.config, &sizes) else {
+        let positions = self.state.global.read().summary.usage.select_segment(&self.config, &sizes, *is_running);
+        *is_running = positions.is_some();
+        let Some(positions) = positions else {
             self.flush_obsolete_rows();
             return Ok(false);
         };

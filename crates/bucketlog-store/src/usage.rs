@@ -84,12 +84,13 @@ impl JournalUsage {
     ///
     /// It is due while a fifth of the journal is deleted data, or half of it is garbage of any kind. The selected
     /// segment then has at least that share, so compaction writes at most 4 bytes for each byte that it frees.
-    pub fn select_segment(&self, config: &StoreConfig, sizes: &[SegmentSize]) -> Option<Range<u64>> {
+    /// The configured minimum of deleted bytes only delays the start, so it does not apply if `is_running`.
+    pub fn select_segment(&self, config: &StoreConfig, sizes: &[SegmentSize], is_running: bool) -> Option<Range<u64>> {
         let count_garbage = |size: &SegmentSize| size.1.saturating_sub(self.get_usage(size.0.start).needed_bytes);
         let count_deleted = |size: &SegmentSize| self.get_usage(size.0.start).deleted_bytes.min(count_garbage(size));
-        let select_by = |count_bytes: &dyn Fn(&SegmentSize) -> u64, divisor: u64, min_bytes: u64| {
+        let select_by = |count_bytes: &dyn Fn(&SegmentSize) -> u64, divisor: u64, min_bytes: u64, is_started: bool| {
             let byte_count: u64 = sizes.iter().map(count_bytes).sum();
-            if byte_count < min_bytes || divisor * byte_count < sizes.iter().map(|size| size.1).sum() {
+            if (byte_count < min_bytes && !is_started) || divisor * byte_count < sizes.iter().map(|size| size.1).sum() {
                 return None;
             }
             let has_share = |size: &&SegmentSize| divisor * count_bytes(size) >= size.1.max(1);
@@ -98,8 +99,8 @@ impl JournalUsage {
             // Ending the current segment early makes a small file, so it is the last choice.
             best.or(Some(current).filter(|size| has_share(size) && count_bytes(size) >= min_bytes))
         };
-        let size = select_by(&count_deleted, 5, config.min_deleted_bytes)
-            .or_else(|| select_by(&count_garbage, 2, config.min_garbage_bytes))?;
+        let size = select_by(&count_deleted, 5, config.min_deleted_bytes, is_running)
+            .or_else(|| select_by(&count_garbage, 2, config.min_garbage_bytes, false))?;
         Some(size.0.clone())
     }
 
