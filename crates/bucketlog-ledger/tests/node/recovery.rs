@@ -269,6 +269,20 @@ async fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
 }
 
 #[tokio::test]
+async fn entries_that_a_stopped_node_lacks_are_kept_by_every_node_up_to_a_limit() {
+    let mut cluster = Cluster::start(3).await;
+    let interval_bytes = cluster.configs[0].snapshot_interval_bytes;
+    cluster.kill_nodes(&[2]);
+    let workload = Workload::start(&cluster);
+    let read_metrics = async |name| [cluster.read_metric(0, name).await, cluster.read_metric(1, name).await];
+    let is_long = async || read_metrics("log_bytes").await.iter().all(|bytes| *bytes > Some(6 * interval_bytes));
+    wait_until("both logs outgrow their normal length", async || is_long().await.then_some(())).await;
+    wait_for_purge(&cluster, 0).await;
+    cluster.start_stopped_nodes().await;
+    workload.check_nodes(&cluster, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
 async fn every_disk_is_wiped_in_turn_under_load() {
     let mut cluster = Cluster::start(5).await;
     let workload = Workload::start(&cluster);
