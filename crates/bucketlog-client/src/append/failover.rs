@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::provider::Preference;
+
 /// The wait after which an append is sent again whatever the other primaries' latency.
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// How much longer the wait is before a primary that is itself avoided is tried.
@@ -13,7 +15,7 @@ const AVOIDED_TIMEOUT_FACTOR: u32 = 4;
 /// One primary of a late append.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Candidate {
-    pub is_available: bool,
+    pub preference: Preference,
     /// True if it has the append and has not answered.
     pub is_waiting: bool,
     /// The result of [`crate::provider::Health::estimate_append_delay`].
@@ -56,13 +58,16 @@ pub(super) fn select_failover(
     timeouts: Timeouts,
 ) -> Option<Failover> {
     let current = &candidates[current_rank];
-    let failover = [1, 2].into_iter().map(|offset| (current_rank + offset) % 3).find_map(|rank| {
+    let other_ranks = [1, 2].map(|offset| (current_rank + offset) % 3);
+    let best_preference =
+        other_ranks.iter().map(|rank| candidates[*rank].preference).fold(Preference::Inactive, Ord::min);
+    let failover = other_ranks.into_iter().find_map(|rank| {
         let candidate = &candidates[rank];
         let timeout = match candidate.delay {
             Some(delay) => timeouts.minimum.max(2 * delay),
             None => timeouts.minimum.max(3 * current.latency.unwrap_or_default()) + timeouts.upload,
         };
-        let timeout = if candidate.is_available { timeout } else { AVOIDED_TIMEOUT_FACTOR * timeout };
+        let timeout = if candidate.preference == best_preference { timeout } else { AVOIDED_TIMEOUT_FACTOR * timeout };
         let is_current_degraded = timeout < MAX_ATTEMPT_TIMEOUT && current.delay >= Some(timeout);
         (!candidate.is_waiting && wait >= timeout).then_some(Failover { rank, is_current_degraded })
     });
@@ -75,9 +80,13 @@ mod tests {
     use super::*;
 
     fn select(delays_ms: [u64; 3], wait_ms: u64) -> Option<(usize, bool)> {
-        let mut candidates = delays_ms.map(|delay_ms| Candidate {
-            is_available: true,
-            delay: Some(Duration::from_millis(delay_ms)),
+        select_among([Preference::Available; 3], delays_ms, wait_ms)
+    }
+
+    fn select_among(preferences: [Preference; 3], delays_ms: [u64; 3], wait_ms: u64) -> Option<(usize, bool)> {
+        let mut candidates = [0, 1, 2].map(|rank| Candidate {
+            preference: preferences[rank],
+            delay: Some(Duration::from_millis(delays_ms[rank])),
             ..Candidate::default()
         });
         candidates[0].is_waiting = true;
@@ -90,6 +99,14 @@ mod tests {
     fn stalled_provider_is_replaced_at_the_minimum_timeout() {
         assert_eq!(select([179, 10, 10], 179), None);
         assert_eq!(select([180, 10, 10], 180), Some((1, true)));
+    }
+
+    #[test]
+    fn evicted_primary_replaces_a_stalled_one_only_if_no_other_is_available() {
+        use Preference::*;
+        assert_eq!(select_among([Inactive; 3], [180, 10, 10], 180), Some((1, true)));
+        assert_eq!(select_among([Available, Inactive, Available], [180, 10, 10], 180), Some((2, true)));
+        assert_eq!(select_among([Available, Avoided, Avoided], [180, 10, 10], 180), None);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use super::stream;
 use crate::Error;
 use crate::client::Shared;
 use crate::failure::{Failure, FailureLog, get_backoff};
-use crate::provider::Provider;
+use crate::provider::{Preference, Provider};
 
 const SHARD_COUNT: usize = 32;
 /// A request ID is the append's ID followed by these bits of the attempt's number.
@@ -132,7 +132,7 @@ impl PendingEntry {
         let get_cost = |rank: &usize| {
             let provider = &self.providers[*rank];
             let failed_at = self.failures.get_last_failure_time(&provider.id);
-            (self.attempts[*rank].is_some(), failed_at, !provider.get_health().is_available())
+            (self.attempts[*rank].is_some(), failed_at, provider.get_health().get_preference())
         };
         ranks.into_iter().min_by_key(get_cost).unwrap_or(ranks[0])
     }
@@ -212,7 +212,11 @@ pub(super) fn insert_jobs(shared: &Arc<Shared>, record: &BucketRecord, jobs: imp
 }
 
 fn select_first_rank(providers: &[Arc<Provider>; 3]) -> usize {
-    providers.iter().position(|provider| provider.get_health().is_available()).unwrap_or(0)
+    let get_preference = |rank: &usize| providers[*rank].get_health().get_preference();
+    (0..3)
+        .find(|rank| get_preference(rank) == Preference::Available)
+        .or_else(|| (0..3).min_by_key(get_preference))
+        .unwrap_or(0)
 }
 
 /// Handles the failure of one request. It has no effect if the request is not `provider`'s latest for the append.

@@ -66,7 +66,7 @@ impl Snapshot {
     /// `oldest_sent_at` has, by provider index, the time of the oldest unanswered attempt.
     fn new(shared: &Shared, oldest_sent_at: &HashMap<usize, Instant>, now: Instant) -> Self {
         let build_candidate = |(index, health): (usize, Health)| Candidate {
-            is_available: health.is_available(),
+            preference: health.get_preference(),
             is_waiting: false,
             delay: health.estimate_append_delay(oldest_sent_at.get(&index).copied(), now),
             latency: health.get_recent_append_latency(now),

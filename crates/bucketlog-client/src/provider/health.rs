@@ -20,6 +20,16 @@ pub(crate) enum Fault {
     Degraded,
 }
 
+/// The order in which primaries are tried.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Preference {
+    #[default]
+    Available,
+    /// The ledger lists it as not serving. A suspended or evicted provider still saves writes if no other one does.
+    Inactive,
+    Avoided,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Health {
     /// True from a fault until the provider has served its penalty and answered a probe.
@@ -35,7 +45,15 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn is_available(&self) -> bool {
-        !self.is_avoided && !self.is_offline
+        self.get_preference() == Preference::Available
+    }
+
+    pub fn get_preference(&self) -> Preference {
+        match self {
+            Self { is_avoided: true, .. } => Preference::Avoided,
+            Self { is_offline: true, .. } => Preference::Inactive,
+            _ => Preference::Available,
+        }
     }
 
     pub fn record_saved(&mut self, latency: Duration, now: Instant) {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::directory::ProviderInfo;
 pub(crate) use self::directory::{Directory, run_directory_refresh};
-pub(crate) use self::health::{Fault, Health};
+pub(crate) use self::health::{Fault, Health, Preference};
 use crate::append::AppendStream;
 use crate::client::Shared;
 use crate::failure::Failure;

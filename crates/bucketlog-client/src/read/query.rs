@@ -23,7 +23,7 @@ impl Bucket {
             return check_primary(&provider.id, record).map(|()| vec![provider.clone()]);
         }
         let mut providers = self.shared().rank_providers(record).to_vec();
-        providers.sort_by_cached_key(|provider| !provider.get_health().is_available());
+        providers.sort_by_cached_key(|provider| provider.get_health().get_preference());
         if self.read_rotation > 0 {
             let available_count = providers.iter().take_while(|provider| provider.get_health().is_available()).count();
             providers[..available_count].rotate_left(usize::from(self.read_rotation) % available_count.max(1));
