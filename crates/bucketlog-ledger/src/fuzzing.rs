@@ -19,6 +19,7 @@ pub fn check_raft_message(bytes: &[u8]) {
         let append = Append::try_from(AppendEntriesRequest::<RaftTypes>::from(append)).expect("it has no membership");
         assert_eq!(encode(&Request::Append(append)), bytes);
     }
+    _ = crate::raft::snapshot::decode_rows(bytes);
     check_reply(bytes, |reply: AppendReply| AppendResult::<RaftTypes>::from(reply).into());
     check_reply(bytes, |reply: VoteReply| VoteResponse::<RaftTypes>::from(reply).into());
     check_reply(bytes, |report: NodeReport| report);

@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
 use super::types::{Entry, LogId, RaftTypes, Vote};
-use crate::storage::tree::Row;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -61,7 +60,8 @@ pub struct SnapshotChunk {
     pub vote: Vote,
     pub transfer_id: u64,
     pub chunk_index: u64,
-    pub rows: Vec<Row>,
+    /// A list of keys and values, compressed with Zstandard.
+    pub compressed_rows: Vec<u8>,
 }
 
 /// What a starting node needs to know about another.

@@ -1,14 +1,24 @@
 //! Copies the state to a node whose missing entries are purged. Neither side holds more than two chunks in memory.
+//!
+//! Reading, sending and storing overlap, because the leader can keep the log that follows a snapshot only for so long.
 
 use std::io;
 use std::time::{Duration, Instant};
 
+use bucketlog_proof::{decode, encode};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::task::spawn_blocking;
+
 use super::messages::{Request, SnapshotChunk};
 use super::network::{Network, Peer};
 use super::types::Vote;
-use crate::storage::tree::{RowCursor, TreeDirectory, TreeStore};
+use crate::storage::tree::{Row, RowCursor, TreeDirectory, TreeStore};
 
-const CHUNK_BYTES: usize = 4 << 20;
+const CHUNK_BYTES: usize = 8 << 20;
+/// Allows for the rows' length prefixes, and for the row that crosses `CHUNK_BYTES`.
+const MAX_ENCODED_CHUNK_BYTES: usize = 4 * CHUNK_BYTES;
+const COMPRESSION_LEVEL: i32 = 1;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub enum SnapshotData {
@@ -25,18 +35,21 @@ pub async fn send_snapshot(network: &Network, peer: &Peer, vote: Vote, snapshot:
         SnapshotData::Received(store) => store.create_cursor(),
     };
     let read_chunk = |mut cursor: RowCursor, max_bytes| {
-        network.monitor.run_blocking(move || Ok((cursor.read_rows(max_bytes)?, cursor)))
+        network.monitor.run_blocking(move || {
+            let rows = cursor.read_rows(max_bytes)?;
+            Ok((zstd::bulk::compress(&encode(&rows), COMPRESSION_LEVEL)?, rows.is_empty(), cursor))
+        })
     };
     // The first chunk has one row, because the receiver may be down.
-    let (mut rows, mut cursor) = read_chunk(cursor, 1).await?;
+    let mut chunk = read_chunk(cursor, 1).await?;
     let (transfer_id, mut chunk_index) = (rand::random(), 0);
     loop {
-        let is_last = rows.is_empty();
-        let request = Request::Snapshot(SnapshotChunk { vote, transfer_id, chunk_index, rows });
+        let (compressed_rows, is_last, cursor) = chunk;
+        let request = Request::Snapshot(SnapshotChunk { vote, transfer_id, chunk_index, compressed_rows });
         let send_chunk = peer.send_data::<Vote>(&request, CHUNK_TIMEOUT);
         let next_bytes = if chunk_index == 0 { 1 } else { CHUNK_BYTES };
         let peer_vote;
-        (peer_vote, (rows, cursor)) = tokio::try_join!(send_chunk, read_chunk(cursor, next_bytes))?;
+        (peer_vote, chunk) = tokio::try_join!(send_chunk, read_chunk(cursor, next_bytes))?;
         *network.transfer_time.lock() = Some(Instant::now());
         if is_last || peer_vote > vote {
             return Ok(peer_vote);
@@ -48,8 +61,14 @@ pub async fn send_snapshot(network: &Network, peer: &Peer, vote: Vote, snapshot:
 /// Assembles the snapshot that is being received. A new transfer replaces an unfinished one.
 pub struct SnapshotReceiver {
     trees: TreeDirectory,
-    /// The transfer's ID, its next chunk index, and the rows so far.
-    transfer: tokio::sync::Mutex<Option<(u64, u64, TreeStore)>>,
+    transfer: tokio::sync::Mutex<Option<Transfer>>,
+}
+
+struct Transfer {
+    id: u64,
+    next_chunk_index: u64,
+    /// Returns the tree once the earlier chunks are durable in it.
+    ingestion: BoxFuture<'static, io::Result<TreeStore>>,
 }
 
 impl SnapshotReceiver {
@@ -57,27 +76,33 @@ impl SnapshotReceiver {
         Self { trees, transfer: None.into() }
     }
 
-    /// Durably stores `chunk`. Returns the complete tree after the last one.
+    /// Starts to store `chunk`. Returns the complete, durable tree after the last one.
     pub async fn receive_chunk(&self, chunk: SnapshotChunk) -> io::Result<Option<TreeStore>> {
-        let SnapshotChunk { transfer_id, chunk_index, rows, .. } = chunk;
-        let mut transfer = self.transfer.lock().await;
-        let store = transfer
-            .take_if(|(id, next_index, _)| chunk_index == 0 || (*id, *next_index) == (transfer_id, chunk_index));
-        if store.is_none() && chunk_index > 0 || !rows.is_sorted_by(|left, right| left.0 < right.0) {
-            return Err(io::Error::other(format!("snapshot chunk {chunk_index} is out of order")));
-        }
-        let (trees, is_last) = (self.trees.clone(), rows.is_empty());
-        let ingest_rows = move || {
-            let store =
-                store.filter(|_| chunk_index > 0).map_or_else(|| trees.create_tree(), |(_, _, store)| Ok(store))?;
-            store.ingest_rows(rows)?;
-            Ok(store)
+        let SnapshotChunk { transfer_id: id, chunk_index, compressed_rows, .. } = chunk;
+        let rows = spawn_blocking(move || decode_rows(&compressed_rows)).await??;
+        let (mut transfer, trees) = (self.transfer.lock().await, self.trees.clone());
+        let is_continued = |transfer: &mut Transfer| (transfer.id, transfer.next_chunk_index) == (id, chunk_index);
+        let store = match transfer.take_if(is_continued) {
+            Some(transfer) => transfer.ingestion.await?,
+            None if chunk_index == 0 => self.trees.monitor.run_blocking(move || trees.create_tree()).await?,
+            None => return Err(io::Error::other(format!("snapshot chunk {chunk_index} is out of order"))),
         };
-        let store = self.trees.monitor.run_blocking(ingest_rows).await?;
-        if is_last {
+        if rows.is_empty() {
             return Ok(Some(store));
         }
-        *transfer = Some((transfer_id, chunk_index + 1, store));
+        let ingestion = self.trees.monitor.run_blocking(move || store.ingest_rows(rows).map(|()| store)).boxed();
+        let replaced = transfer.replace(Transfer { id, next_chunk_index: chunk_index + 1, ingestion });
+        // Dropping an unfinished tree deletes its files.
+        spawn_blocking(move || drop(replaced));
         Ok(None)
     }
+}
+
+pub(crate) fn decode_rows(compressed_rows: &[u8]) -> io::Result<Vec<Row>> {
+    let bytes = zstd::bulk::decompress(compressed_rows, MAX_ENCODED_CHUNK_BYTES)?;
+    let rows: Vec<Row> = decode(&bytes).map_err(io::Error::other)?;
+    if !rows.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(io::Error::other("the keys of a snapshot chunk are not in ascending order"));
+    }
+    Ok(rows)
 }
