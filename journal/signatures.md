@@ -56,8 +56,8 @@ its source. `full_cache_keeps_preloaded_signatures` covers it.
 **Reject small-order keys in every verification**, by comparing bytes with their 14 encodings. ZIP-215 accepts them, and
 one signature by such a key is valid for every message. Rejecting them only at registration would miss writer keys.
 
-**After a failed batch, verify its signatures one at a time.** Batches hold at most 256 signatures, so one invalid
-signature costs at most 256 single verifications. A sender who spoils every batch raises the cost to between 37 and
+**After a failed batch, verify its signatures one at a time.** Batches hold at most 31 signatures, so one invalid
+signature costs at most 31 single verifications. A sender who spoils every batch raises the cost to between 37 and
 46 µs per signature, which is under twice that of no batching.
 
 ## Rejected
@@ -71,4 +71,31 @@ signature costs at most 256 single verifications. A sender who spoils every batc
 | Caching decompressed provider keys | Saves 4.3 µs, but only outside batches, because zebra's batch interface takes bytes. |
 | Caching `2^128 * A` per provider key and using dalek's group operations | 16.6 µs against 24.8 µs, but the project would own an Ed25519 verifier. A batch of 4 is as cheap. |
 
-Further gains must come from verifying fewer signatures: larger batches of statements, or MACs in place of some votes.
+## Eight signatures at a time
+
+With 60 providers, verification still took 24% of their CPU, and half of that was point decompression. The claim above that
+decompression sets a floor was wrong: dalek vectorizes *within* one point operation, but a library can also put eight
+*different* points into the lanes of a vector. Two crates do. Same machine and method, distinct keys, µs per signature:
+
+| Batch size | 1 | 2 | 4 | 8 | 16 | 32 | 64 | 256 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| zebra, IFMA | 31.2 | 29.2 | 18.6 | 17.2 | 16.8 | 17.0 | 16.2 | 14.1 |
+| **commonware-cryptography-curve25519 2026.10, IFMA** | 74.0 | 55.4 | 19.1 | 9.8 | 7.2 | 6.0 | 5.7 | 5.3 |
+| zebra, AVX2 | 54.9 | 34.8 | 26.5 | 22.5 | 20.6 | 19.8 | 23.2 | 19.6 |
+| commonware, detection patched out | 172 | 117 | 51.1 | 34.8 | 31.5 | 30.6 | 29.2 | 21.6 |
+
+- **Chosen: commonware for 5 or more signatures on a CPU with IFMA, and zebra otherwise.** The first version used commonware on
+  every CPU. It would have cost half as much again on Zen 3, which the last two rows showed only afterwards.
+- ed25519-simd 0.1 reports 4 µs, but compiles only if the whole binary requires AVX-512. It was not measured.
+- **Batches of 256 lost much of the gain in the provider**: 21% of its CPU instead of 25%. The library builds 10 KB of tables per
+  signature, which evicted the cache and caused page faults. A batch now has at most 31 signatures, whose 63 points fill 8 vectors.
+- The library verifies only messages with a length-prefixed namespace, so every signed message now starts with `0x09 bucketlog`.
+- Its makers label it alpha. Single signatures, and so all offline verification, still use zebra, and a failed batch is decided by
+  zebra. The tests compare both on every ZIP-215 edge case and flip each bit of a batch member.
+- Its crates compile only with others of the same release, although their version ranges allow more. All ten are pinned.
+
+## Verifying fewer signatures
+
+The proposer's vote cannot be left unverified at the followers, which an earlier plan assumed. A cheat could give them different
+proposals with false signatures and fall silent. Neither follower can then submit, and neither may yield: to each, the state looks
+like that of a slow honest proposer that has co-signed, with the other follower lying.

@@ -14,7 +14,7 @@ follower's. With 60 providers few of them share a batch signature. They were a q
 | Sign votes only when the ledger needs them | 6 | Rejected. A proposer's vote is the receipt, and a follower that crashes after a MAC-only vote leaves nothing to submit. Signing costs almost nothing, since a batch is signed anyway. |
 | Followers send their votes to each other over TLS | 8 | Rejected. Two more packets cost more than two verifications. |
 | **Keep signing. The proposer relies on TLS, and relays a MAC between the followers.** | 8 | Chosen. |
-| Also skip the proposer's vote at the followers | 6 | Not built. A cheat could give two followers different proposals with false signatures, after which neither could yield or submit. It needs a new voting rule. |
+| Also skip the proposer's vote at the followers | 6 | Not built. A cheat could give two followers different proposals with false signatures, after which neither could yield or submit. [No voting rule can repair that](signatures.md#verifying-fewer-signatures). |
 
 The MAC is keyed BLAKE3 over the voter, its incarnation and the value. Its key is exported from the TLS session of the
 followers' own link, so there is no key exchange to write and the proposer never learns it.

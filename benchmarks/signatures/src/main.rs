@@ -4,6 +4,8 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use bucketlog_proof::keys::is_batch_valid;
+use bucketlog_proof::{SignedDigest, SigningKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::HalfWidthScalar;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -20,6 +22,8 @@ struct Sample {
     key: [u8; 32],
     message: [u8; 32],
     signature: [u8; 64],
+    /// The same key's signature in Bucketlog's format.
+    signed: SignedDigest,
 }
 
 fn main() {
@@ -38,7 +42,9 @@ fn generate_samples(key_count: usize) -> Vec<Sample> {
     let seeds: Vec<[u8; 32]> = (0..key_count).map(|_| rand::random()).collect();
     let sign_message = |seed: &[u8; 32]| {
         let (key, message) = (zebra::SigningKey::from(*seed), rand::random::<[u8; 32]>());
-        Sample { seed: *seed, key: key.verification_key().into(), message, signature: key.sign(&message).to_bytes() }
+        let (own_key, digest) = (SigningKey::from_seed(seed), bucketlog_proof::Digest(message));
+        let signed = SignedDigest { signer: own_key.public_key(), digest, signature: own_key.sign_digest(&digest) };
+        Sample { seed: *seed, key: signed.signer.0, message, signature: key.sign(&message).to_bytes(), signed }
     };
     seeds.iter().cycle().take(SAMPLE_COUNT).map(sign_message).collect()
 }
@@ -111,6 +117,9 @@ fn measure_cached_key_verification(samples: &[Sample]) {
 }
 
 fn measure_batch_verification(label: &str, samples: &[Sample], batch_size: usize) {
+    measure_batches(&format!("batch of {batch_size}, {label}, Bucketlog"), samples, batch_size, |batch| {
+        assert!(is_batch_valid(&batch.iter().map(|sample| sample.signed).collect::<Vec<_>>()));
+    });
     measure_batches(&format!("batch of {batch_size}, {label}, zebra"), samples, batch_size, |batch| {
         let mut verifier = zebra::batch::Verifier::new();
         batch.iter().for_each(|sample| verifier.queue((sample.key.into(), sample.signature.into(), &sample.message)));
