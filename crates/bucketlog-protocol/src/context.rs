@@ -37,7 +37,8 @@ pub(crate) struct Usage {
     pub candidate_bytes: usize,
     /// Bytes of unverified offers for rounds that this primary cannot join yet.
     pub early_offer_bytes: usize,
-    pub catch_up_count: usize,
+    pub background_catch_up_count: usize,
+    pub urgent_catch_up_count: usize,
     pub read_ahead_count: usize,
 }
 
@@ -48,7 +49,9 @@ impl Usage {
         self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
         self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
         self.early_offer_bytes = self.early_offer_bytes + new.early_offer_bytes - old.early_offer_bytes;
-        self.catch_up_count = self.catch_up_count + new.catch_up_count - old.catch_up_count;
+        self.background_catch_up_count =
+            self.background_catch_up_count + new.background_catch_up_count - old.background_catch_up_count;
+        self.urgent_catch_up_count = self.urgent_catch_up_count + new.urgent_catch_up_count - old.urgent_catch_up_count;
         self.read_ahead_count = self.read_ahead_count + new.read_ahead_count - old.read_ahead_count;
     }
 }

@@ -81,6 +81,8 @@ pub enum Output {
     Fetch {
         peer: ProviderId,
         request: FetchRequest,
+        /// An estimate of the response's size, by which the driver can limit its memory.
+        expected_bytes: usize,
     },
     /// Submits a round to the ledger. The driver may drop it; the shard repeats it.
     Submit(Box<Submission>),

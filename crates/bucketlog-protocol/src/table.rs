@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bucketlog_proof::BucketId;
 use foldhash::{HashMap, HashSet};
 
-use crate::bucket::Bucket;
+use crate::bucket::{AttemptClass, Bucket};
 use crate::context::{Context, Usage};
 use crate::{Message, Storage, StorageError};
 
@@ -71,15 +71,16 @@ impl BucketTable {
         if slot.bucket.has_unproposed_work() && !std::mem::replace(&mut slot.is_queue_changed, true) {
             self.changed_queues.push(id);
         }
+        let needs_catch_up = slot.bucket.needs_catch_up(context) && !slot.bucket.is_handing_over();
         if slot.bucket.is_idle() {
             if !std::mem::replace(&mut slot.is_in_eviction_order, true) {
                 self.eviction_order.push_back(id);
             }
-            if slot.bucket.needs_catch_up(context) {
-                // The missing round is usually still on its way.
-                self.schedule_catch_up(id, context.now_us() + context.get_vote_timeout_us());
-            }
             self.evict_idle_buckets(context.config.cached_bucket_count);
+        }
+        if needs_catch_up {
+            // The missing round is usually still on its way.
+            self.schedule_catch_up(id, context.now_us() + context.get_vote_timeout_us());
         }
         Ok(true)
     }
@@ -111,7 +112,11 @@ impl BucketTable {
             let Some((_, id)) = self.catch_up_order.pop_front() else { break };
             self.scheduled_catch_ups.remove(&id);
             self.visit(context, id, |bucket, context| {
-                if bucket.needs_catch_up(context) { bucket.start_catch_up(context) } else { Ok(()) }
+                if bucket.needs_catch_up(context) {
+                    bucket.start_catch_up(context, AttemptClass::Background)
+                } else {
+                    Ok(())
+                }
             })?;
         }
         Ok(())
@@ -152,7 +157,7 @@ impl BucketTable {
 
     fn get_catch_up_start_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let (start_us, _) = self.catch_up_order.front()?;
-        (context.usage.catch_up_count < context.config.max_catch_up_count).then_some(*start_us)
+        (context.usage.background_catch_up_count < context.config.max_catch_up_count).then_some(*start_us)
     }
 
     fn evict_idle_buckets(&mut self, cached_count: usize) {

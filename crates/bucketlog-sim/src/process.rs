@@ -247,7 +247,7 @@ impl Process {
                 let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
             }
-            Output::Fetch { peer, request } => {
+            Output::Fetch { peer, request, .. } => {
                 self.fetch_count += 1;
                 let fetch = Fetch { peer, request, deadline_us: env.now_us + FETCH_TIMEOUT_US };
                 self.fetches.insert(self.fetch_count, fetch);

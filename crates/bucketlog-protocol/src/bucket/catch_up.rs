@@ -12,6 +12,8 @@ use crate::{Message, Output, Storage, StorageError};
 
 /// A fetch is given up for the next source after this many retry intervals.
 const FETCH_INTERVAL_COUNT: u64 = 4;
+/// A shard runs this many times its limit of background attempts for buckets that have waiting work.
+const URGENT_ATTEMPT_FACTOR: usize = 2;
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 16;
 /// How long a copy pauses when the disk or the index is behind.
@@ -21,6 +23,7 @@ const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
+    pub class: AttemptClass,
     /// The attempt ends at this time unless it makes progress.
     deadline_us: u64,
     /// The end of a pause for the disk.
@@ -37,6 +40,15 @@ pub(super) struct CatchUp {
     /// The sources that have sent a valid response.
     answered_sources: Vec<ProviderId>,
     milestone: Option<Milestone>,
+}
+
+/// Each class of attempts has its own limit, so that neither starves the other nor floods the peers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AttemptClass {
+    /// Started by the shard, in the order in which buckets were found to lag.
+    Background,
+    /// Started because a write, read or round waits.
+    Urgent,
 }
 
 /// An earlier target, which is stored when the log passes it.
@@ -61,7 +73,11 @@ impl CatchUp {
 
 impl Bucket {
     /// Starts an attempt, unless one is running.
-    pub fn start_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+    pub fn start_catch_up(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        class: AttemptClass,
+    ) -> Result<(), StorageError> {
         if self.catch_up.is_some() {
             return Ok(());
         }
@@ -86,8 +102,14 @@ impl Bucket {
                 context.send_message(peer, Message::Request(value), true);
             }
         }
+        // A report counts only during an attempt, and a background attempt that ends is not repeated soon.
+        let are_reports_due = class == AttemptClass::Background
+            && self.is_recovering(context)
+            && sources.iter().all(|peer| context.peers.get(peer).is_connected);
+        let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
         self.catch_up = Some(Box::new(CatchUp {
-            deadline_us: context.now_us() + context.get_retry_interval_us(),
+            class,
+            deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
             reports: Default::default(),
             resume_us: None,
             is_after_seal: self.is_seal_known(),
@@ -135,8 +157,15 @@ impl Bucket {
             return Ok(());
         }
         // The shard starts the attempts of other buckets, a few at a time.
-        if self.has_waiting_work() || self.round.is_some() || self.is_seal_known() {
-            self.start_catch_up(context)?;
+        if self.catch_up.is_none() && (self.has_waiting_work() || self.round.is_some() || self.is_seal_known()) {
+            let urgent_limit = URGENT_ATTEMPT_FACTOR * context.config.max_catch_up_count;
+            let is_limited = (needs_entries || self.is_recovering(context)) && !self.is_seal_known();
+            if is_limited && context.usage.urgent_catch_up_count >= urgent_limit {
+                // Their senders repeat them, and only the end of an attempt would free them.
+                self.early_offers.clear();
+            } else {
+                self.start_catch_up(context, AttemptClass::Urgent)?;
+            }
         }
         let copy_target = self.target.as_ref().filter(|_| self.is_copying());
         if let Some(catch_up) = &mut self.catch_up {
@@ -275,7 +304,8 @@ impl Bucket {
         while let Some(&Fetch { peer, request, .. }) =
             catch_up.window.start_fetch(missing, may_read_ahead, context.now_us())
         {
-            context.outputs.push(Output::Fetch { peer, request });
+            let expected_bytes = missing.count_response_bytes();
+            context.outputs.push(Output::Fetch { peer, request, expected_bytes });
             if request.first_sequence == first_sequence {
                 catch_up.extend_deadline(context);
             }

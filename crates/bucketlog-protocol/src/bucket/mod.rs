@@ -27,6 +27,7 @@ mod voting;
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition, ProviderId, RoundValue, SignedCheckpoint, VerifyError};
 
+pub(crate) use self::catch_up::AttemptClass;
 use self::catch_up::CatchUp;
 pub(crate) use self::equivocation::Equivocations;
 use self::handover::Handover;
@@ -136,12 +137,18 @@ impl Bucket {
         self.round.is_none() && self.catch_up.is_none() && !self.has_waiting_work() && self.handover.is_none()
     }
 
+    /// Returns true if a migration's own timer starts the bucket's attempts to catch up.
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
     pub fn has_unproposed_work(&self) -> bool {
         !self.queue.is_empty() || self.get_seal_request().is_some()
     }
 
     pub fn get_usage(&self) -> Usage {
         let candidates = self.round.iter().flat_map(|round| &round.candidates);
+        let count_attempts = |class| self.catch_up.iter().filter(|catch_up| catch_up.class == class).count();
         Usage {
             queued_entries: self.queue.len(),
             queued_bytes: self.queue.byte_count(),
@@ -150,7 +157,8 @@ impl Bucket {
                 .map(|candidate| (candidate.checkpoint.byte_count - self.checkpoint.byte_count) as usize)
                 .sum(),
             early_offer_bytes: self.early_offers.iter().map(|(_, offer)| offer.count_bytes()).sum(),
-            catch_up_count: self.catch_up.iter().count(),
+            background_catch_up_count: count_attempts(AttemptClass::Background),
+            urgent_catch_up_count: count_attempts(AttemptClass::Urgent),
             read_ahead_count: self.catch_up.as_ref().map_or(0, |catch_up| catch_up.window.count_read_ahead()),
         }
     }
@@ -159,9 +167,9 @@ impl Bucket {
         self.checkpoint.round + 1
     }
 
-    /// Returns true if the bucket needs background work even when no client or peer asks for it.
+    /// Returns true if the bucket needs an attempt to catch up even when no client or peer asks for it, and has none.
     pub fn needs_catch_up(&self, context: &Context<impl Storage>) -> bool {
-        self.is_lagging(context) || self.needs_confirmation()
+        self.catch_up.is_none() && (self.is_lagging(context) || self.needs_confirmation())
     }
 
     /// Returns true if the bucket needs recovery, is still being copied, or lacks a round that is known to be decided.

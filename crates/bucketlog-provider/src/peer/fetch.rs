@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest, Entry, ProviderId, decode};
 use bucketlog_protocol::Input;
-use bucketlog_protocol::api::{FetchRequest, FetchResponse};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
 use bucketlog_rpc::{Channel, describe_status, encode_bytes};
@@ -18,10 +18,13 @@ use super::Peer;
 use crate::audit::{self, PeerAudit};
 use crate::session::Session;
 
-/// The most responses that are held in memory, from all peers and from one.
-const MAX_FETCHES: usize = 32;
-const MAX_FETCHES_PER_PEER: usize = 8;
-/// Includes the wait for a slot. The shards limit how many fetches they start in this time.
+/// A fetch takes one slot for each this many expected bytes.
+const SLOT_BYTES: usize = MAX_RANGE_BYTES / 4;
+/// The slots for responses from all peers, and from one.
+const MAX_SLOTS: usize = 128;
+const MAX_SLOTS_PER_PEER: usize = 32;
+/// Separate from `FETCH_TIMEOUT`, because with one timeout a long queue would cancel each call just after it began.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(1500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -38,7 +41,7 @@ pub(super) struct FetchSlots(Semaphore);
 
 impl Default for FetchSlots {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_FETCHES))
+        Self(Semaphore::new(MAX_SLOTS))
     }
 }
 
@@ -50,22 +53,26 @@ pub(super) struct PeerFetches {
 
 impl Default for PeerFetches {
     fn default() -> Self {
-        Self { slots: Semaphore::new(MAX_FETCHES_PER_PEER), client: Mutex::default() }
+        Self { slots: Semaphore::new(MAX_SLOTS_PER_PEER), client: Mutex::default() }
     }
 }
 
 /// Carries out a shard's `Output::Fetch`.
-pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: FetchRequest) {
+pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: FetchRequest, expected_bytes: usize) {
+    let slot_count = expected_bytes.div_ceil(SLOT_BYTES).max(1) as u32;
     let task_session = session.clone();
     session.spawn_task("fetch", async move {
         let session = &*task_session;
         let fetch = async {
             let peer = session.peers.get_peer(&peer_id)?;
-            let _peer_slot = peer.fetches.slots.acquire().await.ok()?;
-            let slot = session.peers.fetch_slots.0.acquire().await.ok()?;
-            Some((call_peer(session, &peer, FetchCall::Range(request)).await?, slot))
+            let acquire_slots = async {
+                let peer_slots = peer.fetches.slots.acquire_many(slot_count).await.ok()?;
+                Some((peer_slots, session.peers.fetch_slots.0.acquire_many(slot_count).await.ok()?))
+            };
+            let (_peer_slots, slots) = timeout(SLOT_TIMEOUT, acquire_slots).await.ok()??;
+            Some((timeout(FETCH_TIMEOUT, call_peer(session, &peer, FetchCall::Range(request))).await.ok()??, slots))
         };
-        let (response, _slot) = timeout(FETCH_TIMEOUT, fetch).await.ok().flatten().unzip();
+        let (response, _slots) = fetch.await.unzip();
         response.iter().for_each(|response| audit::report_refused_fetch(session, request, response));
         let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
         let byte_count = entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum();

@@ -47,7 +47,9 @@ impl Dispatcher {
                 }
                 Output::Settled { token, result } => self.session.clients.finish_settle(token, result),
                 Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
-                Output::Fetch { peer, request } => peer::start_fetch(&self.session, peer, request),
+                Output::Fetch { peer, request, expected_bytes } => {
+                    peer::start_fetch(&self.session, peer, request, expected_bytes)
+                }
                 Output::Submit(submission) => self.session.submissions.add_submission(*submission),
                 Output::Migrate(step) => drop(self.session.migration_steps.try_send(step)),
                 Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),

@@ -1,11 +1,18 @@
 //! One test for each rule of recovery from an old or empty disk. `X` cheats only where a test starts with a cheat.
 
-use bucketlog_proof::{Statement, SupportKind};
-use bucketlog_protocol::Message;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use bucketlog_proof::{Statement, SupportKind, WindowConfig};
+use bucketlog_protocol::{Message, ShardConfig};
+use bucketlog_sim::Cluster;
 use bucketlog_sim::adversary::Adversary;
-use bucketlog_sim::client::Outcome;
+use bucketlog_sim::client::{Outcome, WriteOptions};
 use bucketlog_sim::disk::Image;
 use bucketlog_sim::packet::{Node, Packet};
+use bucketlog_sim::random::Random;
+use bucketlog_sim::topology::Topology;
 
 use crate::script::*;
 
@@ -205,4 +212,44 @@ fn undetected_backup_does_not_fork() {
     assert_eq!(rival.proposal.round, 1);
     script.check_progress();
     assert_eq!(script.find_candidate(&rival), Some(1));
+}
+
+#[test]
+fn recovery_of_busy_buckets_has_few_fetches_in_flight_and_finishes() {
+    let config = ShardConfig { max_catch_up_count: 2, ..ShardConfig::default() };
+    let topology = Topology::new(3, &[[X, A, B]; 60], WindowConfig::default());
+    let mut cluster = Cluster::start(topology, config, Random::from_seed(0));
+    let buckets: Vec<_> = cluster.env.topology.buckets.iter().map(|bucket| bucket.id).collect();
+    let write_to_all = |cluster: &mut Cluster| {
+        for &bucket in &buckets {
+            let entry = cluster.create_entry(bucket);
+            cluster.start_write(entry, WriteOptions { first_provider: Some(B), ..WriteOptions::default() });
+        }
+        cluster.run_for(SECOND_US / 2);
+    };
+    write_to_all(&mut cluster);
+
+    let fetched_buckets = Rc::new(RefCell::new(BTreeSet::new()));
+    let filter_buckets = fetched_buckets.clone();
+    cluster.env.network.filter = Some(Box::new(move |envelope| {
+        let Packet::Fetch { request, .. } = &envelope.packet else { return true };
+        filter_buckets.borrow_mut().insert(request.bucket);
+        false
+    }));
+    cluster.replace_disk(A, Image::default(), true);
+    cluster.power_on(A);
+    (0..4).for_each(|_| write_to_all(&mut cluster));
+    assert_eq!(fetched_buckets.borrow().len(), 6, "2 background and 4 urgent attempts");
+
+    cluster.env.network.filter = None;
+    let is_recovered = |cluster: &Cluster| {
+        let disk = cluster.providers[A].disk.0.borrow();
+        disk.current
+            .buckets
+            .values()
+            .map(|stored| &stored.state)
+            .all(|state| state.info.incarnation == 2 && state.checkpoint.size == 5)
+    };
+    assert!(cluster.run_until(30 * SECOND_US, is_recovered));
+    assert_eq!(cluster.providers[A].disk.0.borrow().current.buckets.len(), buckets.len());
 }
