@@ -47,6 +47,7 @@ mod policy;
 mod provider;
 mod read;
 mod state;
+mod transaction;
 
 pub use append::{AppendObserver, PendingAppend, Saved};
 pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported};

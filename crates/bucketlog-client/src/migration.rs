@@ -7,9 +7,9 @@ use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
 use bucketlog_proof::migration::{
     AbortReason, MAX_MIGRATIONS_PER_TRANSACTION, MigrationOperation, MigrationRecord, MigrationRequest,
 };
-use bucketlog_proof::{BucketRecord, Checkpoint, Operation, Primaries, ProviderId, Record, SigningKey, Transaction};
+use bucketlog_proof::{BucketRecord, Checkpoint, Operation, Primaries, ProviderId, Record, SigningKey};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_rpc::ledger::{BucketEntry, Outcome};
+use bucketlog_rpc::ledger::BucketEntry;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -54,7 +54,7 @@ impl Client {
             let mut outcomes = self.submit_migration_requests(sender, requests).await.into_iter();
             results.extend(plans.into_iter().map(|plan| match plan? {
                 (epoch, None) => Ok(epoch),
-                (epoch, Some(_)) => outcomes.next().expect("each request has an outcome").map(|()| epoch),
+                (epoch, Some(_)) => outcomes.next().expect("each request has an outcome").map(|_| epoch),
             }));
         }
         results
@@ -79,20 +79,14 @@ impl Client {
         &self,
         sender: &SigningKey,
         requests: Vec<MigrationRequest>,
-    ) -> Vec<Result<(), Error>> {
+    ) -> Vec<Result<BucketRecord, Error>> {
         let request_count = requests.len();
         if request_count == 0 {
             return Vec::new();
         }
         let operation = Operation::Migration(MigrationOperation::Request(requests));
-        let error = match self.ledger().submit(&Transaction::sign(operation, sender, self.network_id())).await {
-            Ok(Outcome::Buckets(results)) if results.len() == request_count => {
-                return results.into_iter().map(|result| result.map(drop).map_err(Error::LedgerRejected)).collect();
-            }
-            Ok(_) => Error::Verification { reason: "the ledger's outcome does not match the request".into() },
-            Err(error) => error.into(),
-        };
-        vec![Err(error); request_count]
+        let results = self.submit_bucket_operation(operation, request_count, sender).await;
+        results.unwrap_or_else(|error| vec![Err(error); request_count])
     }
 }
 

@@ -4,10 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
-use bucketlog_proof::{
-    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey, Transaction,
-};
-use bucketlog_rpc::ledger::Outcome;
+use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -88,15 +85,7 @@ impl Client {
     ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
         let submit_chunk = |first_index: usize| {
             let chunk = &requests[first_index..requests.len().min(first_index + MAX_BUCKETS_PER_TRANSACTION)];
-            async move {
-                let transaction = Transaction::sign(Operation::CreateBuckets(chunk.to_vec()), payer, self.network_id());
-                match self.ledger().submit(&transaction).await? {
-                    Outcome::Buckets(results) if results.len() == chunk.len() => {
-                        Ok(results.into_iter().map(|result| result.map_err(Error::LedgerRejected)).collect::<Vec<_>>())
-                    }
-                    _ => Err(Error::Verification { reason: "the ledger's outcome does not match the request".into() }),
-                }
-            }
+            self.submit_bucket_operation(Operation::CreateBuckets(chunk.to_vec()), chunk.len(), payer)
         };
         let first_indexes = stream::iter((0..requests.len()).step_by(MAX_BUCKETS_PER_TRANSACTION));
         first_indexes.map(submit_chunk).buffered(CREATION_PIPELINE_DEPTH).try_concat().await

@@ -1,7 +1,6 @@
 //! Streams a bucket into an archive file.
 
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::Checkpoint;
 use bucketlog_proof::file::archive::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
@@ -10,6 +9,7 @@ use futures::future::join_all;
 
 use super::partial::{PartialArchive, check_replaceable};
 use super::{CopyProgress, run_blocking};
+use crate::client::get_unix_ms;
 use crate::{Bucket, Error, VerifiedHead};
 
 /// The options of [`Bucket::export_archive`].
@@ -39,7 +39,7 @@ impl Bucket {
         options: ExportOptions,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<ArchiveSummary, Error> {
-        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let time_ms = get_unix_ms();
         let known_size = self.get_known_checkpoint().size;
         let Source { bucket, mut head, is_fresh } = self.select_source(options).await?;
         let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());

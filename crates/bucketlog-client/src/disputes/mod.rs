@@ -12,9 +12,8 @@ use bucketlog_proof::dispute::{
 };
 use bucketlog_proof::file::{Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use bucketlog_proof::{Operation, Record, RecordProof, SigningKey, Transaction};
+use bucketlog_proof::{Operation, Record, RecordProof, SigningKey};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_rpc::ledger::Outcome;
 use bucketlog_rpc::provider::EntryKey;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -159,14 +158,10 @@ impl Bucket {
 impl Client {
     /// Submits an operation of one item.
     async fn submit_dispute_operation(&self, operation: DisputeOperation, sender: &SigningKey) -> Result<(), Error> {
-        let transaction = Transaction::sign(Operation::Dispute(operation), sender, self.network_id());
-        match self.ledger().submit(&transaction).await? {
-            Outcome::Items(results) if results.len() == 1 => results[0].clone().map_err(Error::LedgerRejected),
-            _ => Err(Error::Verification { reason: "the ledger's outcome does not match the request".into() }),
-        }
+        self.submit_item_operation(Operation::Dispute(operation), 1, sender).await
     }
 
-    fn verify_evidence(&self, evidence: Evidence) -> Result<EvidenceFile, Error> {
+    pub(crate) fn verify_evidence(&self, evidence: Evidence) -> Result<EvidenceFile, Error> {
         let file = EvidenceFile::new(*self.network_id(), evidence);
         file.verify(self.genesis()).map_err(Error::from_ledger_proof)?;
         Ok(file)

@@ -6,10 +6,11 @@ use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
     Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
 };
-use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey, Transaction};
+use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey};
 use bucketlog_rpc::LedgerError;
 
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
+use crate::transaction::report_mismatch;
 use crate::{Client, Error};
 
 impl Client {
@@ -44,8 +45,7 @@ impl Client {
         let mut nonce = self.get_account(sender.public_key()).await?.nonce;
         loop {
             let operation = MarketOperation { nonce, request_id: rand::random(), action: action.clone() };
-            let transaction = Transaction::sign(Operation::Market(operation), sender, self.network_id());
-            let rejection = match self.ledger().submit(&transaction).await {
+            let rejection = match self.submit_operation(Operation::Market(operation), sender).await {
                 Err(rejection @ LedgerError::Rejected(_)) => rejection,
                 result => return Ok(result.map(drop)?),
             };
@@ -104,8 +104,4 @@ impl Client {
 
 fn select_buckets(purchase: &Purchase, buckets: &[BucketId]) -> Purchase {
     Purchase { buckets: buckets.to_vec(), ..*purchase }
-}
-
-fn report_mismatch() -> Error {
-    Error::Verification { reason: "the ledger's answer does not match the query".to_owned() }
 }
