@@ -1,0 +1,40 @@
+# Repairs that stall
+
+## Problem
+
+Repairs were unfinished when the full-size fault runs ended, and one read-back counted 198 buckets whose migration had been
+open for over 90 s ([promise-check.md](promise-check.md), finding 7). That run's details were lost, so the causes below were
+found by reading, and each was then reproduced by a test. Whether they explain all 198 is not known.
+
+| Cause | Effect | Test |
+|---|---|---|
+| A bucket with a second faulty primary cannot be sealed. Its repair stayed open for 24 hours, and held one of the network's 1,024 slots. | Two of 60 providers share 1/590 of all buckets: 1,040 of 615,000, and 5,100 of 3 million. One such pair stopped **all** repair. | `buckets_that_cannot_be_sealed_do_not_block_the_repair_of_others` |
+| The destination of such a repair asked its sources for the tail every 100 ms. | By calculation, 20,000 fetches a second with all slots taken | `repair_that_cannot_be_sealed_polls_rarely_*` |
+| A destination that posts heartbeats and copies nothing was never replaced. | Two copies for 24 hours | `repair_replaces_a_destination_that_posts_heartbeats_and_never_copies` |
+| A destination that reported a complete copy and never confirmed it counted as joining for good, and a joining primary cannot be challenged. | It was paid for a bucket that it need not store, and the old primaries were never released. | `repair_replaces_a_destination_that_never_confirms_its_copy` |
+| A term that expired before the release challenge started cancelled the challenge. | The old primaries were never released, so the bucket could not be closed. | `expired_bucket_releases_its_former_primaries_without_a_challenge` |
+
+The suspects that came first were not causes. A source that drops blobs or serves wrong ones is replaced by another within
+the attempt, and an evicted destination is noticed at the ledger's next check.
+
+## Options
+
+None of the rejected options was built.
+
+| Option | Result |
+|---|---|
+| A fixed timeout | Any value that frees slots in time aborts every large bucket. |
+| A timeout from the paid quota | A quota says little about the size. Test networks start with 100 GiB. |
+| Doubling alone | A 300 GB bucket would be copied in part about seven times. |
+| Progress reports by the destination | A cheat reports progress for ever. |
+| Reports by the old primaries that a destination is late | They need a timer for each open migration, and the evicted one can lie. |
+| A pause between attempts, and no exemption from the limit | A bucket would wait for up to that pause after its second primary returns. |
+| **30 s plus the size at 250 KB/s, doubled after each timeout** | Chosen. A destination proves the size with a co-signed checkpoint, so a cheat gains no more than an honest copy would take. Small copies never send the proof. |
+
+A repair that has timed out once no longer counts against the 1,024. It stays open, and is sealed as soon as a second primary
+cooperates. At most 1,024 repairs become exempt in 30 s, and a destination still copies 128 buckets per shard at a time.
+
+A primary that does not confirm is replaced without a penalty. A challenge would also end the wait, but two colluding new
+primaries can withhold the tail from the third.
+
+A complete copy now doubles its pause up to 3.2 s while the log does not grow.
