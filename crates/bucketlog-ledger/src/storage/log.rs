@@ -22,6 +22,8 @@ use crate::state::StoreError;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// A replication request holds one entry, or as many as fit in this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
+/// No real log reaches this index, and arithmetic on lower ones cannot overflow.
+const MAX_INDEX: u64 = u64::MAX / 2;
 
 /// The end of the durable records. The writer advances it before it acknowledges them.
 pub type SyncedPosition = Arc<Mutex<(u64, u64)>>;
@@ -56,6 +58,9 @@ impl Log {
         let mut contents = Contents::default();
         let writer = SegmentWriter::open(directory, network, |record| contents.apply_record(&record))?;
         let LogBounds { purged, last_index, .. } = contents.bounds;
+        if last_index > MAX_INDEX {
+            return Err(StoreError::Corrupt(format!("the log's last index {last_index} exceeds {MAX_INDEX}")).into());
+        }
         if !contents.entries.iter().map(|(entry, _)| entry.id.index).eq(purged.index + 1..=last_index) {
             let reason = format!("the log lacks some of the entries {} to {last_index}", purged.index + 1);
             return Err(StoreError::Corrupt(reason).into());

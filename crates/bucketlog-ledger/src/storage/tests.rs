@@ -157,3 +157,14 @@ async fn segments_are_purged_and_a_missing_one_is_detected() {
     let ((bounds, last_id), is_original) = open_storage(directory.path(), describe_log).await.unwrap();
     assert_eq!((bounds.vote, bounds.purged, last_id, is_original), (VOTE, build_id(4), build_id(9), true));
 }
+
+#[tokio::test]
+async fn a_log_with_the_largest_index_is_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let purge_log = async |mut storage: Storage| {
+        storage.log.purge(build_id(u64::MAX).into()).await.unwrap();
+        storage.log.sync_records().await.unwrap();
+    };
+    open_storage(directory.path(), purge_log).await.unwrap();
+    assert!(is_corrupt(&open_storage(directory.path(), async |_| ()).await));
+}
