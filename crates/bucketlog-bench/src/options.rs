@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bucketlog::cluster::MAX_PROVIDERS;
-use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_LEDGER_NODES};
 use clap::{Args, value_parser};
 
 pub const MAX_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -35,7 +35,7 @@ pub struct CommonOptions {
     #[arg(long, value_name = "FILE")]
     pub findings: Option<PathBuf>,
     /// Number of ledger nodes
-    #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u16).range(1..=9))]
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u16).range(1..=MAX_LEDGER_NODES as i64))]
     pub ledger_nodes: u16,
     /// A TOML setting for every provider, such as threads=4; repeatable
     #[arg(long, value_name = "KEY=VALUE")]

@@ -22,6 +22,8 @@ pub const MAX_ENTRIES_PER_SIGNATURE: usize = 1024;
 pub const MAX_BUCKETS_PER_TRANSACTION: usize = 4096;
 /// The most rounds that one ledger transaction submits.
 pub const MAX_SUBMISSIONS_PER_TRANSACTION: usize = 1024;
+/// The most ledger nodes in a network.
+pub const MAX_LEDGER_NODES: usize = 7;
 /// The largest proof or receipt file. With the longest paths and indentation, one has about 30 KB.
 pub const MAX_FILE_BYTES: usize = 1 << 20;
 /// The time within which a receipt must be covered by an anchored checkpoint.

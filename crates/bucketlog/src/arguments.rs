@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::cluster::MAX_PROVIDERS;
-use bucketlog::files::{MAX_LEDGER_NODES, check_public_address};
+use bucketlog::files::check_public_address;
+use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{LedgerNode, Primaries, ProviderId, PublicKey};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};

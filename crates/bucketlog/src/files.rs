@@ -6,14 +6,13 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, create_file};
 use hex::FromHex;
 
 /// The largest configuration, genesis or key file.
 pub const MAX_TEXT_FILE_BYTES: usize = 1 << 20;
-/// The most ledger nodes in a network.
-pub const MAX_LEDGER_NODES: usize = 15;
 
 /// Reads at most `max_bytes + 1` bytes, so that the caller detects an oversized input without buffering it.
 pub fn read_bounded(reader: impl Read, max_bytes: usize) -> std::io::Result<Vec<u8>> {

@@ -20,6 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{Genesis, NetworkId, PublicKey, SigningKey};
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
@@ -42,14 +43,14 @@ use crate::state::StoreError;
 use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage};
 
-/// The most nodes in a genesis file.
-const MAX_NODE_COUNT: usize = 7;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// A reason that a node cannot run. A node recovers from storage failures by itself, if it has other nodes.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
-    #[error("the genesis file has {node_count} ledger nodes; it must have 1 to {MAX_NODE_COUNT}, with different keys")]
+    #[error(
+        "the genesis file has {node_count} ledger nodes; it must have 1 to {MAX_LEDGER_NODES}, with different keys"
+    )]
     InvalidGenesis { node_count: usize },
     #[error("key {key} is not one of the genesis file's ledger nodes")]
     UnknownKey { key: PublicKey },
@@ -110,7 +111,7 @@ impl Node {
     fn new(config: LedgerConfig, key: SigningKey, genesis: Genesis, identity: &TlsIdentity) -> Result<Self, NodeError> {
         let keys: Vec<PublicKey> = genesis.ledger_nodes.iter().map(|node| node.key).collect();
         let has_duplicate = || keys.iter().enumerate().any(|(index, key)| keys[..index].contains(key));
-        if !(1..=MAX_NODE_COUNT).contains(&keys.len()) || has_duplicate() {
+        if !(1..=MAX_LEDGER_NODES).contains(&keys.len()) || has_duplicate() {
             return Err(NodeError::InvalidGenesis { node_count: keys.len() });
         }
         let index = keys.iter().position(|candidate| *candidate == key.public_key());

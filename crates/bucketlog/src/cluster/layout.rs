@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use toml::Table;
 
 use super::ports::allocate_addresses;
-use crate::files::{MAX_LEDGER_NODES, format_genesis, load_or_create_key, read_text_file};
+use crate::files::{format_genesis, load_or_create_key, read_text_file};
 use crate::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
 
 /// The name of the genesis file in a cluster directory.

@@ -99,3 +99,15 @@ fn invalid_configuration_is_rejected_with_its_cause() {
 fn save_as_windows_text(text: &str) -> String {
     format!("\u{feff}{}", text.replace('\n', "\r\n"))
 }
+
+#[test]
+fn a_network_with_more_ledger_nodes_than_can_run_is_not_created() {
+    let client = User::new(None);
+    let identities: Vec<String> =
+        (1..=8).map(|index| format!("{}@localhost:{index}", format!("{index}").repeat(64))).collect();
+    let mut arguments = vec!["ledger", "genesis", "--test-network"];
+    arguments.extend(identities.iter().map(String::as_str));
+    client.get_stdout(&arguments[..arguments.len() - 1], b"");
+    client.assert_failure(&arguments, b"", 1, "expected 1 to 7");
+    client.assert_failure(&["cluster", "up", "--ledger-nodes", "8"], b"", 2, "1..=7");
+}
