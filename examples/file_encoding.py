@@ -31,7 +31,9 @@ STRUCTURES = {
     "PrefixProof": "root:hash path:hash*",
     "FailedChallenge": "challenge:Challenge bucket_record_index:u64 start_time_ms:u64 failure:ChallengeFailure",
     "Challenge": "request:ChallengeRequest primaries:key*3 seed:hash",
-    "ChallengeRequest": "provider:key checkpoint:SignedCheckpoint bytes:ByteRange sample_count:u8 nonce:u32",
+    "ChallengeRequest": "provider:key checkpoint:SignedCheckpoint bytes:ByteRange sample_count:u8 nonce:u32 "
+    "vote:SignedVote?",
+    "SignedVote": "value:RoundValue signature:StatementSignature",
     "ByteRange": "start:u64 end:u64",
     # The remaining structures exist only as JSON.
     "AnchorProof": "inclusion:InclusionPath record:RecordProof",
@@ -61,6 +63,8 @@ ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
         "migration": (1, None),
         "peer_offline": (2, None),
         "disk_loss": (3, None),
+        "uncorroborated": (4, None),
+        "few_witnesses": (5, None),
     },
     "Equivocation": {"votes": (0, "ConflictingVotes"), "checkpoints": (1, "ConflictingCheckpoints")},
     "ChallengeFailure": {
@@ -68,6 +72,7 @@ ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
         "declared_loss": (1, None),
         "offline": (2, None),
         "disk_loss": (3, None),
+        "uncommitted": (4, None),
     },
     "Evidence": {
         "lapsed_receipt": (0, "LapsedReceiptEvidence"),

@@ -245,6 +245,10 @@ class Verifier:
         require(bucket_record["index"] == fault["bucket_record_index"], "bucket_record_index")
         self.verify_checkpoint(request["checkpoint"], bucket_record)
         require(evidence["provider"] in bucket_record["record"]["bucket"]["primaries"], "provider")
+        if (vote := request["vote"]) is not None:
+            require(vote["signature"]["signer"] == evidence["provider"], "signer of the vote")
+            require(have_equal_fields(vote["value"], request["checkpoint"]["checkpoint"], "bucket", "epoch"), "vote")
+            self.verify_statement(vote["signature"], VOTE_TAG + encode_value("RoundValue", vote["value"]))
 
 
 def main() -> None:

@@ -16,7 +16,7 @@ use crate::{
 pub const DISPUTE_WINDOW_MS: u64 = 24 * 3600 * 1000;
 /// The ledger uptime that primaries have to answer a dispute.
 pub const ANSWER_TIMEOUT_MS: u64 = 10_000;
-/// The most disputes or answers in one transaction.
+/// The most disputes, answers or testimonies in one transaction.
 pub const MAX_DISPUTES_PER_TRANSACTION: usize = 256;
 /// What the ledger holds while a dispute is open.
 pub const DISPUTE_DEPOSIT: Credits = Credits::from_millis(10);
@@ -31,6 +31,15 @@ pub enum DisputeOperation {
     Open(Vec<Dispute>),
     Answer(Vec<DisputeAnswer>),
     ReportEquivocation(Box<Equivocation>),
+    Testify(Vec<Testimony>),
+}
+
+/// A primary's statement, after a receipt's deadline, that its log lacks the disputed entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    pub case: Digest,
+    /// True if the sender was also ready to vote and had no unfinished round, so the entry was never offered to it.
+    pub is_withheld: bool,
 }
 
 /// The claim that `receipt` for `entry` was not honored in time.

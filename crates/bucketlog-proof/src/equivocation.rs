@@ -70,11 +70,18 @@ impl Equivocation {
         }
     }
 
-    /// Returns true for votes of two starts of the process. An honest provider signs those if its disk was rolled back
-    /// and only a cheat or a client saw the first vote.
-    pub fn spans_restart(&self) -> bool {
-        let [first, second] = self.signatures();
-        matches!(self, Self::Votes(_)) && first.position.boot_id != second.position.boot_id
+    /// Returns true if no fault of others can make an honest provider sign both statements.
+    ///
+    /// In one start of its process and one epoch, it remembers what it has signed. A crash can erase its latest
+    /// co-signature, a rollback any statement, and a release from the bucket the whole log. Two colluding primaries can
+    /// then have it sign on a fork.
+    pub fn is_attributable(&self) -> bool {
+        let [first, second] = self.signatures().each_ref().map(|signature| signature.position);
+        let is_same_epoch = match self {
+            Self::Votes(_) => true,
+            Self::Checkpoints(pair) => pair.checkpoints[0].epoch == pair.checkpoints[1].epoch,
+        };
+        is_same_epoch && (first.incarnation, first.boot_id) == (second.incarnation, second.boot_id)
     }
 
     /// Checks that one provider signed both statements, and that they conflict.

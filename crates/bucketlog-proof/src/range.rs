@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_RANGE_DELETIONS;
 use crate::{
-    BucketId, Deletion, DeletionProof, Digest, Entry, EntryHeader, EntryKind, Frontier, Leaf, NodeId,
+    BucketId, Checkpoint, Deletion, DeletionProof, Digest, Entry, EntryHeader, EntryKind, Frontier, Leaf, NodeId,
     VerifiedCheckpoint, VerifyError,
 };
 
@@ -18,6 +18,12 @@ pub struct LogPosition {
 }
 
 impl LogPosition {
+    /// Returns true if `checkpoint` describes the log that ends here.
+    pub fn is_end_of(&self, checkpoint: &Checkpoint) -> bool {
+        (checkpoint.size, checkpoint.byte_count) == (self.frontier.size(), self.byte_count)
+            && checkpoint.root == self.frontier.root()
+    }
+
     /// Advances past one entry, and calls `visit_node` for each MMR node that the entry completes.
     pub fn append_entry(
         &mut self,

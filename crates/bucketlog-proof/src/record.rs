@@ -51,13 +51,19 @@ pub enum ProviderStatus {
     Offline,
     /// The provider serves its buckets until they have moved, and accepts no others.
     Exiting,
-    /// The provider holds and votes as usual, but leader ranking skips it for a time.
+    /// A verdict's penalty: for a time, the provider does not lead and gets no new bucket. It holds and votes as usual.
     Suspended,
     /// A verdict removed the provider for good. It serves its buckets until they are repaired, and never leads.
     Evicted,
+    /// Leader ranking skips the provider for speed. That is no penalty, and implies no fault of its own.
+    Deprioritized,
 }
 
 impl ProviderStatus {
+    pub fn accepts_buckets(self) -> bool {
+        matches!(self, Self::Active | Self::Deprioritized)
+    }
+
     /// Returns true if the provider takes its turns as a leader.
     pub fn is_serving(self) -> bool {
         matches!(self, Self::Active | Self::Exiting)

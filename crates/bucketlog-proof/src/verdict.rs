@@ -19,6 +19,13 @@ pub struct Verdict {
     pub sanction: Sanction,
 }
 
+impl Verdict {
+    /// Returns false if the verdict only records a broken promise, for which the provider may not be to blame.
+    pub fn is_penalty(&self) -> bool {
+        self.amount > Credits::ZERO || self.sanction != Sanction::None
+    }
+}
+
 /// The encoding is part of the ledger's history, so variants are only ever appended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -40,7 +47,7 @@ pub struct LapsedReceipt {
     pub exemption: Option<Exemption>,
 }
 
-/// An event that can make an honest, reachable provider miss a receipt's deadline.
+/// Why an honest, reachable provider may have missed a receipt's deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exemption {
@@ -51,6 +58,10 @@ pub enum Exemption {
     PeerOffline,
     /// The provider declared the loss of its disk.
     DiskLoss,
+    /// The other primaries did not both testify that the entry was withheld from them.
+    Uncorroborated,
+    /// They did, but too few other operators have testified against the provider to rule out their collusion.
+    FewWitnesses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -20,6 +20,8 @@ pub struct Pending {
     pub(crate) target: Option<Box<SignedCheckpoint>>,
     /// True while a migration needs work from this provider, so that a restart resumes it.
     pub(crate) is_migrating: bool,
+    /// The entries that were copied without their blobs, and whose delete entries the log has not reached.
+    pub(crate) unproven_deletion_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -40,6 +42,11 @@ impl Pending {
     /// Returns true if the primary abstains from the round because it may have forgotten its vote.
     pub fn is_vote_uncertain(&self) -> bool {
         self.ballot.is_uncertain()
+    }
+
+    /// Returns the verified checkpoint that the log has not reached, if there is one.
+    pub fn get_target(&self) -> Option<&SignedCheckpoint> {
+        self.target.as_deref()
     }
 
     /// Lists the staged entries that storage must keep.

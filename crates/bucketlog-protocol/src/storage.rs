@@ -221,6 +221,15 @@ pub trait LogReader {
     /// Returns the total length of the blob entries at `sequences` that are not deleted. They lie within the log.
     fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError>;
 
+    /// Returns [`StoredEntry::deleted_by`] of each entry at `sequences`, which lies within the log.
+    fn list_deleting_sequences(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        sequences.map(|sequence| Ok(self.read_entries(bucket, sequence..sequence + 1, 0)?[0].deleted_by)).collect()
+    }
+
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError>;
 }
 

@@ -8,6 +8,7 @@ use bucketlog_protocol::api::{FetchRequest, Refusal, read_range};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_rpc::encode_bytes;
+use bucketlog_store::Store;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
@@ -159,4 +160,22 @@ pub(crate) async fn read_for_peer(
     } else {
         threads.read_bucket(session, request.bucket, read).await?
     })
+}
+
+/// Returns the first sequence number whose earliest stored checkpoint is of `round` or a later one, or `log_size`.
+pub(crate) fn find_round_start(
+    store: &Store,
+    bucket: &BucketId,
+    round: u64,
+    log_size: u64,
+) -> Result<u64, StorageError> {
+    let (mut low, mut high) = (0, log_size);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        match store.find_earliest_checkpoint(bucket, middle)? {
+            Some(stored) if stored.signed.checkpoint.round < round => low = middle + 1,
+            _ => high = middle,
+        }
+    }
+    Ok(low)
 }

@@ -1,7 +1,7 @@
 //! The check for false blame: no report of an equivocation may cost an honest provider anything.
 
+use bucketlog_proof::ProviderId;
 use bucketlog_proof::verdict::Sanction;
-use bucketlog_proof::{Credits, ProviderId};
 
 use crate::cluster::Cluster;
 
@@ -15,8 +15,7 @@ impl Cluster {
             let signer = (statements.provider(), statements.signatures()[0].position.incarnation);
             let verdict = self.ledger.preview_verdict(statements, index, &self.env);
             if self.is_honest(self.env.topology.get_provider_index(&verdict.provider)) {
-                let is_harmless = verdict.amount == Credits::ZERO && verdict.sanction != Sanction::Eviction;
-                assert!(is_harmless && self.env.checker.has_rolled_back(&signer), "false blame: {verdict:?}");
+                assert!(!verdict.is_penalty() && self.env.checker.has_rolled_back(&signer), "false blame: {verdict:?}");
             }
             self.verdicts.push((verdict.provider, verdict.sanction));
         }

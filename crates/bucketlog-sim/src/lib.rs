@@ -8,6 +8,7 @@ mod blame;
 pub mod checker;
 pub mod client;
 mod cluster;
+pub mod collusion;
 mod deletion;
 pub mod disk;
 pub mod environment;

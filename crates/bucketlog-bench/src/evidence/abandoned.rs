@@ -130,7 +130,12 @@ impl AbandonedWrites {
 
     async fn is_suspended(&self) -> bool {
         let entry = self.client.ledger().get_provider(self.faulty_provider.provider).await.ok().flatten();
-        entry.is_some_and(|entry| matches!(entry.record.status, ProviderStatus::Suspended | ProviderStatus::Evicted))
+        entry.is_some_and(|entry| {
+            matches!(
+                entry.record.status,
+                ProviderStatus::Deprioritized | ProviderStatus::Suspended | ProviderStatus::Evicted
+            )
+        })
     }
 }
 

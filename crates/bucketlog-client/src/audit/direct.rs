@@ -72,7 +72,8 @@ impl<'a> DirectCheck<'a> {
     async fn check_samples(&self) -> Result<u64, CheckFailure> {
         let (shared, bytes) = (self.bucket.shared(), ByteRange::from_checkpoint(&self.checkpoint.checkpoint));
         let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
-        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0 };
+        let request =
+            ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0, vote: None };
         let challenge = Challenge { request, primaries: self.primaries, seed: Digest(rand::random()) };
         let request_samples = || async {
             let connections = shared.directory.get_provider(&provider).get_connections(shared).await?;

@@ -63,6 +63,7 @@ impl Bucket {
             bytes,
             sample_count,
             nonce: rand::random(),
+            vote: None,
         });
         let requests: Vec<_> = requests.collect();
         let cases: Vec<_> = requests.iter().map(|request| request.get_case(&self.key.public_key())).collect();

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bucketlog_proof::market::Listing;
-use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, ProviderStatus};
+use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
@@ -109,7 +109,7 @@ impl Client {
         }
         candidates.sort_by_key(|candidate| !candidate.is_primary);
         let current = ProviderSet { primaries, ..select_set(&candidates)? };
-        candidates.retain(|item| item.latency.is_some() && item.listing.record.status == ProviderStatus::Active);
+        candidates.retain(|item| item.latency.is_some() && item.listing.record.status.accepts_buckets());
         rank_candidates(&mut candidates, goal);
         let best = select_set(&candidates)?;
         let is_unchanged = best.primaries.0.iter().all(|provider| primaries.0.contains(provider));
@@ -158,7 +158,7 @@ mod tests {
     fn select_indexes(rows: &[(u8, u32, u64)], goal: Goal) -> [u8; 3] {
         let build_listing = |(index, row): (u8, &(u8, u32, u64))| {
             let (provider, operator) = (PublicKey([index; 32]), PublicKey([row.0; 32]));
-            let status = ProviderStatus::Active;
+            let status = bucketlog_proof::ProviderStatus::Active;
             Listing::new(ProviderRecord { provider, operator, address: String::new(), incarnation: 1, status })
         };
         let listings: Vec<Listing> = (0..).zip(rows).map(build_listing).collect();

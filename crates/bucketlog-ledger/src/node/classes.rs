@@ -52,6 +52,7 @@ impl TransactionClass {
             Operation::Audit(AuditOperation::OpenChallenges(requests)) => (Self::Client, requests.len()),
             Operation::Dispute(DisputeOperation::Open(disputes)) => (Self::Client, disputes.len()),
             Operation::Dispute(DisputeOperation::Answer(answers)) => (Self::DisputeAnswers, answers.len()),
+            Operation::Dispute(DisputeOperation::Testify(testimonies)) => (Self::DisputeAnswers, testimonies.len()),
             Operation::Dispute(_) => (Self::DisputeAnswers, 1),
             Operation::PostCheckpoint(_) => (Self::Client, 1),
             Operation::RegisterProvider(_) | Operation::PostAnchor(_) | Operation::Audit(_) => (Self::Liveness, 1),

@@ -7,6 +7,7 @@ use bucketlog_proof::{Digest, ProviderId};
 
 use bucketlog_proof::BucketId;
 
+use super::standing::Demotion;
 use super::store::{OrderedIndex, Table, TableId};
 use super::{Ledger, Store, StoreError};
 
@@ -23,13 +24,15 @@ const QUEUE: Table<(), DeadlineQueue> = Table::new(TableId::DeadlineQueue);
 /// a case that is already closed.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum Deadline {
-    SuspensionEnd(ProviderId),
+    DemotionEnd(ProviderId, Demotion),
     /// The end of the time to answer the receipt dispute with this ID.
     Dispute(Digest),
     /// Each names a bucket and the target epoch of its migration.
     MigrationCheck(BucketId, u32),
     SealTimeout(BucketId, u32),
     AuditSweep(ProviderId),
+    /// The provider lacks entries of the bucket's epoch through no proven fault.
+    Replacement(BucketId, u32, ProviderId),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -79,7 +82,8 @@ impl<S: Store> Ledger<S> {
             Deadline::MigrationCheck(bucket, epoch) => self.check_migration(&bucket, epoch)?,
             Deadline::SealTimeout(bucket, epoch) => self.expire_seal(&bucket, epoch)?,
             Deadline::AuditSweep(provider) => self.sweep_audits(&provider)?,
-            Deadline::SuspensionEnd(provider) => self.end_suspension(&provider),
+            Deadline::DemotionEnd(provider, demotion) => self.end_demotion(&provider, demotion),
+            Deadline::Replacement(bucket, epoch, provider) => self.replace_primary(&bucket, epoch, provider)?,
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }
         Ok(())

@@ -8,7 +8,7 @@ use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
 use bucketlog_rpc::ledger::Custody;
 
-use super::standing::Standing;
+use super::standing::{Demotion, Standing};
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, Clock, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration,
@@ -55,8 +55,9 @@ impl ProviderRow {
         match self {
             _ if self.standing.is_evicted => ProviderStatus::Evicted,
             _ if self.is_offline => ProviderStatus::Offline,
-            _ if self.standing.is_suspended => ProviderStatus::Suspended,
+            _ if self.standing.is_demoted(Demotion::Suspension) => ProviderStatus::Suspended,
             _ if self.is_exiting => ProviderStatus::Exiting,
+            _ if self.standing.is_demoted(Demotion::Deprioritization) => ProviderStatus::Deprioritized,
             _ => ProviderStatus::Active,
         }
     }

@@ -1,6 +1,6 @@
 //! Reasons for which the ledger refuses a transaction.
 
-use bucketlog_proof::{BucketId, ProviderId, PublicKey, VerifyError};
+use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey, VerifyError};
 use bucketlog_rpc::LedgerError;
 
 use super::{DisputeRejection, MarketRejection, MigrationRejection};
@@ -26,6 +26,8 @@ pub enum Rejection {
     UnknownBucket { bucket: BucketId },
     #[error("provider {provider} has no custody of bucket {bucket}: it is not a primary, or is still joining")]
     NoCustody { provider: ProviderId, bucket: BucketId },
+    #[error("challenge {case} on this bucket is running; retry after it has ended")]
+    ChallengeRunning { case: Digest },
     #[error("bucket {bucket} already exists with other primaries")]
     BucketExists { bucket: BucketId },
     #[error("operator {operator} runs more than one of the bucket's primaries")]

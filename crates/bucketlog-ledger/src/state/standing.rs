@@ -1,4 +1,4 @@
-//! Suspension and eviction, and the count of rounds that the ledger decides without a provider.
+//! Deprioritization, suspension and eviction, and the count of rounds that the ledger decides without a provider.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{ProviderId, PublicKey};
@@ -6,10 +6,10 @@ use bucketlog_proof::{ProviderId, PublicKey};
 use super::deadlines::Deadline;
 use super::{Ledger, Store};
 
-/// The length of a first suspension. Each further one is twice as long.
+/// The length of a first demotion of either kind. Each further one is twice as long.
 pub const SUSPENSION_MS: u64 = 30_000;
 const MAX_DOUBLING_COUNT: u32 = 7;
-/// After this long without a suspension, the next one counts as the first.
+/// After this long without a demotion of one kind, the next one counts as the first.
 const SUSPENSION_MEMORY_MS: u64 = 3_600_000;
 /// Absences are counted in intervals of this much uptime.
 pub const ABSENCE_INTERVAL_MS: u64 = 5_000;
@@ -17,17 +17,32 @@ pub const ABSENCE_INTERVAL_MS: u64 = 5_000;
 pub const MIN_ABSENT_ROUND_COUNT: u32 = 20;
 /// It must also miss the median provider's rounds divided by this, because a busy honest provider is late for a few.
 const ABSENT_SHARE_DIVISOR: u32 = 8;
-/// A provider is suspended when it is absent in this many consecutive intervals. A restart takes fewer.
+/// A provider is deprioritized when it is absent in this many consecutive intervals. A restart takes fewer.
 pub const MIN_ABSENT_INTERVAL_COUNT: u32 = 4;
+
+/// Why leader ranking skips a provider for a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Demotion {
+    /// The penalty of a verdict.
+    Suspension,
+    /// Its rounds are slow. That may be its peers' fault, so it costs the provider nothing.
+    Deprioritization,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct DemotionState {
+    is_in_force: bool,
+    /// The uptime at which the latest demotion ends.
+    end_uptime_ms: u64,
+    count: u32,
+}
 
 /// A provider's history of faults.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Standing {
     pub is_evicted: bool,
-    pub is_suspended: bool,
-    /// The uptime at which the latest suspension ends.
-    suspension_end_ms: u64,
-    suspension_count: u32,
+    /// Indexed by [`Demotion`].
+    demotions: [DemotionState; 2],
     absence: Absence,
     activity: Activity,
     /// The ledger time at which the provider last returned from being offline.
@@ -72,6 +87,10 @@ impl Absence {
 }
 
 impl Standing {
+    pub fn is_demoted(&self, demotion: Demotion) -> bool {
+        self.demotions[demotion as usize].is_in_force
+    }
+
     pub fn record_return(&mut self, time_ms: u64) {
         (self.return_time_ms, self.absence) = (Some(time_ms), Absence::default());
     }
@@ -92,29 +111,30 @@ impl<S: Store> Ledger<S> {
         self.update_provider_row(provider, |row| row.standing.is_evicted = true);
     }
 
-    /// Starts a suspension, or extends the current one to its full length from now.
-    pub(super) fn suspend_provider(&mut self, provider: &ProviderId) {
-        let Some(mut standing) = self.providers.get(provider).map(|row| row.standing) else { return };
+    /// Starts a demotion, or extends the current one to its full length from now.
+    pub(super) fn demote_provider(&mut self, provider: &ProviderId, demotion: Demotion) {
+        let index = demotion as usize;
+        let Some(mut state) = self.providers.get(provider).map(|row| row.standing.demotions[index]) else { return };
         let uptime_ms = self.summary.clock.uptime_ms;
-        let is_new = !std::mem::replace(&mut standing.is_suspended, true);
+        let is_new = !std::mem::replace(&mut state.is_in_force, true);
         if is_new {
-            let is_remembered = uptime_ms < standing.suspension_end_ms + SUSPENSION_MEMORY_MS;
-            standing.suspension_count = if is_remembered { standing.suspension_count.saturating_add(1) } else { 1 };
+            let is_remembered = uptime_ms < state.end_uptime_ms + SUSPENSION_MEMORY_MS;
+            state.count = if is_remembered { state.count.saturating_add(1) } else { 1 };
         }
-        standing.suspension_end_ms =
-            uptime_ms + (SUSPENSION_MS << (standing.suspension_count - 1).min(MAX_DOUBLING_COUNT));
+        state.end_uptime_ms = uptime_ms + (SUSPENSION_MS << (state.count - 1).min(MAX_DOUBLING_COUNT));
         if is_new {
-            self.schedule_deadline(standing.suspension_end_ms, Deadline::SuspensionEnd(*provider));
+            self.schedule_deadline(state.end_uptime_ms, Deadline::DemotionEnd(*provider, demotion));
         }
-        self.update_provider_row(provider, |row| row.standing = standing);
+        self.update_provider_row(provider, |row| row.standing.demotions[index] = state);
     }
 
-    pub(super) fn end_suspension(&mut self, provider: &ProviderId) {
-        match self.providers.get(provider).map(|row| row.standing.suspension_end_ms) {
+    pub(super) fn end_demotion(&mut self, provider: &ProviderId, demotion: Demotion) {
+        let index = demotion as usize;
+        match self.providers.get(provider).map(|row| row.standing.demotions[index].end_uptime_ms) {
             Some(end_ms) if end_ms > self.summary.clock.uptime_ms => {
-                self.schedule_deadline(end_ms, Deadline::SuspensionEnd(*provider));
+                self.schedule_deadline(end_ms, Deadline::DemotionEnd(*provider, demotion));
             }
-            _ => self.update_provider_row(provider, |row| row.standing.is_suspended = false),
+            _ => self.update_provider_row(provider, |row| row.standing.demotions[index].is_in_force = false),
         }
     }
 
@@ -150,13 +170,14 @@ impl<S: Store> Ledger<S> {
         let operator = reporter_row.record.operator;
         absence.round_count = absence.round_count.saturating_add(1);
         absence.has_second_reporter |= *absence.first_reporter.get_or_insert(operator) != operator;
-        // General overload makes many providers late, and suspending all of them would leave no leaders.
-        let should_suspend = absence.is_absent()
+        // General overload makes many providers late, and skipping all of them would leave no leaders.
+        let should_deprioritize = absence.is_absent()
             && absence.previous_interval_count + 1 >= MIN_ABSENT_INTERVAL_COUNT
-            && (row.standing.is_suspended || 3 * (self.count_suspended_providers() + 1) <= self.providers.len());
+            && (row.standing.is_demoted(Demotion::Deprioritization)
+                || 3 * (self.count_deprioritized_providers() + 1) <= self.providers.len());
         self.update_provider_row(provider, |row| row.standing.absence = absence);
-        if should_suspend {
-            self.suspend_provider(provider);
+        if should_deprioritize {
+            self.demote_provider(provider, Demotion::Deprioritization);
         }
     }
 
@@ -170,7 +191,7 @@ impl<S: Store> Ledger<S> {
         counts.get(counts.len() / 2).copied().unwrap_or(0)
     }
 
-    fn count_suspended_providers(&self) -> usize {
-        self.providers.values().filter(|row| row.standing.is_suspended).count()
+    fn count_deprioritized_providers(&self) -> usize {
+        self.providers.values().filter(|row| row.standing.is_demoted(Demotion::Deprioritization)).count()
     }
 }

@@ -4,6 +4,7 @@ use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
 use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record};
 
 use super::history::get_record;
+use super::standing::Demotion;
 use super::store::{OrderedIndex, Table, TableId};
 use super::{Audience, FeedRecord, Ledger, Store, StoreError, View, split_error};
 
@@ -45,13 +46,15 @@ impl<S: Store> Ledger<S> {
         let amount = self.hold_penalty(&provider, penalty)?;
         self.settle_credits(amount, reward)?;
         let verdict = Verdict { case, provider, fault, amount, sanction };
+        if verdict.is_penalty() {
+            self.update_track_record(&provider, |record| record.verdict_count += 1)?;
+        }
         let record_index = self.append_case_record(&case, Record::Verdict(Box::new(verdict)), audience);
         VERDICTS.put(&mut self.store, &record_index.to_be_bytes(), &record_index);
-        self.update_track_record(&provider, |record| record.verdict_count += 1)?;
         LATEST_VERDICTS.put(&mut self.store, &(!record_index).to_be_bytes(), &record_index);
         match sanction {
             Sanction::None => {}
-            Sanction::Suspension => self.suspend_provider(&provider),
+            Sanction::Suspension => self.demote_provider(&provider, Demotion::Suspension),
             Sanction::Eviction => self.evict_provider(&provider),
         }
         Ok(record_index)

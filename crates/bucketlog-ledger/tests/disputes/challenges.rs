@@ -4,140 +4,9 @@ use bucketlog_ledger::state::{
     Command, MAX_RUNNING_CHALLENGES, Outcome, Rejection, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND,
 };
 use bucketlog_proof::audit::*;
-use bucketlog_proof::verdict::{Fault, Sanction};
 use bucketlog_proof::*;
-use bucketlog_rpc::ledger::AuditStatus;
 
-use crate::harness::Harness;
-
-const BLOB_LENGTH: u64 = 5000;
-const ALL_BYTES: ByteRange = ByteRange { start: 0, end: BLOB_LENGTH };
-/// Providers 0 and 1 sign the checkpoint, and provider 2 is the third primary.
-const SIGNER: u32 = 0;
-const NON_SIGNER: u32 = 2;
-
-/// A ledger whose bucket 0 has one entry.
-struct AuditHarness {
-    harness: Harness,
-    entry: Entry,
-    checkpoint: SignedCheckpoint,
-    challenger: SigningKey,
-}
-
-impl AuditHarness {
-    fn new() -> Self {
-        let harness = Harness::new();
-        let (bucket, writer) = (harness.parties.get_bucket_id(0), harness.parties.owner.public_key());
-        let blob = (0..BLOB_LENGTH).map(|_| rand::random()).collect();
-        let entry = Entry::new(bucket, EntryKind::Blob, WriteId([1; 16]), writer, blob).unwrap();
-        let root = Leaf { bucket, sequence: 0, byte_offset: 0, entry_id: entry.header.id() }.hash();
-        let checkpoint = Checkpoint { round: 1, size: 1, byte_count: BLOB_LENGTH, root, ..Checkpoint::initial(bucket) };
-        let sign = |index| harness.parties.sign_statements(index, 1, &[Statement::Checkpoint(checkpoint)]).remove(0);
-        let checkpoint = SignedCheckpoint { checkpoint, signatures: [0, 1].map(sign) };
-        Self { harness, entry, checkpoint, challenger: SigningKey::generate() }
-    }
-
-    fn build_request(&self, index: u32, sample_count: u8) -> ChallengeRequest {
-        let (provider, checkpoint) = (self.harness.get_id(index), self.checkpoint.clone());
-        ChallengeRequest { provider, checkpoint, bytes: ALL_BYTES, sample_count, nonce: rand::random() }
-    }
-
-    fn submit_requests(&mut self, requests: Vec<ChallengeRequest>) -> Vec<Result<Digest, String>> {
-        let cases: Vec<_> = requests.iter().map(|request| request.get_case(&self.challenger.public_key())).collect();
-        let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
-        let transaction = Transaction::sign(operation, &self.challenger, &self.harness.parties.network);
-        match self.harness.execute_transaction(&transaction) {
-            Outcome::Items(results) => {
-                results.into_iter().zip(cases).map(|(result, case)| result.map(|()| case)).collect()
-            }
-            outcome => panic!("unexpected outcome {outcome:?}"),
-        }
-    }
-
-    fn open_challenge(&mut self, index: u32) -> Digest {
-        self.submit_requests(vec![self.build_request(index, 8)]).remove(0).unwrap()
-    }
-
-    fn execute_audit(&mut self, index: u32, operation: AuditOperation) -> Result<Outcome, Rejection> {
-        let transaction = self.harness.parties.sign_operation(index, Operation::Audit(operation));
-        let command = Command::verify(&transaction, &self.harness.parties.network, &CachingVerifier::new(64))?;
-        self.harness.ledger.apply(&command, self.harness.time_ms).unwrap().result
-    }
-
-    fn get_status(&self, index: u32) -> AuditStatus {
-        self.harness
-            .ledger
-            .view()
-            .get_audit_status(&self.harness.get_id(index), Some(self.entry.header.bucket))
-            .unwrap()
-    }
-
-    fn build_answer(&self, case: Digest, challenge: Challenge, blob: &[u8]) -> AuditOperation {
-        let build_sample = |position| Sample {
-            header: self.entry.header.clone(),
-            proof: EntryProof { sequence: 0, byte_offset: 0, path: Vec::new() },
-            content: SampleContent::from_blob(blob, position),
-        };
-        let samples =
-            challenge.list_positions().take(challenge.request.sample_count.into()).map(build_sample).collect();
-        let answer = ChallengeAnswer { checkpoint: self.checkpoint.clone(), path: Vec::new(), samples };
-        AuditOperation::AnswerChallenge { case, challenge: Box::new(challenge), answer: Box::new(answer) }
-    }
-
-    /// Answers every running challenge, and returns their number.
-    fn answer_challenges(&mut self, index: u32) -> usize {
-        let challenges = self.get_status(index).challenges;
-        for (case, challenge) in &challenges {
-            self.execute_audit(index, self.build_answer(*case, challenge.clone(), &self.entry.blob)).unwrap();
-        }
-        challenges.len()
-    }
-
-    fn declare_loss(&mut self, index: u32, bytes: ByteRange) {
-        self.execute_audit(index, AuditOperation::DeclareLoss(Loss { bucket: self.entry.header.bucket, bytes }))
-            .unwrap();
-    }
-
-    fn finish_recovery(&mut self, index: u32) {
-        let record_index = self.get_status(index).recovery.unwrap().record_index;
-        self.execute_audit(index, AuditOperation::FinishRecovery { record_index }).unwrap();
-    }
-
-    fn run_seconds(&mut self, seconds: u64) {
-        self.harness.run_ticks(1000 * seconds);
-    }
-
-    fn run_offline(&mut self, index: u32, seconds: u64) {
-        self.harness.stopped_indexes.push(index);
-        self.run_seconds(seconds);
-        self.harness.stopped_indexes.clear();
-    }
-
-    fn get_case_record(&self, case: &Digest) -> Record {
-        let view = self.harness.ledger.view();
-        view.prove_record(view.find_case(case).unwrap().unwrap()).unwrap().unwrap().0.record
-    }
-
-    /// Returns each verdict's reason, and whether it slashed and evicted the provider.
-    fn list_failures(&self) -> Vec<(ChallengeFailure, bool)> {
-        let describe = |record: Record| match &record {
-            Record::Verdict(verdict) if let Fault::FailedChallenge(failed) = &verdict.fault => {
-                assert_eq!(verdict.amount > Credits::ZERO, verdict.sanction == Sanction::Eviction);
-                (failed.failure, verdict.amount > Credits::ZERO)
-            }
-            record => panic!("unexpected record {record:?}"),
-        };
-        self.harness.ledger.view().list_verdicts(0).unwrap().into_iter().map(|row| describe(row.record)).collect()
-    }
-
-    fn get_balance(&self, key: &PublicKey) -> Credits {
-        self.harness.ledger.view().get_balance(key).unwrap()
-    }
-
-    fn assert_nothing_is_held(&self) {
-        assert_eq!(self.harness.ledger.view().get_supply().unwrap().held, Credits::ZERO);
-    }
-}
+use crate::audit_harness::*;
 
 #[test]
 fn valid_answer_passes_and_is_paid_for_once() {
@@ -301,6 +170,7 @@ fn disk_loss_is_not_slashed_until_its_allowance_is_used_up() {
 
     (0..95).for_each(|_| audits.harness.declare_disk_loss(SIGNER));
     audits.finish_recovery(SIGNER);
+    audits.sign_checkpoint_again();
     audits.open_challenge(SIGNER);
     audits.harness.declare_disk_loss(SIGNER);
     assert_eq!(audits.get_status(SIGNER).recovery, None);
@@ -353,23 +223,26 @@ fn one_open_challenge_does_not_hide_another() {
 #[test]
 fn schedule_13_primary_that_never_cosigns_is_slashed_once() {
     let mut audits = AuditHarness::new();
-    (0..2).for_each(|_| _ = audits.open_challenge(NON_SIGNER));
+    let requests = [(); 2].map(|()| audits.build_request_with_vote(NON_SIGNER, 2));
+    assert!(audits.submit_requests(requests.into()).iter().all(Result::is_ok));
     audits.run_seconds(31);
     assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true), (ChallengeFailure::Unanswered, false)]);
     audits.assert_nothing_is_held();
 }
 
 #[test]
-fn lag_delays_only_a_non_signer_and_only_for_an_hour() {
-    for (index, expected_seconds) in [(SIGNER, 30), (NON_SIGNER, 3630)] {
+fn declared_lag_delays_no_challenge() {
+    for (index, expected) in
+        [(SIGNER, (ChallengeFailure::Unanswered, true)), (NON_SIGNER, (ChallengeFailure::Uncommitted, false))]
+    {
         let mut audits = AuditHarness::new();
         audits.open_challenge(index);
         audits.execute_audit(index, AuditOperation::DeclareLag).unwrap();
         assert_eq!(audits.get_status(index).recovery.unwrap().age_ms, 60_000);
-        audits.run_seconds(expected_seconds - 1);
+        audits.run_seconds(29);
         assert_eq!(audits.list_failures(), []);
         audits.run_seconds(2);
-        assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true)]);
+        assert_eq!(audits.list_failures(), [expected]);
     }
 }
 

@@ -64,11 +64,11 @@ fn votes_of_two_incarnations_are_no_equivocation() {
 }
 
 #[test]
-fn votes_around_an_undetected_rollback_suspend_once_and_slash_nothing() {
+fn votes_around_an_undetected_rollback_deprioritize_once_and_slash_nothing() {
     let mut harness = Harness::new();
     let stake = harness.get_stake(ACCUSED);
     for (starts, expected) in
-        [([(1, 1), (1, 2)], ProviderStatus::Suspended), ([(1, 2), (1, 1)], ProviderStatus::Active)]
+        [([(1, 1), (1, 2)], ProviderStatus::Deprioritized), ([(1, 2), (1, 1)], ProviderStatus::Active)]
     {
         let statements = sign_votes(&harness, starts);
         report_equivocation(&mut harness, &statements).unwrap();

@@ -1,8 +1,11 @@
 //! A ledger on an in-memory store, and one bucket's log as its primaries would sign it.
 
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS};
-use bucketlog_proof::dispute::{Defense, DismissalReason, Dispute, DisputeAnswer, DisputeOperation, DisputeRecord};
+use bucketlog_proof::dispute::{
+    ANSWER_TIMEOUT_MS, Defense, DismissalReason, Dispute, DisputeAnswer, DisputeOperation, DisputeRecord, Testimony,
+};
 use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::transaction::Registration;
 use bucketlog_proof::verdict::{Fault, LapsedReceipt, Verdict};
@@ -120,7 +123,7 @@ impl Harness {
     pub fn sign_receipts(&self, index: u32, entries: &[Entry], time_ms: u64) -> Vec<Dispute> {
         let tree = build_entry_tree(entries.iter().map(|entry| entry.header.id()));
         let proposal = Proposal {
-            bucket: self.parties.get_bucket_id(0),
+            bucket: entries[0].header.bucket,
             epoch: 0,
             round: self.round + 1,
             proposer: self.get_id(index),
@@ -177,8 +180,36 @@ impl Harness {
         tree.prove_inclusion(1)
     }
 
+    /// Opens `dispute`, which the accused provider sees at once.
     pub fn open_dispute(&mut self, dispute: &Dispute) -> Result<(), String> {
-        self.execute_operation(&self.disputer.clone(), DisputeOperation::Open(vec![dispute.clone()])).remove(0)
+        self.execute_operation(&self.disputer.clone(), DisputeOperation::Open(vec![dispute.clone()])).remove(0)?;
+        self.testify(ACCUSED, std::slice::from_ref(dispute), false)
+    }
+
+    pub fn testify(&mut self, index: u32, disputes: &[Dispute], is_withheld: bool) -> Result<(), String> {
+        let testimonies = disputes.iter().map(|dispute| Testimony { case: dispute.to_promise().id(), is_withheld });
+        let sender = self.parties.get_provider(index).clone();
+        self.execute_operation(&sender, DisputeOperation::Testify(testimonies.collect())).into_iter().collect()
+    }
+
+    /// Has a receipt of the accused provider lapse in bucket `bucket_index`, whose other primaries say that it withheld
+    /// the entry.
+    pub fn lapse_with_accusation(&mut self, bucket_index: u32) -> (Verdict, LapsedReceipt) {
+        let bucket = self.parties.get_bucket_id(bucket_index);
+        let entry = Entry::new(bucket, EntryKind::Blob, WriteId(rand::random()), self.writer, vec![1].into()).unwrap();
+        let disputes = self.sign_receipts(ACCUSED, &[entry], self.time_ms - RECEIPT_DEADLINE_MS);
+        self.open_dispute(&disputes[0]).unwrap();
+        for offset in 0..3 {
+            self.testify((bucket_index + offset) % PROVIDER_COUNT, &disputes, true).unwrap();
+        }
+        self.run_ticks(ANSWER_TIMEOUT_MS + TICK_INTERVAL_MS);
+        self.get_verdict(&disputes[0]).unwrap()
+    }
+
+    /// Has providers 4 and 5 testify against the accused one, so that providers 1 and 2 complete a majority.
+    pub fn add_witnesses(&mut self) {
+        self.execute_transaction(&self.parties.sign_creation(4..5));
+        self.lapse_with_accusation(4);
     }
 
     pub fn answer_dispute(

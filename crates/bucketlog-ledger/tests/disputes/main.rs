@@ -1,6 +1,8 @@
 //! Receipt disputes, equivocation reports and sanctions in the state machine.
 
+mod audit_harness;
 mod challenges;
+mod collusion;
 mod equivocation;
 #[allow(dead_code, reason = "other test programs use the rest")]
 #[path = "../fixtures/mod.rs"]

@@ -10,14 +10,16 @@ use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, Si
 use crate::harness::{ACCUSED, Harness};
 
 #[test]
-fn unanswered_dispute_yields_a_verdict_a_credit_and_a_suspension() {
+fn corroborated_dispute_yields_a_verdict_a_credit_and_a_suspension() {
     let mut harness = Harness::new();
+    harness.add_witnesses();
     let (owner, operator) = (harness.parties.owner.clone(), harness.parties.get_provider(ACCUSED).clone());
     let keys = [&harness.disputer.clone(), &owner, &operator];
     let (balances, stake) = (keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED));
     let disputes = harness.sign_receipts(ACCUSED, &[harness.create_entry(), harness.create_entry()], harness.time_ms);
     harness.run_ticks(RECEIPT_DEADLINE_MS);
     disputes.iter().for_each(|dispute| harness.open_dispute(dispute).unwrap());
+    (1..3).for_each(|index| harness.testify(index, &disputes, true).unwrap());
     harness.run_ticks(ANSWER_TIMEOUT_MS - 500);
     assert_eq!(harness.get_verdict(&disputes[0]), None);
     harness.ledger = Ledger::open(harness.ledger.view().store.clone()).unwrap();
@@ -33,7 +35,7 @@ fn unanswered_dispute_yields_a_verdict_a_credit_and_a_suspension() {
     let expected = [balances[0], balances[1] + LAPSE_CREDIT, balances[2] - LAPSE_CREDIT];
     assert_eq!((keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED)), (expected, stake));
     assert_eq!(harness.get_provider(ACCUSED).status, ProviderStatus::Suspended);
-    assert_eq!(harness.ledger.view().list_verdicts(0).unwrap().len(), 2);
+    assert_eq!(harness.ledger.view().list_verdicts(0).unwrap().len(), 3);
     harness.check_supply();
 }
 
@@ -201,10 +203,12 @@ fn lapse_with_an_exemption_yields_evidence_and_no_penalty() {
         (Exemption::DiskLoss, |harness| harness.declare_disk_loss(ACCUSED)),
     ] {
         let mut harness = Harness::new();
+        harness.add_witnesses();
         let (_, dispute) = harness.acknowledge_entry();
         inject_fault(&mut harness);
         harness.run_ticks(RECEIPT_DEADLINE_MS);
         harness.open_dispute(&dispute).unwrap();
+        (1..3).for_each(|index| harness.testify(index, std::slice::from_ref(&dispute), true).unwrap());
         harness.run_ticks(ANSWER_TIMEOUT_MS);
         let (verdict, lapse) = harness.get_verdict(&dispute).unwrap();
         assert_eq!(
@@ -282,6 +286,7 @@ fn flood_of_disputes_is_paced_and_each_takes_a_deposit() {
     for batch in disputes.chunks(MAX_DISPUTES_PER_TRANSACTION) {
         let operation = Operation::Dispute(DisputeOperation::Open(batch.to_vec()));
         harness.execute_transaction(&Transaction::sign(operation, &harness.disputer, &harness.parties.network));
+        harness.testify(ACCUSED, batch, false).unwrap();
     }
     assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT * DISPUTE_COUNT as u64);
     harness.run_ticks(ANSWER_TIMEOUT_MS + 2_000);

@@ -1,4 +1,4 @@
-//! Suspension of a provider that is absent from the rounds that the ledger decides.
+//! Deprioritization of a provider that is absent from the rounds that the ledger decides.
 
 use bucketlog_ledger::state::{
     ABSENCE_INTERVAL_MS, Command, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS, VerifiedSubmission,
@@ -25,12 +25,13 @@ fn decide_rounds(harness: &mut Harness, bucket_indexes: &[u32], sender_offsets: 
 }
 
 #[test]
-fn lasting_absence_suspends_for_twice_as_long_each_time() {
+fn lasting_absence_deprioritizes_for_twice_as_long_each_time() {
     let mut harness = Harness::new();
     for duration_ms in [SUSPENSION_MS, 2 * SUSPENSION_MS] {
         decide_rounds(&mut harness, &[0], &[1, 2], MIN_ABSENT_INTERVAL_COUNT);
         harness.run_ticks(duration_ms - ABSENCE_INTERVAL_MS - 500);
-        assert_eq!(harness.get_provider(0).status, ProviderStatus::Suspended);
+        assert_eq!(harness.get_provider(0).status, ProviderStatus::Deprioritized);
+        assert!(harness.get_provider(0).status.accepts_buckets());
         harness.run_ticks(500);
         assert_eq!(harness.get_provider(0).status, ProviderStatus::Active);
     }
@@ -38,7 +39,7 @@ fn lasting_absence_suspends_for_twice_as_long_each_time() {
 }
 
 #[test]
-fn one_operator_a_short_absence_or_a_restart_suspends_nobody() {
+fn one_operator_a_short_absence_or_a_restart_deprioritizes_nobody() {
     let mut harness = Harness::new();
     decide_rounds(&mut harness, &[0], &[1], 2 * MIN_ABSENT_INTERVAL_COUNT);
     decide_rounds(&mut harness, &[0], &[1, 2], MIN_ABSENT_INTERVAL_COUNT - 1);
@@ -51,12 +52,12 @@ fn one_operator_a_short_absence_or_a_restart_suspends_nobody() {
 }
 
 #[test]
-fn general_overload_suspends_at_most_a_third_of_the_providers() {
+fn general_overload_deprioritizes_at_most_a_third_of_the_providers() {
     let mut harness = Harness::new();
     harness.execute_transaction(&harness.parties.sign_creation(1..PROVIDER_COUNT));
     decide_rounds(&mut harness, &Vec::from_iter(0..PROVIDER_COUNT), &[1, 2], 2 * MIN_ABSENT_INTERVAL_COUNT);
-    let is_suspended = |index: &u32| harness.get_provider(*index).status == ProviderStatus::Suspended;
-    assert_eq!((0..PROVIDER_COUNT).filter(is_suspended).count(), 2);
+    let is_deprioritized = |index: &u32| harness.get_provider(*index).status == ProviderStatus::Deprioritized;
+    assert_eq!((0..PROVIDER_COUNT).filter(is_deprioritized).count(), 2);
 }
 
 #[test]
@@ -64,7 +65,7 @@ fn absence_must_be_an_eighth_of_the_median_providers_rounds() {
     let busy_count = 8 * (MIN_ABSENT_ROUND_COUNT + 1);
     for (checkpoint_counts, expected) in [
         ([busy_count; PROVIDER_COUNT as usize], ProviderStatus::Active),
-        ([u32::MAX, 160, 160, 160, 160, 160], ProviderStatus::Suspended),
+        ([u32::MAX, 160, 160, 160, 160, 160], ProviderStatus::Deprioritized),
     ] {
         let mut harness = Harness::new();
         for _ in 0..2 * MIN_ABSENT_INTERVAL_COUNT {

@@ -45,7 +45,8 @@ pub fn apply_random_case(harness: &mut Harness, random: &mut StdRng, record: Buc
             Command::Dispute(DisputeCommand::Answer { sender: provider, answers: vec![Ok(answer)] })
         }
         10..15 => {
-            let request = ChallengeRequest { provider, checkpoint, bytes: BYTES, sample_count: 4, nonce: 0 };
+            let request =
+                ChallengeRequest { provider, checkpoint, bytes: BYTES, sample_count: 4, nonce: 0, vote: None };
             build_audit(sender, AuditAction::OpenChallenges(vec![(request, random.random_bool(0.9))]))
         }
         15..28 => return answer_challenges(harness, entropy),

@@ -45,7 +45,7 @@ fn credits_are_conserved_through_disputes_and_challenges() {
             check_totals(&harness);
         }
         // Every case reaches its deadline.
-        harness.run_heartbeats(200_000, &[]);
+        harness.run_heartbeats(500_000, &[]);
         check_final_supply(&mut harness);
         history += &format!("{:?}", harness.view().list_records(0..u64::MAX).unwrap());
     }

@@ -113,10 +113,15 @@ impl Harness {
         challenges.len()
     }
 
-    /// Opens a challenge on a checkpoint of bucket 0 whose signatures count as verified.
+    /// Opens a challenge on a checkpoint of bucket 0, with the provider's vote in the next round. All signatures count as
+    /// verified.
     fn challenge_provider(&mut self, index: u8, checkpoint: &SignedCheckpoint) -> Result<(), String> {
         let (provider, bytes) = (get_provider(index), ByteRange::from_checkpoint(&checkpoint.checkpoint));
+        let Checkpoint { bucket, epoch, round, root, .. } = checkpoint.checkpoint;
+        let value = bucketlog_proof::RoundValue { bucket, epoch, round: round + 1, proposal: root };
+        let signature = StatementSignature { signer: provider, ..checkpoint.signatures[0].clone() };
         let request = ChallengeRequest {
+            vote: Some(Box::new(bucketlog_proof::audit::SignedVote { value, signature })),
             provider,
             checkpoint: checkpoint.clone(),
             bytes,

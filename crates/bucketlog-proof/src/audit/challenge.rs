@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::SignedVote;
 use crate::encoding::hash_tagged;
 use crate::error::check_limit;
 use crate::{BucketId, Canonical, Checkpoint, Digest, Primaries, ProviderId, PublicKey, SignedCheckpoint, VerifyError};
@@ -11,6 +12,9 @@ use crate::{BucketId, Canonical, Checkpoint, Digest, Primaries, ProviderId, Publ
 pub const MAX_SAMPLE_COUNT: u8 = 64;
 /// The ledger uptime within which an online provider must answer.
 pub const CHALLENGE_DEADLINE_MS: u64 = 30_000;
+/// The uptime until a provider that lacks a bucket's entries is replaced in it. The new epoch cancels the challenges of
+/// the old one, so this outlasts those that a failed audit leads to.
+pub const REPLACEMENT_DELAY_MS: u64 = 2 * CHALLENGE_DEADLINE_MS;
 /// A challenge ends after this many positions per sample, so a mostly deleted log has a bounded answer.
 const MAX_POSITIONS_PER_SAMPLE: u32 = 4;
 
@@ -56,6 +60,8 @@ pub struct ChallengeRequest {
     pub sample_count: u8,
     /// Distinguishes a new challenge from the retry of an earlier one.
     pub nonce: u32,
+    /// A vote of `provider` in this epoch, which makes it liable although it has not co-signed `checkpoint`.
+    pub vote: Option<Box<SignedVote>>,
 }
 
 impl ChallengeRequest {
@@ -120,7 +126,7 @@ pub struct FailedChallenge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChallengeFailure {
-    /// The provider was online for the whole deadline, and sent no valid answer.
+    /// The provider was online for the whole deadline, and sent no valid answer for entries that it had signed for.
     Unanswered,
     /// The provider declared the loss of a challenged position.
     DeclaredLoss,
@@ -128,4 +134,7 @@ pub enum ChallengeFailure {
     Offline,
     /// The provider registered a new incarnation. It is not slashed.
     DiskLoss,
+    /// The provider sent no valid answer, but no signature of its own makes it liable for the missing entries. The other
+    /// primaries may have withheld them, so it is not slashed. It is replaced in the bucket.
+    Uncommitted,
 }

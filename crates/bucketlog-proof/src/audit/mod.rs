@@ -1,6 +1,7 @@
 //! Storage challenges, their answers, and a provider's declarations of lost data. See `docs/audits.md`.
 
 mod challenge;
+mod liability;
 mod loss;
 mod sample;
 
@@ -9,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::challenge::{
     ByteRange, CHALLENGE_DEADLINE_MS, Challenge, ChallengeFailure, ChallengeRequest, FailedChallenge, MAX_SAMPLE_COUNT,
+    REPLACEMENT_DELAY_MS,
 };
+pub use self::liability::{Commitment, Exoneration, ExonerationGround, SignedVote};
 pub use self::loss::{Loss, RecoveryKind};
 pub use self::sample::{ChallengeAnswer, Sample, SampleContent};
 use crate::{BucketId, Digest, ProviderId};
@@ -29,6 +32,10 @@ pub enum AuditOperation {
     DeclareLag,
     /// Ends the sender's recovery period, which is identified by the index of its record.
     FinishRecovery { record_index: u64 },
+    /// The sender cannot answer one of its running challenges, and shows that it is not at fault.
+    Exonerate { case: Digest, challenge: Box<Challenge>, exoneration: Box<Exoneration> },
+    /// The sender's peers have never supplied these bytes. It may copy them for free, and is replaced in the bucket.
+    ReportUndelivered(Loss),
 }
 
 /// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.
@@ -58,5 +65,9 @@ pub enum AuditRecord {
     RecoveryStarted {
         provider: ProviderId,
         kind: RecoveryKind,
+    },
+    UndeliveredReported {
+        provider: ProviderId,
+        loss: Loss,
     },
 }

@@ -55,19 +55,29 @@ impl ChallengeAnswer {
         check_field("epoch", challenged.epoch, self.checkpoint.checkpoint.epoch)?;
         let checkpoint = self.checkpoint.clone().verify(network, &challenged.bucket, &challenge.primaries, verifier)?;
         checkpoint.verify_extension(challenged.size, &challenged.root, &self.path)?;
-        let (mut position_count, mut live_count) = (0, 0);
-        for position in challenge.list_positions() {
-            if live_count == usize::from(challenge.request.sample_count) {
-                break;
-            }
-            let sample = self.samples.get(position_count);
-            let sample = sample.ok_or_else(|| to_malformed(format!("no sample for position {position}")))?;
-            sample.verify(position, &checkpoint)?;
-            position_count += 1;
-            live_count += usize::from(sample.is_live());
-        }
-        check_field("sample count", position_count, self.samples.len()).map(|()| live_count)
+        verify_samples(&self.samples, challenge.list_positions(), challenge.request.sample_count, &checkpoint)
     }
+}
+
+/// Checks that `samples` cover `positions` in order, until `sample_count` of them are live. Returns how many are.
+pub(super) fn verify_samples(
+    samples: &[Sample],
+    positions: impl Iterator<Item = u64>,
+    sample_count: u8,
+    checkpoint: &VerifiedCheckpoint,
+) -> Result<usize, VerifyError> {
+    let (mut position_count, mut live_count) = (0, 0);
+    for position in positions {
+        if live_count == usize::from(sample_count) {
+            break;
+        }
+        let sample = samples.get(position_count);
+        let sample = sample.ok_or_else(|| to_malformed(format!("no sample for position {position}")))?;
+        sample.verify(position, checkpoint)?;
+        position_count += 1;
+        live_count += usize::from(sample.is_live());
+    }
+    check_field("sample count", position_count, samples.len()).map(|()| live_count)
 }
 
 impl Sample {
@@ -112,6 +122,6 @@ fn select_chunk(offset: u64) -> ChunkRanges {
     ChunkRanges::from(chunk..chunk + 1)
 }
 
-fn to_malformed(reason: String) -> VerifyError {
+pub(super) fn to_malformed(reason: String) -> VerifyError {
     VerifyError::Malformed { format: "challenge answer", reason }
 }

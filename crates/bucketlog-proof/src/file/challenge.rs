@@ -34,6 +34,7 @@ impl FailedChallengeEvidence {
         let record = verify_bucket_record(&self.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
         record.primaries.get_index(&provider)?;
         signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
+        challenge.request.verify_vote(&network, &DirectVerifier)?;
 
         let (deadline_s, end_time) = (CHALLENGE_DEADLINE_MS / 1000, format_time(self.verdict.time_ms));
         let description = vec![
@@ -50,9 +51,14 @@ impl FailedChallengeEvidence {
                 bytes.end,
             ),
             match failure {
-                ChallengeFailure::Unanswered => {
-                    format!("By {end_time} it had been online for {deadline_s} s and had sent no valid answer.")
-                }
+                ChallengeFailure::Unanswered => format!(
+                    "By {end_time} it had been online for {deadline_s} s and had sent no valid answer, although its own \
+                     signature shows that it had received the log."
+                ),
+                ChallengeFailure::Uncommitted => format!(
+                    "By {end_time} it had sent no valid answer. No signature of its own makes it liable for the missing \
+                     entries, which the other primaries may have withheld, so this does not show that it is to blame."
+                ),
                 ChallengeFailure::DeclaredLoss => format!("At {end_time} it declared that it had lost one of them."),
                 ChallengeFailure::Offline => {
                     format!("By {end_time} it had not answered and was offline. It may still hold the data.")

@@ -56,7 +56,7 @@ pub struct EquivocationEvidence {
 pub struct EvidenceSummary {
     /// The name of the [`Evidence`] variant in the file.
     pub kind: &'static str,
-    /// The provider at fault.
+    /// The provider whose promise was broken. `verdict` says whether it was penalized.
     pub provider: ProviderId,
     pub bucket: BucketId,
     pub verdict: Option<Verdict>,
@@ -115,15 +115,7 @@ impl LapsedReceiptEvidence {
                 },
             ),
         ];
-        description.extend(lapse.exemption.map(|exemption| {
-            let event = match exemption {
-                Exemption::LedgerOutage => "The ledger was down",
-                Exemption::Migration => "The bucket was migrated",
-                Exemption::PeerOffline => "Another primary of the bucket was offline",
-                Exemption::DiskLoss => "The provider declared the loss of its disk",
-            };
-            format!("{event} in that period, so the provider may have had no way to save the entry or to answer.")
-        }));
+        description.extend(lapse.exemption.map(describe_exemption));
         description.push(describe_consequence(verdict));
         Ok(EvidenceSummary { kind: "lapsed_receipt", provider, bucket, verdict: Some(verdict.clone()), description })
     }
@@ -153,9 +145,12 @@ impl EquivocationEvidence {
                 )
             }
         });
-        if statements.spans_restart() {
-            description
-                .push("It restarted between the votes, so an undeclared disk rollback could explain them.".into());
+        if !statements.is_attributable() {
+            description.push(
+                "It restarted or the bucket migrated between the two, so it may have lost the first and been misled by \
+                 the other primaries. This does not show that it cheated."
+                    .into(),
+            );
         }
         let verdict = self.verdict.as_ref().map(|proof| verify_verdict(proof, genesis, &provider)).transpose()?;
         if let Some(verdict) = verdict {
@@ -172,6 +167,21 @@ impl fmt::Display for EvidenceSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.description.join("\n"))
     }
+}
+
+fn describe_exemption(exemption: Exemption) -> String {
+    let reason = match exemption {
+        Exemption::LedgerOutage => "The ledger was down in that period",
+        Exemption::Migration => "The bucket was migrated in that period",
+        Exemption::PeerOffline => "Another primary of the bucket was offline in that period",
+        Exemption::DiskLoss => "The provider declared the loss of its disk in that period",
+        Exemption::Uncorroborated => "The other two primaries did not both confirm that it withheld the entry",
+        Exemption::FewWitnesses => {
+            "The other two primaries say that it withheld the entry, but they could have ignored it, and too few other \
+             operators say the same"
+        }
+    };
+    format!("{reason}, so this does not show that the provider is to blame.")
 }
 
 /// Checks that `proof` is a verdict of the ledger of `genesis` against `provider`, and returns it.

@@ -117,7 +117,7 @@ pub struct TrackRecord {
     pub registered_at_ms: u64,
     /// The times that the ledger marked the provider as offline.
     pub outage_count: u64,
-    /// The verdicts against the provider.
+    /// The verdicts that penalized the provider.
     pub verdict_count: u64,
 }
 
@@ -182,7 +182,7 @@ impl Listing {
 
     /// Returns the prices at which the provider takes a further bucket with `plan` now.
     pub fn quote_prices(&self, config: &MarketConfig, plan: &Plan) -> Result<Prices, Ineligibility> {
-        if self.record.status != ProviderStatus::Active {
+        if !self.record.status.accepts_buckets() {
             return Err(Ineligibility::Status(self.record.status));
         }
         config.quote_prices(self.offer.as_ref(), self.finances.stake, self.reserved_bytes, plan)

@@ -29,7 +29,7 @@ fn build_fixture() -> Fixture {
 /// Challenges the primary that did not sign the checkpoint.
 fn build_challenge(fixture: &Fixture, bytes: ByteRange, sample_count: u8) -> Challenge {
     let (provider, checkpoint) = (fixture.providers[1].public_key(), fixture.get_signed_checkpoint());
-    let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce: 9 };
+    let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce: 9, vote: None };
     Challenge { request, primaries: fixture.record.primaries, seed: Digest([5; 32]) }
 }
 
@@ -159,7 +159,14 @@ fn build_evidence(fixture: &Fixture, challenge: Challenge) -> EvidenceFile {
 }
 
 pub fn build_challenge_evidence(fixture: &Fixture) -> EvidenceFile {
-    build_evidence(fixture, build_challenge(fixture, ByteRange::from_checkpoint(&fixture.checkpoint), 8))
+    let mut challenge = build_challenge(fixture, ByteRange::from_checkpoint(&fixture.checkpoint), 8);
+    challenge.request.vote = Some(sign_vote(fixture, &fixture.providers[1]));
+    build_evidence(fixture, challenge)
+}
+
+fn sign_vote(fixture: &Fixture, key: &SigningKey) -> Box<SignedVote> {
+    let value = RoundValue { bucket: fixture.record.bucket, epoch: 0, round: 2, proposal: Digest([6; 32]) };
+    Box::new(SignedVote { value, signature: fixture.sign_statement(Statement::Vote(value), key) })
 }
 
 #[test]
@@ -176,4 +183,8 @@ fn evidence_blames_only_a_primary_for_a_cosigned_checkpoint() {
         let result = build_evidence(&fixture, challenge).verify(&fixture.genesis);
         assert!(matches!(result, Err(VerifyError::NotPrimary { .. })), "{result:?}");
     }
+    let mut foreign_vote = challenge_position(&fixture, 0);
+    foreign_vote.request.vote = Some(sign_vote(&fixture, &fixture.providers[0]));
+    let error = build_evidence(&fixture, foreign_vote).verify(&fixture.genesis).unwrap_err();
+    assert!(error.to_string().contains("signer of the vote"), "{error}");
 }

@@ -32,7 +32,9 @@ impl Bucket {
 
     /// A checkpoint of another epoch is ignored: the feed brings each epoch's first one.
     pub(super) fn is_later_checkpoint(&self, signed: &SignedCheckpoint) -> bool {
-        signed.checkpoint.round >= self.get_next_round() && signed.checkpoint.epoch == self.get_source().epoch
+        signed.checkpoint.round >= self.get_next_round()
+            && signed.checkpoint.epoch == self.get_source().epoch
+            && !self.is_sealed()
     }
 
     pub(super) fn verify_checkpoint(
@@ -74,6 +76,13 @@ impl Bucket {
         signed: SignedCheckpoint,
     ) -> Result<(), StorageError> {
         self.examine_cosignatures(context, &signed);
+        if !self.is_plausible(&signed.checkpoint) {
+            return Ok(());
+        }
+        let cosigned = self.round.as_ref().and_then(|round| Some(round.candidates[round.decided_index?].checkpoint));
+        if let Some(cosigned) = cosigned.filter(|cosigned| *cosigned != signed.checkpoint) {
+            self.abandoned_checkpoint = Some(Box::new(cosigned));
+        }
         let own_proposal = self.round.as_ref().and_then(|round| round.get_own_proposal());
         if let Some(lost) = own_proposal.filter(|candidate| candidate.checkpoint != signed.checkpoint) {
             self.lost_proposal = Some(lost.staged);
@@ -84,7 +93,7 @@ impl Bucket {
             self.leadership.record_round(candidate.proposer_index, round.candidates.len() > 1, context.now_us());
             return self.commit_candidate(context, candidate, &signed);
         }
-        if (signed.checkpoint.size, signed.checkpoint.root) == (self.end.frontier.size(), self.end.frontier.root()) {
+        if self.end.is_end_of(&signed.checkpoint) && self.unproven_deletion_count == 0 {
             return self.commit_copied_entries(context, NewEntries::None, self.end.clone(), Some(&signed));
         }
         if self.target.as_ref().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
@@ -133,7 +142,15 @@ impl Bucket {
         end: LogPosition,
         signed: Option<&SignedCheckpoint>,
     ) -> Result<(), StorageError> {
+        let copied = match entries {
+            NewEntries::Copied { entries, deleted_by } => (entries, deleted_by),
+            NewEntries::None | NewEntries::Staged(..) => Default::default(),
+        };
+        let checkpoint = signed.map(|signed| &signed.checkpoint);
+        let Some(has_checkpoint) = self.admit_copy(context, copied, &end, checkpoint)? else { return Ok(()) };
+        let signed = signed.filter(|_| has_checkpoint);
         self.extend_log(context, entries, end, entries.iter().filter_map(decode_policy).last(), signed)?;
+        self.release_abandoned_checkpoint(context)?;
         if signed.is_none() {
             return Ok(());
         }

@@ -36,7 +36,7 @@ impl Bucket {
     ) {
         let conflict = self.round.as_ref().and_then(|round| find_conflict(round, signer_index, statement, signature));
         let Some(statements) = conflict else { return };
-        let key = (statements.provider(), statements.spans_restart());
+        let key = (statements.provider(), statements.is_attributable());
         // A proposer holds votes whose signatures it has not verified.
         if !context.equivocations.detected.contains(&key)
             && statements.verify(&context.identity.network, &*context.verifier).is_ok()

@@ -125,7 +125,7 @@ impl Bucket {
     }
 
     fn delete_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        self.info.policy = Policy::default();
+        (self.info.policy, self.unproven_deletion_count) = (Policy::default(), 0);
         (self.end, self.checkpoint) = (LogPosition::default(), Checkpoint::initial(self.id()));
         context.storage.delete_log(&self.info)
     }
@@ -137,7 +137,7 @@ impl Bucket {
         if let Some(proposal) = self.round.as_ref().and_then(|round| round.get_own_proposal()) {
             self.lost_proposal = Some(proposal.staged);
         }
-        self.reservation = None;
+        (self.reservation, self.abandoned_checkpoint) = (None, None);
         (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);

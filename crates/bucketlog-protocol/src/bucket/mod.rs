@@ -4,6 +4,7 @@
 //! and `commit` (store the checkpoint and answer). `completion` finishes stalled rounds, `catch_up` copies missed
 //! ones, `recovery` follows a loss of disk state, and `settle` holds reads until the bucket is current.
 //! `reservation` prevents competing proposals during a ledger outage.
+//! `liability` keeps colluding peers from making this primary look like a cheat.
 //! `membership` follows the ledger's migration records, and `handover` moves the bucket to its next epoch.
 
 mod admission;
@@ -12,6 +13,7 @@ mod commit;
 mod completion;
 mod equivocation;
 mod handover;
+mod liability;
 mod membership;
 mod persistence;
 mod promises;
@@ -52,6 +54,10 @@ pub(crate) struct Bucket {
     decision: Option<RoundValue>,
     /// A verified checkpoint that the log has not reached. There is no `round` meanwhile.
     target: Option<Box<SignedCheckpoint>>,
+    /// The entries that were copied without their blobs, and whose delete entries the log has not reached.
+    unproven_deletion_count: u64,
+    /// A checkpoint that this primary co-signed and did not commit. It signs nothing more until its log contains that.
+    abandoned_checkpoint: Option<Box<Checkpoint>>,
     /// The round after `checkpoint`.
     round: Option<Box<Round>>,
     /// The journal record that must be durable before the next statement is signed.
@@ -134,7 +140,11 @@ impl Bucket {
 
     /// Returns true if the bucket has no state that storage lacks, so it can leave memory.
     pub fn is_idle(&self) -> bool {
-        self.round.is_none() && self.catch_up.is_none() && !self.has_waiting_work() && self.handover.is_none()
+        self.round.is_none()
+            && self.abandoned_checkpoint.is_none()
+            && self.catch_up.is_none()
+            && !self.has_waiting_work()
+            && self.handover.is_none()
     }
 
     /// Returns true if a migration's own timer starts the bucket's attempts to catch up.
@@ -195,6 +205,7 @@ impl Bucket {
             && !self.checkpoint.is_sealed
             && !self.is_recovering(context)
             && self.target.is_none()
+            && self.abandoned_checkpoint.is_none()
             && self.decision.is_none_or(|value| value.round == self.get_next_round())
     }
 

@@ -47,6 +47,8 @@ impl Bucket {
             checkpoint: state.checkpoint,
             decision: pending.decision,
             target: pending.target.take(),
+            unproven_deletion_count: pending.unproven_deletion_count,
+            abandoned_checkpoint: None,
             round: None,
             ballot_sequence: 0,
             queue: Default::default(),
@@ -136,8 +138,13 @@ impl Bucket {
     fn to_pending(&self, checkpoint: &Checkpoint) -> Option<Pending> {
         let is_sealed = checkpoint.is_sealed && self.is_active();
         let is_migrating = is_sealed || self.needs_confirmation() || matches!(self.info.role, Role::Joining { .. });
-        let mut pending =
-            Pending { is_migrating, decision: self.decision, target: self.target.clone(), ..Pending::default() };
+        let mut pending = Pending {
+            is_migrating,
+            decision: self.decision,
+            target: self.target.clone(),
+            unproven_deletion_count: self.unproven_deletion_count,
+            ..Pending::default()
+        };
         if let Some(round) = &self.round {
             pending.ballot = round.ballot.clone();
             for candidate in &round.candidates {

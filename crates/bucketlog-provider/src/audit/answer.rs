@@ -1,9 +1,8 @@
-//! Builds the answer to a challenge, for the ledger or for a client.
+//! Reads the entries that an audit or a challenge samples.
 
-use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Sample, SampleContent};
-use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
-use bucketlog_proof::{Checkpoint, EntryProof};
-use bucketlog_protocol::api::{Refusal, prove_deletion};
+use bucketlog_proof::Checkpoint;
+use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration};
+use bucketlog_protocol::audit::{self, AnswerError};
 use bucketlog_protocol::storage::StoredEntry;
 use bucketlog_protocol::{LogReader, StorageError};
 
@@ -11,43 +10,36 @@ use super::limit_read;
 use crate::reader::ReadError;
 use crate::session::Session;
 
-/// Answers `challenge` with proofs against the latest stored checkpoint. Blocks.
-pub(crate) fn build_answer(session: &Session, challenge: &Challenge) -> Result<ChallengeAnswer, ReadError> {
-    let (request, store) = (&challenge.request, &session.store);
-    request.check_limits().map_err(|error| Refusal::Invalid(error.to_string()))?;
-    let challenged = &request.checkpoint.checkpoint;
-    let signed = store.get_checkpoint(&challenged.bucket)?.ok_or(Refusal::CatchingUp)?;
-    let checkpoint = signed.checkpoint;
-    if checkpoint.size < challenged.size || checkpoint.byte_count < challenged.byte_count {
-        return Err(Refusal::CatchingUp.into());
-    }
-    let (mut samples, mut live_count) = (Vec::new(), 0);
-    for position in challenge.list_positions() {
-        if live_count == request.sample_count {
-            break;
+impl From<AnswerError> for ReadError {
+    fn from(error: AnswerError) -> Self {
+        match error {
+            AnswerError::Refused(refusal) => refusal.into(),
+            AnswerError::Storage(error) => error.into(),
         }
-        let sample = build_sample(session, &checkpoint, position)?;
-        live_count += u8::from(sample.is_live());
-        samples.push(sample);
     }
-    let path = prove_consistency(challenged.size, checkpoint.size, |node| store.get_node(&checkpoint.bucket, node))?;
-    Ok(ChallengeAnswer { checkpoint: signed, path, samples })
 }
 
-fn build_sample(session: &Session, checkpoint: &Checkpoint, position: u64) -> Result<Sample, ReadError> {
-    let (bucket, store) = (&checkpoint.bucket, &session.store);
-    let sequence = store.find_entry_at_offset(checkpoint, position)?;
-    let StoredEntry { byte_offset, entry, deleted_by } = read_entry(session, checkpoint, sequence)?;
-    let content = match deleted_by {
-        None => SampleContent::from_blob(&entry.blob, position - byte_offset),
-        // The blob was deleted while this answer was being built.
-        Some(delete_sequence) if delete_sequence >= checkpoint.size => return Err(Refusal::CatchingUp.into()),
-        Some(delete_sequence) => {
-            SampleContent::Deleted(Box::new(prove_deletion(store, bucket, delete_sequence, checkpoint.size)?))
-        }
-    };
-    let path = prove_inclusion(sequence, checkpoint.size, |node| store.get_node(bucket, node))?;
-    Ok(Sample { header: entry.header, proof: EntryProof { sequence, byte_offset, path }, content })
+/// Answers `challenge`, for the ledger or for a client. Blocks.
+pub(crate) fn build_answer(session: &Session, challenge: &Challenge) -> Result<ChallengeAnswer, ReadError> {
+    Ok(audit::build_answer(&session.store, challenge, |checkpoint, position| {
+        read_position(session, checkpoint, position)
+    })?)
+}
+
+/// Blocks.
+pub(super) fn build_exoneration(session: &Session, challenge: &Challenge) -> Result<Exoneration, ReadError> {
+    Ok(audit::build_exoneration(&session.store, challenge, |checkpoint, position| {
+        read_position(session, checkpoint, position)
+    })?)
+}
+
+fn read_position(
+    session: &Session,
+    checkpoint: &Checkpoint,
+    position: u64,
+) -> Result<(u64, StoredEntry), StorageError> {
+    let sequence = session.store.find_entry_at_offset(checkpoint, position)?;
+    Ok((sequence, read_entry(session, checkpoint, sequence)?))
 }
 
 /// Requires `sequence < checkpoint.size`.

@@ -11,6 +11,7 @@ use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 
+use super::answer::build_exoneration;
 use super::{build_answer, read_at_round, submit_audit};
 use crate::session::Session;
 
@@ -43,9 +44,37 @@ async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Chall
     let message = Message::Checkpoint(challenge.request.checkpoint.clone());
     session.shards.send_inputs(vec![Input::Message { sender: session.id(), message }], 0).await;
     let challenge = Box::new(challenge);
-    let terms = challenge.clone();
+    if submit_answer(session, case, challenge.clone(), 0).await.is_ok() {
+        return Ok(());
+    }
+    // The exoneration comes before the catch-up, which the other primaries can stall.
+    if challenge.request.get_commitment().is_some()
+        && let Err(error) = submit_exoneration(session, case, challenge.clone()).await
+    {
+        tracing::debug!(%case, error, "cannot send an exoneration");
+    }
+    submit_answer(session, case, challenge, checkpoint.round).await
+}
+
+async fn submit_exoneration(session: &Arc<Session>, case: Digest, challenge: Box<Challenge>) -> Result<(), String> {
+    let (bucket, terms) = (challenge.request.bucket(), challenge.clone());
+    let read = move |session: &Session, _| build_exoneration(session, &terms);
+    let exoneration = session.reader.challenge_threads.read_with_repair(session, bucket, read).await;
+    let exoneration = Box::new(exoneration.map_err(|error| error.to_string())?);
+    let operation = AuditOperation::Exonerate { case, challenge, exoneration };
+    submit_audit(session, operation).await.map(drop).map_err(|error| error.to_string())
+}
+
+/// Catches up to `min_round` first.
+async fn submit_answer(
+    session: &Arc<Session>,
+    case: Digest,
+    challenge: Box<Challenge>,
+    min_round: u64,
+) -> Result<(), String> {
+    let (bucket, terms) = (challenge.request.bucket(), challenge.clone());
     let read = move |session: &Session, _| build_answer(session, &terms);
-    let answer = read_at_round(session, &session.reader.challenge_threads, (checkpoint.bucket, checkpoint.round), read);
+    let answer = read_at_round(session, &session.reader.challenge_threads, (bucket, min_round), read);
     let answer = Box::new(answer.await.map_err(|error| error.to_string())?);
     let operation = AuditOperation::AnswerChallenge { case, challenge, answer };
     submit_audit(session, operation).await.map_err(|error| error.to_string())?;

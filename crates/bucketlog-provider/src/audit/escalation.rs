@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest};
-use bucketlog_proof::{ProviderId, ProviderStatus, Record};
+use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, SignedVote};
+use bucketlog_proof::{Digest, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::Outcome;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::auditor::{AuditFailure, PreparedAudit};
+use super::commitment::{find_cosigned_checkpoint, find_failure_under_vote};
 use super::gate::{get_entry_age, is_recoverable};
 use super::submit_audit;
 use crate::session::Session;
@@ -26,6 +27,8 @@ const ENTRY_SAMPLE_COUNT: u8 = 4;
 const BUCKET_SAMPLE_COUNT: u8 = 28;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_COUNT: usize = 60;
+/// How long the buckets of a peer's votes are audited after a failure that none of its co-signatures covers.
+const VOTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after a challenge that the peer passed. It doubles, because each one costs this provider its deposit.
 const MIN_BACKOFF: Duration = Duration::from_secs(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
@@ -38,7 +41,7 @@ pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Es
     let state = escalations.0.lock().entry(failure.peer).or_default().clone();
     let Ok(mut backoff) = state.try_lock() else { return };
     let Some(failure) = confirm_failure(session, failure).await else { return };
-    if challenge_peer(session, failure).await == Some(false) {
+    if challenge_peer(session, failure).await == Some(true) {
         *backoff = Duration::ZERO;
     } else {
         *backoff = (2 * *backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
@@ -72,42 +75,69 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
     (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted)).then_some(failure)
 }
 
-/// Challenges each failed entry, and then the whole bucket, so that a peer gains nothing by ignoring all audits.
-/// Returns whether the peer passed every challenge, or `None` if that is not known.
+/// Returns whether the peer failed a challenge, or `None` if that is not known.
 async fn challenge_peer(session: &Arc<Session>, failure: AuditFailure) -> Option<bool> {
-    let AuditFailure { peer, bucket, entries } = failure;
-    let read = move |session: &Session, _| Ok(session.store.get_checkpoint(&bucket)?);
-    let checkpoint = session.reader.background_threads.read_bucket(session, bucket, read).await.ok()??;
+    let peer = failure.peer;
+    let (mut cases, is_liable) = open_challenges(session, failure, None).await?;
+    let challenge_under_vote = async {
+        let (failure, vote) = timeout(VOTE_SEARCH_TIMEOUT, find_failure_under_vote(session, peer)).await.ok()??;
+        open_challenges(session, confirm_failure(session, failure).await?, Some(vote)).await
+    };
+    if !is_liable && let Some((more_cases, _)) = challenge_under_vote.await {
+        cases.extend(more_cases);
+    }
+    wait_for_verdict(session, cases).await
+}
+
+/// Challenges each failed entry, and then the whole bucket, so that a peer gains nothing by ignoring all audits.
+/// Returns the cases, and whether a signature of the peer makes it liable for the last of the entries.
+async fn open_challenges(
+    session: &Arc<Session>,
+    AuditFailure { peer, bucket, entries }: AuditFailure,
+    vote: Option<SignedVote>,
+) -> Option<(Vec<Digest>, bool)> {
+    let (last_sequence, has_vote) = (entries.last()?.0, vote.is_some());
+    let read = move |session: &Session, state: BucketState| {
+        let cosigned = find_cosigned_checkpoint(&session.store, &state, &peer, last_sequence)?.filter(|_| !has_vote);
+        Ok(cosigned.or(session.store.get_checkpoint(&bucket)?.map(|latest| (latest, has_vote))))
+    };
+    let (checkpoint, is_liable) = session.reader.background_threads.read_bucket(session, bucket, read).await.ok()??;
     let all_bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
     let ranges =
         entries.iter().map(|(_, bytes)| (*bytes, ENTRY_SAMPLE_COUNT)).chain([(all_bytes, BUCKET_SAMPLE_COUNT)]);
-    let requests = ranges.map(|(bytes, sample_count)| ChallengeRequest {
+    let requests = ranges.filter(|(bytes, _)| bytes.get_length() > 0).map(|(bytes, sample_count)| ChallengeRequest {
         provider: peer,
         checkpoint: checkpoint.clone(),
         bytes,
         sample_count,
         nonce: rand::random(),
+        vote: vote.clone().map(Box::new),
     });
-    tracing::warn!(%peer, %bucket, ?entries, "a peer fails its audits; challenging it on the ledger");
+    tracing::warn!(%peer, %bucket, ?entries, is_liable, "a peer fails its audits; challenging it on the ledger");
     let requests: Vec<_> = requests.collect();
-    let mut cases: Vec<_> = requests.iter().map(|request| request.get_case(&session.id())).collect();
+    let cases = requests.iter().map(|request| request.get_case(&session.id())).collect();
     let result = submit_audit(session, AuditOperation::OpenChallenges(requests)).await;
     if !matches!(&result, Ok(Outcome::Items(results)) if results.iter().all(Result::is_ok)) {
         tracing::warn!(%peer, ?result, "cannot open the challenges");
         return None;
     }
     session.audits.counters.escalations.add(1);
+    Some((cases, is_liable))
+}
+
+/// Returns whether one of `cases` ends in a verdict, or `None` if they stay open for too long.
+async fn wait_for_verdict(session: &Session, mut cases: Vec<Digest>) -> Option<bool> {
     for _ in 0..MAX_POLL_COUNT {
         sleep(POLL_INTERVAL).await;
         while let Some(case) = cases.last() {
             match session.node.ledger.prove_case(*case).await.ok().flatten().map(|proof| proof.record) {
                 None | Some(Record::Audit(AuditRecord::ChallengeStarted { .. })) => break,
-                Some(Record::Verdict(_)) => return Some(false),
+                Some(Record::Verdict(_)) => return Some(true),
                 Some(_) => cases.pop(),
             };
         }
         if cases.is_empty() {
-            return Some(true);
+            return Some(false);
         }
     }
     None

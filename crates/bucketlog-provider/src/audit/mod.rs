@@ -3,6 +3,7 @@
 mod answer;
 mod auditor;
 mod challenges;
+mod commitment;
 mod escalation;
 mod gate;
 mod hook;

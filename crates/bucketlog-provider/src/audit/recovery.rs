@@ -23,8 +23,8 @@ const LAGGING_TICK_COUNT: u32 = 4;
 const CURRENT_TICK_COUNT: u32 = 3;
 /// The ticks after which a continuing lag is declared again.
 const LAG_RENEWAL_TICK_COUNT: u32 = 10;
-/// How long a catch-up may be refused at one position before its range is declared lost.
-const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(3);
+/// How long a catch-up may be refused at one position before its range is reported as undelivered.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// A refused catch-up that is not repeated within this time has made progress.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_REFUSAL_COUNT: usize = 1024;
@@ -111,7 +111,7 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             state.period_change.notify_one();
         }
         for (request, checkpoint) in state.take_refusals() {
-            declare_refused_range(&session, request, checkpoint).await;
+            report_refused_range(&session, request, checkpoint).await;
         }
     }
 }
@@ -122,39 +122,28 @@ async fn has_recovered(session: &Session) -> Result<bool, SessionError> {
 }
 
 /// The last resort of a catch-up, for entries that are older than any recovery period allows.
-async fn declare_refused_range(session: &Arc<Session>, request: FetchRequest, signed: SignedCheckpoint) {
+async fn report_refused_range(session: &Arc<Session>, request: FetchRequest, signed: SignedCheckpoint) {
     let bucket = request.bucket;
-    // A declaration fails a running challenge, so a challenger that withholds the entries must not be able to cause one.
-    let Ok(status) = session.node.ledger.get_audit_status(session.id(), None).await else { return };
-    if status.challenges.iter().any(|(_, challenge)| challenge.request.bucket() == bucket) {
-        return;
-    }
     let find_range = move |session: &Session, state: BucketState| {
         let (network, primaries) = (&session.identity.network, &state.info.record.primaries);
         let verified = signed.verify(network, &bucket, primaries, &DirectVerifier);
         let end = verified.map_err(|error| Refusal::Invalid(error.to_string()))?.checkpoint().byte_count;
         let is_stalled = state.end.frontier.size() == request.first_sequence;
-        Ok(is_stalled.then_some(ByteRange { start: state.end.byte_count, end }))
+        Ok((is_stalled && state.end.byte_count < end).then_some(ByteRange { start: state.end.byte_count, end }))
     };
     if let Ok(Some(bytes)) = session.reader.background_threads.read_bucket(session, bucket, find_range).await {
-        declare_loss(session, Loss { bucket, bytes }).await;
+        let result = submit_audit(session, AuditOperation::ReportUndelivered(Loss { bucket, bytes })).await;
+        tracing::warn!(%bucket, ?bytes, ?result, "reported entries that no peer supplies");
     }
 }
 
 /// Declares that entry `sequence` is lost.
 pub(crate) async fn declare_entry_loss(session: &Arc<Session>, bucket: BucketId, sequence: u64) {
     let find_range = move |session: &Session, _| Ok(session.store.get_entry_bytes(&bucket, sequence)?);
-    if let Ok(bytes) = session.reader.background_threads.read_bucket(session, bucket, find_range).await {
-        declare_loss(session, Loss { bucket, bytes }).await;
-    }
-}
-
-async fn declare_loss(session: &Session, loss: Loss) {
+    let result = session.reader.background_threads.read_bucket(session, bucket, find_range).await;
     // Peers supply empty blobs freely.
-    if loss.bytes.get_length() == 0 {
-        return;
-    }
-    let result = submit_audit(session, AuditOperation::DeclareLoss(loss)).await;
-    tracing::warn!(bucket = %loss.bucket, bytes = ?loss.bytes, ?result, "declared a loss on the ledger");
+    let Some(bytes) = result.ok().filter(|bytes| bytes.get_length() > 0) else { return };
+    let result = submit_audit(session, AuditOperation::DeclareLoss(Loss { bucket, bytes })).await;
+    tracing::warn!(%bucket, ?bytes, ?result, "declared a loss on the ledger");
     session.audits.counters.declared_losses.add(result.is_ok().into());
 }

@@ -180,6 +180,7 @@ async fn receive_frames(
         silent_tick_count.store(0, Ordering::Relaxed);
         let (inputs, byte_count) = (decode_frame(peer, &frame)?, frame.len());
         drop(frame);
+        peer.vote_sample.lock().observe_inputs(&inputs, session.peers.vote_capacity.load(Ordering::Relaxed));
         session.counters.received_frames.add(1);
         session.counters.received_bytes.add(byte_count);
         session.shards.send_inputs(inputs, byte_count).await;

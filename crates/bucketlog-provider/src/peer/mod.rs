@@ -5,11 +5,13 @@ pub(crate) mod last_batch;
 pub(crate) mod link;
 mod outbox;
 mod server;
+mod votes;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bucketlog_proof::audit::SignedVote;
 use bucketlog_proof::{ProviderId, ProviderRecord};
 use bucketlog_protocol::StorageError;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
@@ -26,6 +28,7 @@ use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};
 pub(crate) use self::server::create_server;
+use self::votes::{MAX_SAMPLED_VOTES, VoteSample};
 use crate::error::SessionError;
 use crate::metadata;
 use crate::session::{Session, StartupCheck};
@@ -39,6 +42,8 @@ pub(crate) struct PeerTable {
     /// This provider's incarnation at the feed's position.
     own_incarnation: AtomicU32,
     fetch_slots: FetchSlots,
+    /// Each peer's share of [`MAX_SAMPLED_VOTES`].
+    vote_capacity: AtomicUsize,
 }
 
 struct Peer {
@@ -51,6 +56,7 @@ struct Peer {
     /// True once a handshake has passed the rollback check in this session.
     is_witness: AtomicBool,
     fetches: PeerFetches,
+    vote_sample: Mutex<VoteSample>,
 }
 
 /// Applies a provider record, and starts keeping a link to a provider that is new.
@@ -75,8 +81,10 @@ pub(crate) fn register_peer(
             last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
             is_witness: AtomicBool::new(false),
             fetches: PeerFetches::default(),
+            vote_sample: Mutex::default(),
         });
         table.peers.write().insert(peer.id, peer.clone());
+        table.vote_capacity.store(MAX_SAMPLED_VOTES / table.peers.read().len(), Ordering::Relaxed);
         session.spawn_task("dialer", link::maintain_link(session.clone(), peer, startup_check));
     }
     Ok(())
@@ -97,6 +105,11 @@ impl PeerTable {
 
     pub fn is_witness(&self, peer: &ProviderId) -> bool {
         self.peers.read().get(peer).is_some_and(|peer| peer.is_witness.load(Ordering::Acquire))
+    }
+
+    /// Returns a sample of the votes that `peer` has sent in this session. They are not verified.
+    pub fn list_sampled_votes(&self, peer: &ProviderId) -> Vec<SignedVote> {
+        self.get_peer(peer).map_or_else(Vec::new, |peer| peer.vote_sample.lock().votes.clone())
     }
 
     pub fn get_own_incarnation(&self) -> u32 {

@@ -22,10 +22,10 @@ const OLD_ENTRY_AGE: Duration = Duration::from_secs(13);
 
 /// Once armed, lacks entry 0 of every bucket until a peer supplies it.
 #[derive(Debug)]
-struct Cheat {
-    repair_mode: RepairMode,
-    is_armed: AtomicBool,
-    repair_count: AtomicU64,
+pub struct Cheat {
+    pub repair_mode: RepairMode,
+    pub is_armed: AtomicBool,
+    pub repair_count: AtomicU64,
 }
 
 impl BlobHook for Cheat {
@@ -43,7 +43,7 @@ impl BlobHook for Cheat {
 }
 
 /// Starts a cluster whose providers do not audit each other or scrub.
-async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Cluster {
+pub async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::new();
     for config in &mut cluster.configs {
         (config.audit_samples_per_second, config.scrub_interval) = (0, Duration::ZERO);
@@ -73,14 +73,14 @@ async fn start_with_cheat(repair_mode: RepairMode, audit_rate: u32) -> (Cluster,
     (cluster, bucket, cheat)
 }
 
-async fn build_request(cluster: &Cluster, bucket: &Bucket, index: usize) -> ChallengeRequest {
+pub async fn build_request(cluster: &Cluster, bucket: &Bucket, index: usize) -> ChallengeRequest {
     let read = ReadRequest { max_count: 0, is_fresh: true, ..bucket.build_read(0) };
     let checkpoint = cluster.connect_provider(1).read(read).await.unwrap().checkpoint.unwrap();
     let (provider, bytes) = (cluster.keys[index].public_key(), ByteRange::from_checkpoint(&checkpoint.checkpoint));
-    ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: rand::random() }
+    ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: rand::random(), vote: None }
 }
 
-async fn open_challenges(cluster: &Cluster, requests: Vec<ChallengeRequest>) -> Vec<Digest> {
+pub async fn open_challenges(cluster: &Cluster, requests: Vec<ChallengeRequest>) -> Vec<Digest> {
     let challenger = SigningKey::generate();
     let cases: Vec<_> = requests.iter().map(|request| request.get_case(&challenger.public_key())).collect();
     let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
@@ -275,7 +275,7 @@ async fn signer_answers_a_challenge_on_a_checkpoint_that_the_other_signer_withhe
 }
 
 /// While set, fetches ask for no entries, so each response looks like that of a peer that withholds them.
-struct EmptyFetches(Arc<AtomicBool>);
+pub struct EmptyFetches(pub Arc<AtomicBool>);
 
 impl ShardHook for EmptyFetches {
     fn intercept_inputs(&mut self, _: &mut Vec<Input>, _: &dyn LogReader) {}

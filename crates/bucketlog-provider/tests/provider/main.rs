@@ -3,6 +3,7 @@
 mod audits;
 mod bucket;
 mod cluster;
+mod collusion;
 mod faults;
 mod limits;
 mod service;

@@ -3,6 +3,7 @@
 use bucketlog_proof::verdict::Sanction;
 use bucketlog_protocol::Message;
 use bucketlog_sim::PROGRESS_TIMEOUT_US;
+use bucketlog_sim::collusion::{CollusionSummary, run_collusion_seed};
 use bucketlog_sim::packet::{Node, Packet};
 
 use crate::script::*;
@@ -51,7 +52,7 @@ fn two_cosignatures_for_one_round_convict_their_signer() {
 }
 
 #[test]
-fn second_vote_after_an_undetected_rollback_is_not_slashed() {
+fn second_vote_after_an_undetected_rollback_is_not_penalized() {
     let mut script = Script::start_honest();
     script.run_for(2 * SECOND_US);
     let backup = script.providers[A].create_backup();
@@ -62,10 +63,7 @@ fn second_vote_after_an_undetected_rollback_is_not_slashed() {
     script.run_for(SECOND_US / 2);
     script.propose_at(A);
     let sanctions = script.list_sanctions(&script.env.topology.get_provider_id(A));
-    assert!(
-        !sanctions.is_empty() && sanctions.iter().all(|sanction| *sanction == Sanction::Suspension),
-        "{sanctions:?}"
-    );
+    assert!(!sanctions.is_empty() && sanctions.iter().all(|sanction| *sanction == Sanction::None), "{sanctions:?}");
 }
 
 #[test]
@@ -77,4 +75,30 @@ fn wrong_clock_does_not_backdate_a_receipt() {
     script.restart_provider(A);
     script.run_for(SECOND_US);
     assert!((earliest_ms + 3_000..earliest_ms + 4_000).contains(&script.propose_at(A).proposal.time_ms));
+}
+
+fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
+    let mut total = CollusionSummary::default();
+    for seed in seeds {
+        run_collusion_seed(seed, &mut total);
+    }
+    println!("{total:?}");
+    let CollusionSummary { answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count } =
+        total;
+    assert!(
+        [answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count]
+            .iter()
+            .all(|count| *count > 100)
+    );
+}
+
+#[test]
+fn two_colluding_primaries_and_the_owner_cannot_frame_the_third() {
+    run_collusion_seeds(0..1000);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn two_colluding_primaries_cannot_frame_the_third_in_50_000_seeds() {
+    run_collusion_seeds(0..50_000);
 }

@@ -1,7 +1,9 @@
 //! The deadlines and outcomes of running challenges.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::audit::{AuditRecord, CHALLENGE_DEADLINE_MS, ChallengeFailure, FailedChallenge};
+use bucketlog_proof::audit::{
+    AuditRecord, CHALLENGE_DEADLINE_MS, ChallengeFailure, FailedChallenge, REPLACEMENT_DELAY_MS,
+};
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::verdict::{Fault, Sanction};
 use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, PublicKey, Record};
@@ -16,8 +18,6 @@ const SWEEP_INTERVAL_MS: u64 = 500;
 /// The slash is this fraction of the minimum stake, and the challenger's reward this fraction of the slash.
 const SLASH_DIVISOR: u64 = 2;
 const REWARD_DIVISOR: u64 = 10;
-/// The longest that a provider's lag delays a challenge on a checkpoint that it has not co-signed.
-const MAX_LAG_DELAY_MS: u64 = 3_600_000;
 /// How much of a deadline one heartbeat can use up. A provider sends one a second, each after the previous reply, and
 /// that reply carries its challenges. So deadlines stretch with the ledger's latency, which delays answers too.
 const HEARTBEAT_CREDIT_MS: u64 = 1_500;
@@ -34,15 +34,16 @@ pub(super) struct RunningChallenge {
     pub is_reported: bool,
     pub challenger: Option<PublicKey>,
     sample_count: u8,
-    /// How much longer `remaining_ms` stands still while the provider lags.
-    lag_allowance_ms: u64,
+    /// True if the provider's own signature makes it liable, and it has not been exonerated.
+    is_binding: bool,
     start_uptime_ms: u64,
     start_time_ms: u64,
 }
 
 impl RunningChallenge {
-    pub fn new(QueuedChallenge { case, challenger, request }: &QueuedChallenge, clock: &Clock) -> Self {
-        let is_signer = request.checkpoint.signatures.iter().any(|signature| signature.signer == request.provider);
+    /// The provider's statements of incarnations below `min_incarnation` do not bind it.
+    pub fn new(queued: &QueuedChallenge, min_incarnation: u32, clock: &Clock) -> Self {
+        let QueuedChallenge { case, challenger, request } = queued;
         Self {
             case: *case,
             bucket: request.bucket(),
@@ -52,7 +53,7 @@ impl RunningChallenge {
             is_reported: false,
             challenger: *challenger,
             sample_count: request.sample_count,
-            lag_allowance_ms: if is_signer { 0 } else { MAX_LAG_DELAY_MS },
+            is_binding: request.get_commitment().is_some_and(|commitment| commitment.incarnation >= min_incarnation),
             start_uptime_ms: clock.uptime_ms,
             start_time_ms: clock.time_ms,
         }
@@ -68,11 +69,8 @@ impl<S: Store> Ledger<S> {
         if clock.uptime_ms - heartbeat_uptime_ms > HEARTBEAT_CREDIT_MS {
             return;
         }
-        let is_lagging = audits.row.declarations.describe_recovery(clock).is_some();
         for running in &mut audits.row.running {
-            let excused_ms = if is_lagging { elapsed_ms.min(running.lag_allowance_ms) } else { 0 };
-            running.lag_allowance_ms -= excused_ms;
-            running.remaining_ms = running.remaining_ms.saturating_sub(elapsed_ms - excused_ms);
+            running.remaining_ms = running.remaining_ms.saturating_sub(elapsed_ms);
         }
     }
 
@@ -92,7 +90,9 @@ impl<S: Store> Ledger<S> {
             if !self.has_custody(&provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&provider, &running)?;
             } else if running.remaining_ms == 0 {
-                self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::Unanswered)?;
+                let failure =
+                    if running.is_binding { ChallengeFailure::Unanswered } else { ChallengeFailure::Uncommitted };
+                self.fail_or_repeat_challenge(audits, &running, failure)?;
             } else if is_overdue
                 && !running.is_reported
                 && running.challenger.is_some()
@@ -120,9 +120,7 @@ impl<S: Store> Ledger<S> {
         case: &Digest,
         challenge_digest: &Digest,
     ) -> Result<(), ApplyError> {
-        let Some(index) = audits.row.running.iter().position(|running| running.case == *case) else { return Ok(()) };
-        let expected_digest = STARTED.get_required(&self.store, case)?.digest();
-        check_field("digest of the answered challenge", &expected_digest, challenge_digest).map_err(Rejection::from)?;
+        let Some(index) = self.find_running_index(audits, case, challenge_digest)? else { return Ok(()) };
         let (provider, running) = (audits.provider, audits.row.running.remove(index));
         let record = AuditRecord::ChallengePassed { case: *case, provider, bucket: running.bucket };
         self.append_case_record(case, Record::Audit(record), Audience::Nobody);
@@ -135,6 +133,37 @@ impl<S: Store> Ledger<S> {
             self.burn_credits(deposit - deposit / 2)?;
         }
         Ok(())
+    }
+
+    /// Rules out a slash for `case`. The provider can still pass it.
+    pub(super) fn exonerate_provider(
+        &mut self,
+        audits: &mut ProviderAudits,
+        case: &Digest,
+        challenge_digest: &Digest,
+    ) -> Result<(), ApplyError> {
+        if let Some(index) = self.find_running_index(audits, case, challenge_digest)? {
+            audits.row.running[index].is_binding = false;
+        }
+        Ok(())
+    }
+
+    /// Rejects a `challenge_digest` that is not that of the running challenge `case`.
+    fn find_running_index(
+        &self,
+        audits: &ProviderAudits,
+        case: &Digest,
+        challenge_digest: &Digest,
+    ) -> Result<Option<usize>, ApplyError> {
+        let Some(index) = audits.row.running.iter().position(|running| running.case == *case) else { return Ok(None) };
+        let expected_digest = STARTED.get_required(&self.store, case)?.digest();
+        check_field("digest of the answered challenge", &expected_digest, challenge_digest).map_err(Rejection::from)?;
+        Ok(Some(index))
+    }
+
+    pub(super) fn schedule_replacement(&mut self, provider: ProviderId, bucket: BucketId, epoch: u32) {
+        let uptime_ms = self.summary.clock.uptime_ms + REPLACEMENT_DELAY_MS;
+        self.schedule_deadline(uptime_ms, Deadline::Replacement(bucket, epoch, provider));
     }
 
     pub(super) fn cancel_challenge(
@@ -156,6 +185,9 @@ impl<S: Store> Ledger<S> {
         self.refund_deposit(running)?;
         let challenge = STARTED.get_required(&self.store, &running.case)?;
         let provider = challenge.request.provider;
+        if failure == ChallengeFailure::Uncommitted {
+            self.schedule_replacement(provider, running.bucket, running.epoch);
+        }
         let is_proven = matches!(failure, ChallengeFailure::Unanswered | ChallengeFailure::DeclaredLoss);
         // One loss of data is punished once, however many challenges find it.
         let is_evicted = self.get_provider_row(&provider).is_ok_and(|row| row.standing.is_evicted);

@@ -15,7 +15,7 @@ pub struct AuditCommand {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum AuditAction {
-    /// Each request, and whether both signatures of its checkpoint are valid.
+    /// Each request, and whether all of its signatures are valid.
     OpenChallenges(Vec<(ChallengeRequest, bool)>),
     /// The sender has validly answered the challenge with this digest.
     AnswerChallenge {
@@ -27,6 +27,12 @@ pub enum AuditAction {
     FinishRecovery {
         record_index: u64,
     },
+    /// The sender has sent a valid exoneration for the challenge with this digest.
+    Exonerate {
+        case: Digest,
+        challenge: Digest,
+    },
+    ReportUndelivered(Loss),
 }
 
 impl AuditCommand {
@@ -42,10 +48,8 @@ impl AuditCommand {
                 let verify_request = |request: &ChallengeRequest| {
                     let statement = Statement::Checkpoint(request.checkpoint.checkpoint);
                     let mut signatures = request.checkpoint.signatures.iter();
-                    (
-                        request.clone(),
-                        signatures.all(|signature| signature.verify(&statement, network, verifier).is_ok()),
-                    )
+                    let is_signed = signatures.all(|signature| signature.verify(&statement, network, verifier).is_ok());
+                    (request.clone(), is_signed && request.verify_vote(network, verifier).is_ok())
                 };
                 AuditAction::OpenChallenges(requests.iter().map(verify_request).collect())
             }
@@ -57,6 +61,15 @@ impl AuditCommand {
             AuditOperation::DeclareLoss(loss) => {
                 loss.bytes.check_bounds(u64::MAX)?;
                 AuditAction::DeclareLoss(*loss)
+            }
+            AuditOperation::Exonerate { case, challenge, exoneration } => {
+                check_field("challenged provider", challenge.request.provider, sender)?;
+                exoneration.verify(challenge, network, verifier)?;
+                AuditAction::Exonerate { case: *case, challenge: challenge.digest() }
+            }
+            AuditOperation::ReportUndelivered(loss) => {
+                loss.bytes.check_bounds(u64::MAX)?;
+                AuditAction::ReportUndelivered(*loss)
             }
             AuditOperation::DeclareLag => AuditAction::DeclareLag,
             AuditOperation::FinishRecovery { record_index } => {

@@ -41,12 +41,19 @@ pub(super) struct Declarations {
     period: Option<RecoveryPeriod>,
     /// The uptime at which the allowance for disk losses is full again.
     refilled_uptime_ms: u64,
+    /// The incarnation after the latest excused disk loss. The peers may have withheld from the recovery what earlier
+    /// incarnations signed for.
+    pub min_binding_incarnation: u32,
+    /// The uptime from which a disk loss raises `min_binding_incarnation` even without an allowance.
+    next_excuse_uptime_ms: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct DeclaredLoss {
     pub loss: Loss,
     end_uptime_ms: u64,
+    /// False for undelivered bytes, whose repair extends no deadline.
+    is_paid: bool,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -73,7 +80,8 @@ impl Declarations {
 
     /// Returns the time until the repair periods of all positions of `challenge` have ended.
     pub fn get_repair_time_ms(&self, challenge: &Challenge, clock: &Clock) -> u64 {
-        let overlapping = self.list_losses(clock).filter(|declared| is_overlapping(challenge, &declared.loss));
+        let overlapping =
+            self.list_losses(clock).filter(|declared| declared.is_paid && is_overlapping(challenge, &declared.loss));
         overlapping.map(|declared| declared.end_uptime_ms - clock.uptime_ms).max().unwrap_or(0)
     }
 
@@ -93,6 +101,16 @@ impl Declarations {
             let charged_uptime_ms = clock.uptime_ms.max(period.start_uptime_ms + MIN_DISK_LOSS_CHARGE_MS);
             self.refilled_uptime_ms -= (period.end_uptime_ms - charged_uptime_ms) * ALLOWANCE_REFILL_DIVISOR;
         }
+    }
+
+    fn add_loss(&mut self, loss: Loss, is_paid: bool, clock: &Clock) {
+        let repair_time_ms =
+            (MIN_REPAIR_TIME_MS + loss.bytes.get_length() / REPAIR_BYTES_PER_MS).min(MAX_REPAIR_TIME_MS);
+        self.losses.retain(|declared| declared.end_uptime_ms > clock.uptime_ms);
+        if self.losses.len() == MAX_DECLARED_LOSSES {
+            self.losses.pop_front();
+        }
+        self.losses.push_back(DeclaredLoss { loss, end_uptime_ms: clock.uptime_ms + repair_time_ms, is_paid });
     }
 
     fn get_period(&self, clock: &Clock) -> Option<RecoveryPeriod> {
@@ -116,23 +134,10 @@ fn is_overlapping(challenge: &Challenge, loss: &Loss) -> bool {
 
 impl<S: Store> Ledger<S> {
     pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
-        let (provider, bucket, clock) = (audits.provider, loss.bucket, self.summary.clock);
-        let epoch = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record.epoch;
-        if !self.has_custody(&provider, &bucket, epoch)? {
-            return Err(Rejection::NoCustody { provider, bucket }.into());
-        }
-        if audits.row.declarations.list_losses(&clock).any(|declared| declared.loss == *loss) {
-            return Ok(());
-        }
+        let provider = audits.provider;
+        let Some(epoch) = self.check_new_loss(audits, loss)? else { return Ok(()) };
         self.charge_loss_fee(&provider, loss)?;
-        let repair_time_ms =
-            (MIN_REPAIR_TIME_MS + loss.bytes.get_length() / REPAIR_BYTES_PER_MS).min(MAX_REPAIR_TIME_MS);
-        let losses = &mut audits.row.declarations.losses;
-        losses.retain(|declared| declared.end_uptime_ms > clock.uptime_ms);
-        if losses.len() == MAX_DECLARED_LOSSES {
-            losses.pop_front();
-        }
-        losses.push_back(DeclaredLoss { loss: *loss, end_uptime_ms: clock.uptime_ms + repair_time_ms });
+        audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
         self.append_record(Record::Audit(AuditRecord::LossDeclared { provider, loss: *loss }), Audience::Nobody);
         for running in std::mem::take(&mut audits.row.running) {
             if running.epoch == epoch && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
@@ -142,6 +147,32 @@ impl<S: Store> Ledger<S> {
             }
         }
         Ok(())
+    }
+
+    /// Lets the provider copy bytes that it never received. A fee would let colluding peers drain its stake with
+    /// checkpoints that they do not serve, so it loses the bucket instead.
+    pub(super) fn report_undelivered(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
+        let provider = audits.provider;
+        let Some(epoch) = self.check_new_loss(audits, loss)? else { return Ok(()) };
+        // The provider must not fetch the answer to a challenge that is already running.
+        if let Some(running) = audits.row.running.iter().find(|running| running.bucket == loss.bucket) {
+            return Err(Rejection::ChallengeRunning { case: running.case }.into());
+        }
+        audits.row.declarations.add_loss(*loss, false, &self.summary.clock);
+        self.append_record(Record::Audit(AuditRecord::UndeliveredReported { provider, loss: *loss }), Audience::Nobody);
+        self.schedule_replacement(provider, loss.bucket, epoch);
+        Ok(())
+    }
+
+    /// Checks that the provider has custody of the bucket. Returns its epoch, or `None` if `loss` is already listed.
+    fn check_new_loss(&self, audits: &ProviderAudits, loss: &Loss) -> Result<Option<u32>, ApplyError> {
+        let (provider, bucket) = (audits.provider, loss.bucket);
+        let epoch = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record.epoch;
+        if !self.has_custody(&provider, &bucket, epoch)? {
+            return Err(Rejection::NoCustody { provider, bucket }.into());
+        }
+        let is_listed = audits.row.declarations.list_losses(&self.summary.clock).any(|declared| declared.loss == *loss);
+        Ok((!is_listed).then_some(epoch))
     }
 
     /// Takes the fee from the balance and then from the stake. A provider that has neither may still repair.
@@ -186,7 +217,7 @@ impl<S: Store> Ledger<S> {
             self.record_return(&current.provider, previous.heartbeat_time_ms)?;
         }
         if current.incarnation > previous.incarnation {
-            self.record_disk_loss(&current.provider)?;
+            self.record_disk_loss(&current.provider, current.incarnation)?;
         }
         Ok(())
     }
@@ -208,14 +239,22 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Treats a new incarnation as the declared loss of everything, for as long as the provider's allowance lasts.
-    fn record_disk_loss(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
+    fn record_disk_loss(&mut self, provider: &ProviderId, incarnation: u32) -> Result<(), StoreError> {
         self.update_audits(provider, |ledger, audits| {
             let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
             if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
                 declarations.finish_recovery(period.record_index, &clock);
             }
-            let Some(allowance_ms) = declarations.take_allowance_ms(&clock) else { return Ok(()) };
-            ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
+            let allowance_ms = declarations.take_allowance_ms(&clock);
+            // Peers that withhold one bucket from a recovery use up the whole allowance.
+            if allowance_ms.is_none() && clock.uptime_ms < declarations.next_excuse_uptime_ms {
+                return Ok(());
+            }
+            declarations.min_binding_incarnation = incarnation;
+            declarations.next_excuse_uptime_ms = clock.uptime_ms + MIN_DISK_LOSS_CHARGE_MS * ALLOWANCE_REFILL_DIVISOR;
+            if let Some(allowance_ms) = allowance_ms {
+                ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
+            }
             for running in std::mem::take(&mut audits.row.running) {
                 match ledger.has_custody(provider, &running.bucket, running.epoch)? {
                     true => ledger.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,

@@ -68,6 +68,8 @@ impl<S: Store> Ledger<S> {
             AuditAction::OpenChallenges(_) => Ok(()),
             AuditAction::AnswerChallenge { case, challenge } => ledger.pass_challenge(audits, case, challenge),
             AuditAction::DeclareLoss(loss) => ledger.declare_loss(audits, loss),
+            AuditAction::Exonerate { case, challenge } => ledger.exonerate_provider(audits, case, challenge),
+            AuditAction::ReportUndelivered(loss) => ledger.report_undelivered(audits, loss),
             AuditAction::DeclareLag => {
                 ledger.declare_lag(audits);
                 Ok(())

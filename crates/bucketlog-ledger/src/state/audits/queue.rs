@@ -144,7 +144,7 @@ impl<S: Store> Ledger<S> {
                 &self.store,
                 &(audits.provider, queue_index, audits.row.queues[queue_index].first_index),
             )?;
-            let running = RunningChallenge::new(&queued, &clock);
+            let running = RunningChallenge::new(&queued, audits.row.declarations.min_binding_incarnation, &clock);
             if !self.has_custody(&audits.provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&audits.provider, &running)?;
             } else if audits.row.queues[queue_index].admit_samples(queued.request.sample_count, clock.uptime_ms) {

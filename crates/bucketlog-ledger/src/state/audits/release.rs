@@ -24,7 +24,8 @@ impl<S: Store> Ledger<S> {
         checkpoint: SignedCheckpoint,
     ) -> Result<(), StoreError> {
         let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
-        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: RELEASE_SAMPLE_COUNT, nonce: 0 };
+        let request =
+            ChallengeRequest { provider, checkpoint, bytes, sample_count: RELEASE_SAMPLE_COUNT, nonce: 0, vote: None };
         self.update_audits(&provider, |ledger, audits| {
             ledger.enqueue_release_challenge(audits, request);
             Ok(())

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::dispute::{
-    Dispute, DisputeAnswer, DisputeOperation, Finding, MAX_DISPUTES_PER_TRANSACTION, Promise,
+    Dispute, DisputeAnswer, DisputeOperation, Finding, MAX_DISPUTES_PER_TRANSACTION, Promise, Testimony,
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::equivocation::Equivocation;
@@ -15,6 +15,7 @@ pub enum DisputeCommand {
     Open(Vec<Request<Promise>>),
     Answer { sender: ProviderId, answers: Vec<Result<VerifiedAnswer, String>> },
     ReportEquivocation(Request<Box<Equivocation>>),
+    Testify { sender: ProviderId, testimonies: Vec<Testimony> },
 }
 
 /// An item that costs its sender a fee if it is refused.
@@ -52,6 +53,10 @@ impl DisputeCommand {
                 check_limit("answer count", answers.len(), MAX_DISPUTES_PER_TRANSACTION)?;
                 let verify = |answer| verify_answer(answer, network, verifier).map_err(|error| error.to_string());
                 Self::Answer { sender, answers: answers.iter().map(verify).collect() }
+            }
+            DisputeOperation::Testify(testimonies) => {
+                check_limit("testimony count", testimonies.len(), MAX_DISPUTES_PER_TRANSACTION)?;
+                Self::Testify { sender, testimonies: testimonies.clone() }
             }
             DisputeOperation::ReportEquivocation(statements) => {
                 let verified = statements.verify(network, verifier).map(|()| statements.clone());

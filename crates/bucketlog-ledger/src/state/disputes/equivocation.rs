@@ -4,11 +4,12 @@ use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::{Fault, Sanction};
 use bucketlog_proof::{ProviderId, ProviderStatus};
 
+use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::{Penalty, Ruling};
 use crate::state::{ApplyError, Audience, Ledger, Store};
 
-/// The pairs of a provider's boot IDs for whose conflicting votes it has been suspended.
+/// The pairs of a provider's boot IDs for whose conflicting statements it has a verdict without a penalty.
 const ROLLBACKS: Table<(ProviderId, [u32; 2]), ()> = Table::new(TableId::Rollbacks);
 
 impl<S: Store> Ledger<S> {
@@ -21,12 +22,14 @@ impl<S: Store> Ledger<S> {
         }
         let mut boot_ids = statements.signatures().each_ref().map(|signature| signature.position.boot_id);
         boot_ids.sort_unstable();
-        let (penalty, sanction) = match statements.spans_restart().then_some(boot_ids) {
+        let (penalty, sanction) = match (!statements.is_attributable()).then_some(boot_ids) {
             None => (Penalty::Slash(self.view().get_stake(&provider)?), Sanction::Eviction),
             Some(boot_ids) if ROLLBACKS.get(&self.store, &(provider, boot_ids))?.is_some() => return Ok(()),
             Some(boot_ids) => {
                 ROLLBACKS.put(&mut self.store, &(provider, boot_ids), &());
-                (Penalty::None, Sanction::Suspension)
+                // A leader that votes twice delays its rounds, whatever the cause.
+                self.demote_provider(&provider, Demotion::Deprioritization);
+                (Penalty::None, Sanction::None)
             }
         };
         let (fault, audience) = (Fault::Equivocation(Box::new(statements.clone())), Audience::Nobody);

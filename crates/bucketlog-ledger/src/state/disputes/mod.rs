@@ -4,6 +4,7 @@ mod command;
 mod equivocation;
 mod limits;
 mod receipts;
+mod testimony;
 
 use bucketlog_proof::dispute::DISPUTE_FEE;
 use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey};
@@ -57,6 +58,12 @@ impl<S: Store> Ledger<S> {
                     Err(reason) => Ok(Err(reason.clone())),
                 };
                 answers.iter().map(apply_answer).collect()
+            }
+            DisputeCommand::Testify { sender, testimonies } => {
+                let apply_testimony = |testimony| {
+                    Ok(split_error(self.record_testimony(sender, testimony))?.map_err(|error| error.to_string()))
+                };
+                testimonies.iter().map(apply_testimony).collect()
             }
             DisputeCommand::ReportEquivocation(request) => {
                 let result = self.execute_request(request, |ledger, _, report| ledger.convict_equivocation(report));

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::dispute::{
     ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DISPUTE_WINDOW_MS, DismissalReason, DisputeRecord, Finding,
-    LAPSE_CREDIT, Promise,
+    LAPSE_CREDIT, Promise, Testimony,
 };
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::Limits;
@@ -29,6 +29,10 @@ const MAX_ELECTION_MS: u64 = 2_000;
 /// How long after a purchase a primary may still apply the earlier limits.
 const MAX_FEED_DELAY_MS: u64 = 60_000;
 
+/// While no primary has responded to a dispute and one is online, its deadline moves by this much, this many times.
+const POSTPONEMENT_MS: u64 = 10_000;
+const MAX_POSTPONEMENT_COUNT: u8 = 30;
+
 const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
 /// For each provider, the uptime from which the answer timeout of its latest dispute counts.
 const QUEUE_ENDS: Table<ProviderId, u64> = Table::new(TableId::DisputeQueues);
@@ -45,6 +49,9 @@ struct DisputeRow {
     open_time_ms: u64,
     /// The primaries whose feeds have the dispute.
     primaries: Primaries,
+    /// Each of `primaries`' [`Testimony::is_withheld`].
+    testimonies: [Option<bool>; 3],
+    postponement_count: u8,
     is_saved_late: bool,
     is_closed: bool,
 }
@@ -81,6 +88,8 @@ impl<S: Store> Ledger<S> {
             start_time_ms,
             open_time_ms: clock.time_ms,
             primaries,
+            testimonies: [None; 3],
+            postponement_count: 0,
             is_saved_late: false,
             is_closed: false,
         };
@@ -126,15 +135,36 @@ impl<S: Store> Ledger<S> {
         Ok(self.dismiss_dispute(&case, row, DismissalReason::Saved, refund)?)
     }
 
+    pub(super) fn record_testimony(&mut self, sender: &ProviderId, testimony: &Testimony) -> Result<(), ApplyError> {
+        let Testimony { case, is_withheld } = *testimony;
+        let mut row = DISPUTES.get(&self.store, &case)?.ok_or(DisputeRejection::UnknownCase { case })?;
+        let recorded = &mut row.testimonies[row.primaries.get_index(sender).map_err(Rejection::from)?];
+        if !row.is_closed && *recorded < Some(is_withheld) {
+            *recorded = Some(is_withheld);
+            DISPUTES.put(&mut self.store, &case, &row);
+        }
+        Ok(())
+    }
+
     /// Ends the time to answer `case`.
     pub(in crate::state) fn uphold_dispute(&mut self, case: &Digest) -> Result<(), StoreError> {
         let mut row = DISPUTES.get_required(&self.store, case)?;
-        if std::mem::replace(&mut row.is_closed, true) {
+        if row.is_closed {
             return Ok(());
         }
+        if self.is_awaiting_response(&row) {
+            row.postponement_count += 1;
+            DISPUTES.put(&mut self.store, case, &row);
+            self.schedule_deadline(self.summary.clock.uptime_ms + POSTPONEMENT_MS, Deadline::Dispute(*case));
+            return Ok(());
+        }
+        row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
         self.release_credits(&row.disputer, DISPUTE_DEPOSIT)?;
-        let exemption = self.find_exemption(&row)?;
+        let exemption = match self.find_exemption(&row)? {
+            None => self.judge_testimony(&row)?,
+            exemption => exemption,
+        };
         // One crash fails a whole proposal, so the owner gains nothing from filling it with entries.
         let is_payable = exemption.is_none() && PAID_PROPOSALS.get(&self.store, &row.value.proposal)?.is_none();
         if is_payable {
@@ -151,6 +181,26 @@ impl<S: Store> Ledger<S> {
             audience: Audience::Primaries(row.primaries),
         })?;
         Ok(())
+    }
+
+    /// Returns true if the primaries may not have seen the dispute yet, because their feeds lag.
+    fn is_awaiting_response(&self, row: &DisputeRow) -> bool {
+        row.postponement_count < MAX_POSTPONEMENT_COUNT
+            && !row.is_saved_late
+            && row.testimonies == [None; 3]
+            && row.primaries.0.iter().any(|primary| self.get_provider_row(primary).is_ok_and(|row| !row.is_offline))
+    }
+
+    /// Returns `None` if the testimony shows that the provider withheld the entry.
+    fn judge_testimony(&mut self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
+        let testimonies = row.primaries.0.into_iter().zip(row.testimonies);
+        let accusations = testimonies.filter(|(peer, is_withheld)| *peer != row.provider && *is_withheld == Some(true));
+        let witnesses: Vec<_> = accusations.map(|(peer, _)| peer).collect();
+        // An overloaded ledger can delay a round or an anchor past the deadline.
+        if witnesses.len() < 2 || row.is_saved_late {
+            return Ok(Some(Exemption::Uncorroborated));
+        }
+        self.weigh_testimony(&row.provider, &witnesses)
     }
 
     fn dismiss_dispute(

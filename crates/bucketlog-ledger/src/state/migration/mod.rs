@@ -8,6 +8,7 @@ mod closure;
 mod command;
 mod custody;
 mod repair;
+mod replacement;
 mod requests;
 mod steps;
 mod timeouts;

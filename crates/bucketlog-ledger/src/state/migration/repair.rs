@@ -145,7 +145,7 @@ impl<S: Store> Ledger<S> {
     ) -> Option<&ProviderRow> {
         let seed = hash_tagged("bucketlog/repair/1", &(migration.active.bucket, migration.row.latest_epoch));
         let candidates = self.providers.values().filter(|row| {
-            row.record.status == ProviderStatus::Active
+            row.record.status.accepts_buckets()
                 && !excluded_operators.contains(&row.record.operator)
                 && !ineligible.contains(&row.record.provider)
         });

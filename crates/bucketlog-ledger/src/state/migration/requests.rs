@@ -81,7 +81,7 @@ impl<S: Store> Ledger<S> {
     fn check_target(&self, source: &Primaries, target: &Primaries) -> Result<(), Rejection> {
         for provider in target.0 {
             let row = self.get_provider_row(&provider)?;
-            let is_available = source.0.contains(&provider) || row.record.status == ProviderStatus::Active;
+            let is_available = source.0.contains(&provider) || row.record.status.accepts_buckets();
             if !is_available || self.needs_repair(row) {
                 return Err(MigrationRejection::UnavailableProvider { provider, status: row.record.status }.into());
             }

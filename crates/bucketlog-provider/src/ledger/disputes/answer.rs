@@ -6,6 +6,8 @@ use bucketlog_protocol::api::prove_entry;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
 
+use crate::reader::find_round_start;
+
 /// The most rounds after a receipt's that are searched for the one that made its entry invalid. A valid entry is saved
 /// within about 8.
 const MAX_SEARCHED_ROUNDS: usize = 256;
@@ -64,17 +66,4 @@ fn prove_invalid(
     let mut candidates: Vec<_> = fullest.into_iter().chain(checkpoints.last()).collect();
     candidates.dedup();
     Ok(candidates.into_iter().map(|signed| (signed.clone(), Defense::OverLimit)).collect())
-}
-
-/// Returns the first sequence number whose earliest stored checkpoint is of `round` or a later one, or `log_size`.
-fn find_round_start(store: &Store, bucket: &BucketId, round: u64, log_size: u64) -> Result<u64, StorageError> {
-    let (mut low, mut high) = (0, log_size);
-    while low < high {
-        let middle = low + (high - low) / 2;
-        match store.find_earliest_checkpoint(bucket, middle)? {
-            Some(stored) if stored.signed.checkpoint.round < round => low = middle + 1,
-            _ => high = middle,
-        }
-    }
-    Ok(low)
 }

@@ -1,6 +1,7 @@
 //! Answers the receipt disputes of this provider's buckets. See `docs/evidence.md`.
 
 mod answer;
+mod testimony;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use bucketlog_proof::dispute::{DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION, Promise};
 use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, decode, encode};
 use bucketlog_protocol::StorageError;
 use bucketlog_rpc::ledger::FeedRecord;
@@ -18,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::answer::{MAX_ANSWERS_PER_DISPUTE, build_answers};
+use self::testimony::build_testimony;
 use super::submit_operation;
 use crate::error::SessionError;
 use crate::node::run_blocking;
@@ -54,6 +57,10 @@ struct OpenDispute {
     promise: Promise,
     /// The hash of the answers that the ledger has judged, which are not sent again.
     answers_digest: Mutex<Option<Digest>>,
+    /// When the receipt's deadline has passed.
+    lapse_time: Instant,
+    /// The `is_withheld` of the testimony that the ledger has recorded.
+    testimony: Mutex<Option<bool>>,
 }
 
 impl OpenDisputes {
@@ -67,8 +74,14 @@ impl OpenDisputes {
                     // Disputes against peers never displace this provider's own.
                     if is_own || table.disputes.len() < MAX_OPEN_DISPUTES {
                         let due_time = Instant::now() + if is_own { Duration::ZERO } else { PEER_DELAY };
-                        let dispute =
-                            OpenDispute { promise: Promise::clone(promise), answers_digest: Mutex::default() };
+                        let age_ms = item.time_ms.saturating_sub(promise.proposal.time_ms);
+                        let dispute = OpenDispute {
+                            promise: Promise::clone(promise),
+                            answers_digest: Mutex::default(),
+                            lapse_time: Instant::now()
+                                + Duration::from_millis(RECEIPT_DEADLINE_MS.saturating_sub(age_ms)),
+                            testimony: Mutex::default(),
+                        };
                         table.disputes.insert(item.index, (Arc::new(dispute), due_time));
                         table.indexes.insert(promise.id(), item.index);
                         self.opened.notify_one();
@@ -133,7 +146,10 @@ pub(crate) async fn answer_disputes(session: Arc<Session>) -> Result<(), Session
                     .chunks(MAX_DISPUTES_PER_TRANSACTION / MAX_ANSWERS_PER_DISPUTE)
                     .map(<[_]>::to_vec)
                     .collect();
-                let post_batch = |batch| post_answers(&session, batch);
+                let post_batch = async |batch: Vec<_>| {
+                    post_answers(&session, batch.clone()).await;
+                    post_testimonies(&session, batch).await;
+                };
                 stream::iter(batches).for_each_concurrent(CONCURRENT_BATCH_COUNT, post_batch).await;
             }
         }
@@ -159,5 +175,28 @@ async fn post_answers(session: &Session, disputes: Vec<Arc<OpenDispute>>) {
     match submit_operation(&session.node, Operation::Dispute(DisputeOperation::Answer(answers))).await {
         Ok(_) => disputes.into_iter().for_each(|(dispute, digest)| *dispute.answers_digest.lock() = digest),
         Err(error) => tracing::warn!(%error, "cannot answer disputes"),
+    }
+}
+
+async fn post_testimonies(session: &Arc<Session>, mut disputes: Vec<Arc<OpenDispute>>) {
+    disputes.retain(|dispute| dispute.lapse_time <= Instant::now() && *dispute.testimony.lock() != Some(true));
+    let task_session = session.clone();
+    let build_new_testimony = move |dispute: Arc<OpenDispute>| {
+        let report_error = |error: &StorageError| tracing::warn!(%error, "cannot read the bucket of a dispute");
+        let testimony = build_testimony(&task_session, &dispute.promise).inspect_err(report_error).ok()??;
+        let is_new = *dispute.testimony.lock() < Some(testimony.is_withheld);
+        is_new.then_some((dispute, testimony))
+    };
+    let (disputes, testimonies): (Vec<_>, Vec<_>) =
+        run_blocking(move || disputes.into_iter().filter_map(build_new_testimony).unzip()).await;
+    if testimonies.is_empty() {
+        return;
+    }
+    match submit_operation(&session.node, Operation::Dispute(DisputeOperation::Testify(testimonies.clone()))).await {
+        Ok(_) => disputes
+            .iter()
+            .zip(testimonies)
+            .for_each(|(dispute, sent)| *dispute.testimony.lock() = Some(sent.is_withheld)),
+        Err(error) => tracing::warn!(%error, "cannot testify in disputes"),
     }
 }

@@ -1,0 +1,127 @@
+//! Builds the answer to a storage challenge, or the exoneration that replaces it.
+//!
+//! Each `read_position` returns the entry that contains a byte offset below a checkpoint, and its sequence number.
+
+use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationGround, Sample, SampleContent};
+use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
+use bucketlog_proof::{Checkpoint, EntryHeader, EntryProof};
+
+use crate::api::{Refusal, prove_deletion};
+use crate::storage::StoredEntry;
+use crate::{LogReader, StorageError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum AnswerError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// A sample without its proofs.
+struct SampledEntry {
+    header: EntryHeader,
+    sequence: u64,
+    byte_offset: u64,
+    content: SampledContent,
+}
+
+enum SampledContent {
+    Live(SampleContent),
+    DeletedBy(u64),
+}
+
+/// Answers `challenge` with proofs against the latest stored checkpoint.
+pub fn build_answer(
+    store: &impl LogReader,
+    challenge: &Challenge,
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+) -> Result<ChallengeAnswer, AnswerError> {
+    let request = &challenge.request;
+    request.check_limits().map_err(|error| Refusal::Invalid(error.to_string()))?;
+    let challenged = &request.checkpoint.checkpoint;
+    let get_checkpoint = || -> Result<_, AnswerError> {
+        let signed = store.get_checkpoint(&challenged.bucket)?.filter(|signed| {
+            signed.checkpoint.size >= challenged.size && signed.checkpoint.byte_count >= challenged.byte_count
+        });
+        Ok(signed.ok_or(Refusal::CatchingUp)?)
+    };
+    let entries = read_samples(read_position, challenge, &get_checkpoint()?.checkpoint)?;
+    // The positions are public, so the owner can delete their blobs while they are read.
+    let signed = get_checkpoint()?;
+    let checkpoint = &signed.checkpoint;
+    let samples = prove_samples(store, checkpoint, entries)?;
+    let path = prove_consistency(challenged.size, checkpoint.size, |node| store.get_node(&checkpoint.bucket, node))?;
+    Ok(ChallengeAnswer { checkpoint: signed, path, samples })
+}
+
+/// Shows that this provider holds the part of `challenge` that it has received.
+pub fn build_exoneration(
+    store: &impl LogReader,
+    challenge: &Challenge,
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+) -> Result<Exoneration, AnswerError> {
+    let (challenged, bucket) = (&challenge.request.checkpoint, challenge.request.bucket());
+    let signed = match store.get_checkpoint(&bucket)? {
+        Some(signed) if signed.checkpoint.epoch == challenged.checkpoint.epoch => signed,
+        // A primary co-signs an epoch's first checkpoint before it stores any checkpoint of that epoch.
+        Some(signed) if signed.checkpoint.root == challenged.checkpoint.root => challenged.clone(),
+        Some(_) => return Err(Refusal::CatchingUp.into()),
+        None => return Ok(Exoneration { checkpoint: None, ground: ExonerationGround::Samples(Vec::new()) }),
+    };
+    let entries = read_samples(read_position, challenge, &signed.checkpoint)?;
+    let is_deleting = entries.iter().any(|entry| matches!(entry.content, SampledContent::DeletedBy(_)));
+    let target = store.load_bucket(&bucket)?.and_then(|state| state.pending?.get_target().cloned());
+    let later = target.or(store.get_checkpoint(&bucket)?);
+    let ground = match later.filter(|later| later.checkpoint.count_dead_bytes() > signed.checkpoint.count_dead_bytes())
+    {
+        Some(later) if is_deleting => ExonerationGround::LaterDeletion(Box::new(later)),
+        _ => ExonerationGround::Samples(prove_samples(store, &signed.checkpoint, entries)?),
+    };
+    Ok(Exoneration { checkpoint: Some(signed), ground })
+}
+
+/// Reads the positions of `challenge` that lie below `checkpoint`.
+fn read_samples(
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+    challenge: &Challenge,
+    checkpoint: &Checkpoint,
+) -> Result<Vec<SampledEntry>, StorageError> {
+    let (mut entries, mut live_count) = (Vec::new(), 0);
+    for position in challenge.list_positions().filter(|position| *position < checkpoint.byte_count) {
+        if live_count == challenge.request.sample_count {
+            break;
+        }
+        let (sequence, StoredEntry { byte_offset, entry, deleted_by }) = read_position(checkpoint, position)?;
+        live_count += u8::from(deleted_by.is_none());
+        let content = match deleted_by {
+            None => SampledContent::Live(SampleContent::from_blob(&entry.blob, position - byte_offset)),
+            Some(delete_sequence) => SampledContent::DeletedBy(delete_sequence),
+        };
+        entries.push(SampledEntry { header: entry.header, sequence, byte_offset, content });
+    }
+    Ok(entries)
+}
+
+/// Fails with [`Refusal::CatchingUp`] if `checkpoint` lacks the delete entry of one of `entries`.
+fn prove_samples(
+    store: &impl LogReader,
+    checkpoint: &Checkpoint,
+    entries: Vec<SampledEntry>,
+) -> Result<Vec<Sample>, AnswerError> {
+    let bucket = &checkpoint.bucket;
+    let prove_sample = |SampledEntry { header, sequence, byte_offset, content }| {
+        let content = match content {
+            SampledContent::Live(content) => content,
+            SampledContent::DeletedBy(sequence) if sequence >= checkpoint.size => {
+                return Err(Refusal::CatchingUp.into());
+            }
+            SampledContent::DeletedBy(sequence) => {
+                SampleContent::Deleted(Box::new(prove_deletion(store, bucket, sequence, checkpoint.size)?))
+            }
+        };
+        let path = prove_inclusion(sequence, checkpoint.size, |node| store.get_node(bucket, node))?;
+        Ok(Sample { header, proof: EntryProof { sequence, byte_offset, path }, content })
+    };
+    entries.into_iter().map(prove_sample).collect()
+}

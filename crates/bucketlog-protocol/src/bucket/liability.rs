@@ -1,0 +1,97 @@
+//! Keeps a primary able to defend itself when both peers collude and control the log that it copies.
+//!
+//! With at most one cheat, no check here ever fails. `docs/audits.md` explains what each one prevents.
+
+use bucketlog_proof::{Checkpoint, Deletion, Entry, Frontier, LogPosition};
+use foldhash::HashSet;
+
+use super::Bucket;
+use crate::context::Context;
+use crate::{Storage, StorageError};
+
+/// No bucket reaches this round, and counting on from it does not overflow.
+const MAX_ROUND: u64 = 1 << 63;
+
+impl Bucket {
+    /// Returns false for a checkpoint that no round could have led to from the highest known one.
+    pub(super) fn is_plausible(&self, checkpoint: &Checkpoint) -> bool {
+        let target = self.target.as_ref().map(|target| &target.checkpoint);
+        let known = target.filter(|target| target.round < checkpoint.round).unwrap_or(&self.checkpoint);
+        (known.round + 1..MAX_ROUND).contains(&checkpoint.round)
+            && checkpoint.live_byte_count <= checkpoint.byte_count
+            && checkpoint.count_dead_bytes() >= known.count_dead_bytes()
+    }
+
+    /// Decides what to store of copied `entries`, which lead to `end`, and counts their unproven deletions. Returns
+    /// `None` to store nothing, and otherwise whether `checkpoint` may be stored with them.
+    ///
+    /// A deletion cannot be proven until a checkpoint that contains it is stored. Until then the target must have more
+    /// dead bytes than the stored checkpoint, which exonerates this primary if it is challenged.
+    pub(super) fn admit_copy(
+        &mut self,
+        context: &Context<impl Storage>,
+        (entries, deleted_by): (&[Entry], &[Option<u64>]),
+        end: &LogPosition,
+        checkpoint: Option<&Checkpoint>,
+    ) -> Result<Option<bool>, StorageError> {
+        // The preceding part of the same range may have been refused.
+        if self.end.frontier.size() + entries.len() as u64 != end.frontier.size() {
+            return Ok(None);
+        }
+        let unproven_count = self.count_unproven_deletions(context, entries, deleted_by)?;
+        let has_checkpoint = checkpoint.is_some_and(|checkpoint| {
+            end.is_end_of(checkpoint)
+                && self.is_plausible(checkpoint)
+                && (unproven_count == 0 || (!checkpoint.is_sealed && self.has_later_deletion(checkpoint)))
+        });
+        let is_deleting = unproven_count > 0 || entries.iter().any(|entry| Deletion::from_entry(entry).is_some());
+        if !has_checkpoint && (self.target.is_none() || (is_deleting && !self.has_later_deletion(&self.checkpoint))) {
+            return Ok(None);
+        }
+        self.unproven_deletion_count = unproven_count;
+        Ok(Some(has_checkpoint))
+    }
+
+    /// Returns true if the target has more dead bytes than `checkpoint`.
+    fn has_later_deletion(&self, checkpoint: &Checkpoint) -> bool {
+        self.target.as_ref().is_some_and(|target| {
+            target.checkpoint.round > checkpoint.round
+                && target.checkpoint.count_dead_bytes() > checkpoint.count_dead_bytes()
+        })
+    }
+
+    /// Returns how many entries will still await their delete entry after `entries` are appended.
+    fn count_unproven_deletions(
+        &self,
+        context: &Context<impl Storage>,
+        entries: &[Entry],
+        deleted_by: &[Option<u64>],
+    ) -> Result<u64, StorageError> {
+        let count = self.unproven_deletion_count + deleted_by.iter().flatten().count() as u64;
+        let (start, mut proven) = (self.end.frontier.size(), HashSet::default());
+        for (delete_sequence, entry) in (start..).zip(entries).filter(|_| count > 0) {
+            let Some(deletion) = Deletion::from_entry(entry) else { continue };
+            for range in deletion.list_ranges_below(delete_sequence) {
+                let split = start.clamp(range.start, range.end);
+                let stored = context.storage.list_deleting_sequences(&self.id(), range.start..split)?;
+                let appended = (split..range.end).map(|sequence| deleted_by[(sequence - start) as usize]);
+                let rows = range.zip(stored.into_iter().chain(appended));
+                proven.extend(
+                    rows.filter(|(_, awaited)| *awaited >= Some(delete_sequence)).map(|(sequence, _)| sequence),
+                );
+            }
+        }
+        Ok(count.saturating_sub(proven.len() as u64))
+    }
+
+    /// Forgets the abandoned checkpoint once the log is known to contain it.
+    pub(super) fn release_abandoned_checkpoint(&mut self, context: &Context<impl Storage>) -> Result<(), StorageError> {
+        let abandoned =
+            self.abandoned_checkpoint.as_deref().filter(|abandoned| abandoned.size <= self.end.frontier.size());
+        let Some(&Checkpoint { bucket, size, root, .. }) = abandoned else { return Ok(()) };
+        if Frontier::load(size, |node| context.storage.get_node(&bucket, node))?.root() == root {
+            self.abandoned_checkpoint = None;
+        }
+        Ok(())
+    }
+}

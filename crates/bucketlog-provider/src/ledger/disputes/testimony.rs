@@ -1,0 +1,26 @@
+//! What this provider can say about a disputed entry that is not in its log.
+
+use bucketlog_proof::dispute::{Promise, Testimony};
+use bucketlog_protocol::storage::Role;
+use bucketlog_protocol::{LogReader, Storage, StorageError};
+
+use crate::session::Session;
+
+/// Returns `None` if the log has the entry, or may lack it only because this provider is behind. Blocks.
+pub(super) fn build_testimony(session: &Session, promise: &Promise) -> Result<Option<Testimony>, StorageError> {
+    let (store, bucket) = (&session.store, &promise.entry.bucket);
+    let Some(state) = store.load_bucket(bucket)? else { return Ok(None) };
+    let is_behind = state.pending.as_ref().is_some_and(|pending| pending.get_target().is_some())
+        || state.info.incarnation < session.identity.incarnation;
+    if is_behind || store.find_entry(bucket, &promise.entry.id())?.is_some() {
+        return Ok(None);
+    }
+    // A round that is stalled here, or a full disk, could have kept this provider from voting for the entry.
+    let is_withheld = state.pending.is_none()
+        && matches!(state.info.role, Role::Active { .. })
+        && !state.checkpoint.is_sealed
+        && store.has_capacity()
+        && session.feed.is_current()
+        && promise.proposal.proposer != session.id();
+    Ok(Some(Testimony { case: promise.id(), is_withheld }))
+}

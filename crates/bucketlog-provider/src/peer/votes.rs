@@ -1,0 +1,41 @@
+//! A uniform sample of the votes that a peer has sent, which make it liable even if it never co-signs.
+//!
+//! Storing every vote would add about 300 bytes to each round's journal record.
+
+use bucketlog_proof::SupportKind;
+use bucketlog_proof::audit::SignedVote;
+use bucketlog_protocol::{Input, Message};
+
+/// The most votes that are kept, of all peers together. A provider's peers therefore keep about as many of its own.
+pub(super) const MAX_SAMPLED_VOTES: usize = 8192;
+/// No batch of statements has a longer path.
+const MAX_PATH_LENGTH: usize = 32;
+
+/// The signatures are not verified.
+#[derive(Default)]
+pub(super) struct VoteSample {
+    pub votes: Vec<SignedVote>,
+    seen_count: usize,
+}
+
+impl VoteSample {
+    /// Samples the votes in `inputs` into a reservoir of `capacity`.
+    pub fn observe_inputs(&mut self, inputs: &[Input], capacity: usize) {
+        self.votes.truncate(capacity);
+        for input in inputs {
+            let Input::Message { message: Message::Support { value, support, .. }, .. } = input else { continue };
+            // No entry precedes round 1.
+            let is_useful = support.kind == SupportKind::Vote && value.round > 1;
+            if !is_useful || support.signature.inclusion.path.len() > MAX_PATH_LENGTH {
+                continue;
+            }
+            self.seen_count += 1;
+            let build_vote = || SignedVote { value: *value, signature: support.signature.clone() };
+            if self.votes.len() < capacity {
+                self.votes.push(build_vote());
+            } else if let Some(vote) = self.votes.get_mut(rand::random_range(0..self.seen_count)) {
+                *vote = build_vote();
+            }
+        }
+    }
+}

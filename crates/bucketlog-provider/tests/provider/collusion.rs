@@ -1,0 +1,155 @@
+//! Providers 1 and 2 collude against provider 0, or provider 0 cheats without ever co-signing.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bucketlog_proof::audit::*;
+use bucketlog_proof::dispute::{Dispute, DisputeOperation};
+use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::verdict::{Exemption, Fault, Verdict};
+use bucketlog_proof::*;
+use bucketlog_protocol::api::AppendReply;
+use bucketlog_protocol::{Input, LogReader, Message, Output};
+use bucketlog_provider::{RepairMode, ShardHook};
+use bucketlog_rpc::provider::AppendRequest;
+use futures::{TryStreamExt, stream};
+
+use crate::audits::{Cheat, EmptyFetches, build_request, open_challenges, start_without_audits};
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+
+fn sign_statement(cluster: &Cluster, index: usize, statement: Statement) -> StatementSignature {
+    let position = BatchPosition { incarnation: 1, boot_id: 0, journal_sequence: 0 };
+    let network = cluster.identity.network();
+    StatementSignature::sign_statements([statement].iter(), &cluster.keys[index], &network, position).remove(0)
+}
+
+async fn wait_for_verdict(cluster: &Cluster, case: Digest) -> Verdict {
+    let get_verdict = async || match cluster.ledger.prove_case(case).await.unwrap()?.record {
+        Record::Verdict(verdict) => Some(*verdict),
+        _ => None,
+    };
+    wait_until("the case has a verdict", get_verdict).await
+}
+
+#[tokio::test]
+async fn challenges_on_withheld_entries_and_on_a_fork_cost_the_third_primary_nothing() {
+    let cluster = start_without_audits(|_| ()).await;
+    let bucket = Bucket::create(&cluster).await;
+    for byte in 0..3 {
+        bucket.append_blob(&cluster.connect_provider(0), vec![byte; 3000]).await;
+    }
+    bucket.read_blobs(&cluster.connect_provider(0), 3).await;
+    let template = build_request(&cluster, &bucket, 0).await;
+    let saved = template.checkpoint.checkpoint;
+    let value = RoundValue { bucket: bucket.id, epoch: 0, round: saved.round, proposal: Digest([1; 32]) };
+    let vote = SignedVote { value, signature: sign_statement(&cluster, 0, Statement::Vote(value)) };
+    let fork = Checkpoint { root: Digest([2; 32]), ..saved };
+    let withheld =
+        Checkpoint { round: saved.round + 1, size: saved.size + 1, byte_count: 2 * saved.byte_count, ..fork };
+    let requests = [(withheld, None), (withheld, Some(vote.clone())), (fork, Some(vote))].map(|(checkpoint, vote)| {
+        let signatures = [1, 2].map(|index| sign_statement(&cluster, index, Statement::Checkpoint(checkpoint)));
+        let (bytes, checkpoint) =
+            (ByteRange::from_checkpoint(&checkpoint), SignedCheckpoint { checkpoint, signatures });
+        ChallengeRequest { checkpoint, bytes, vote: vote.map(Box::new), ..template.clone() }
+    });
+    for case in open_challenges(&cluster, requests.into()).await {
+        let verdict = wait_for_verdict(&cluster, case).await;
+        let is_uncommitted = |failed: &FailedChallenge| failed.failure == ChallengeFailure::Uncommitted;
+        assert!(matches!(&verdict.fault, Fault::FailedChallenge(failed) if is_uncommitted(failed)), "{verdict:?}");
+        assert!(!verdict.is_penalty());
+    }
+}
+
+#[tokio::test]
+async fn primary_whose_peers_refuse_its_catch_up_reports_the_range_and_pays_nothing() {
+    let mut cluster = start_without_audits(|cluster| {
+        cluster.hooks[0] = Some(Arc::new(|_| Box::new(EmptyFetches(Arc::new(true.into())))));
+    })
+    .await;
+    let (bucket, provider) = (Bucket::create(&cluster).await, cluster.keys[0].public_key());
+    cluster.stop_provider(0);
+    for _ in 0..2 {
+        bucket.append_blob(&cluster.connect_provider(1), "missed").await;
+    }
+    cluster.start_provider(0).await;
+    let get_loss = async || cluster.ledger.get_audit_status(provider, Some(bucket.id)).await.ok()?.losses.pop();
+    assert_eq!(wait_until("the range is reported", get_loss).await, ByteRange { start: 0, end: 12 });
+    assert_eq!(cluster.get_metric(0, "declared_losses_total").await, Some(0));
+}
+
+#[tokio::test]
+async fn lapse_that_only_the_two_peers_testify_to_has_evidence_and_no_penalty() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "saved").await;
+    let entry = bucket.sign_blob("never offered").entry.header;
+    let tree = build_entry_tree([entry.id()].into_iter());
+    let proposal = Proposal {
+        bucket: bucket.id,
+        epoch: 0,
+        round: 2,
+        proposer: cluster.keys[0].public_key(),
+        parent: Digest([0; 32]),
+        entry_count: 1,
+        entries_root: tree.root(),
+        time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + RECEIPT_DEADLINE_MS,
+    };
+    let signature = sign_statement(&cluster, 0, Statement::Vote(proposal.to_value()));
+    let dispute = Dispute { entry, receipt: Receipt { proposal, signature, inclusion: tree.prove_inclusion(0) } };
+    let (case, operation) = (dispute.to_promise().id(), Operation::Dispute(DisputeOperation::Open(vec![dispute])));
+    cluster.ledger.submit(&Transaction::sign(operation, &bucket.owner, &cluster.identity.network())).await.unwrap();
+    let verdict = wait_for_verdict(&cluster, case).await;
+    let Fault::LapsedReceipt(lapse) = verdict.fault else { panic!("{verdict:?}") };
+    // A loaded machine can add an exemption that takes precedence.
+    assert!(lapse.exemption.is_some_and(|exemption| exemption != Exemption::Uncorroborated), "{verdict:?}");
+    assert!(!verdict.is_penalty());
+}
+
+/// Discards each output that could contain this provider's co-signature.
+struct CosignatureWithholder;
+
+impl ShardHook for CosignatureWithholder {
+    fn intercept_inputs(&mut self, _: &mut Vec<Input>, _: &dyn LogReader) {}
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        outputs.retain(|output| {
+            !matches!(
+                output,
+                Output::Send { message: Message::Cosign { .. } | Message::Commit(_) | Message::Checkpoint(_), .. }
+            )
+        });
+    }
+}
+
+#[tokio::test]
+async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_vote() {
+    let cheat = Arc::new(Cheat { repair_mode: RepairMode::None, is_armed: true.into(), repair_count: 0.into() });
+    let cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(cheat);
+        cluster.hooks[0] = Some(Arc::new(|_| Box::new(CosignatureWithholder)));
+        cluster.configs[1].audit_samples_per_second = 4;
+    })
+    .await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(1));
+    // Provider 1 keeps only the votes for its own proposals.
+    for length in [100_000, 1, 1] {
+        let request = AppendRequest { request_id: 1, entry: bucket.sign_blob(vec![1; length]), is_takeover: true };
+        let append = async || {
+            let responses: Vec<_> =
+                client.append(stream::iter([vec![request.clone()]])).await.ok()?.try_concat().await.ok()?;
+            responses.iter().any(|response| matches!(response.reply, AppendReply::Saved { .. })).then_some(())
+        };
+        wait_until("the entry is saved", append).await;
+    }
+    let find_slash = async || {
+        cluster.ledger.list_verdicts(0).await.unwrap().into_iter().find_map(|item| match item.record {
+            Record::Verdict(verdict) if verdict.is_penalty() => Some(verdict),
+            _ => None,
+        })
+    };
+    let verdict = wait_until("the cheat is slashed", find_slash).await;
+    assert_eq!(verdict.provider, cluster.keys[0].public_key());
+    assert!(matches!(&verdict.fault, Fault::FailedChallenge(_)), "{verdict:?}");
+}

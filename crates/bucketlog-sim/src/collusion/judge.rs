@@ -1,0 +1,103 @@
+//! Applies the ledger's conditions for a slash to the honest primary's statements.
+
+use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, ExonerationGround, SignedVote};
+use bucketlog_proof::{Checkpoint, Digest, Frontier, SignedCheckpoint, Statement, StatementSignature};
+use bucketlog_protocol::LogReader;
+use bucketlog_protocol::audit::{build_answer, build_exoneration};
+
+use super::{Run, VICTIM};
+
+const SAMPLE_COUNT: u8 = 12;
+
+impl Run<'_> {
+    /// Checks that a new co-signature extends the previous one of the same epoch and start.
+    pub(super) fn check_cosignature(&mut self, (statement, signature): &(Statement, StatementSignature)) {
+        let Statement::Checkpoint(checkpoint) = statement else { return };
+        self.summary.cosignature_count += 1;
+        let end_size = self.get_stored_bucket().state.end.frontier.size();
+        for (statement, earlier_signature) in &self.statements {
+            let Statement::Checkpoint(earlier) = statement else { continue };
+            let is_attributable =
+                earlier.epoch == checkpoint.epoch && earlier_signature.position.boot_id == signature.position.boot_id;
+            let load_root = || Frontier::load(earlier.size, |node| self.disk.get_node(&earlier.bucket, node));
+            let is_extended = earlier.round < checkpoint.round
+                && earlier.size <= end_size
+                && load_root().is_ok_and(|frontier| frontier.root() == earlier.root);
+            assert!(
+                !is_attributable || earlier == checkpoint || is_extended,
+                "false blame in seed {}: {checkpoint:?} conflicts with {earlier:?}",
+                self.seed
+            );
+        }
+    }
+
+    /// Challenges the honest primary under its latest statement of the active epoch, and under a random one.
+    pub(super) fn check_challenges(&mut self) {
+        let epoch = self.colluders.record.epoch;
+        let is_active = |(statement, _): &&(Statement, _)| match statement {
+            Statement::Vote(value) => value.epoch == epoch,
+            Statement::Checkpoint(checkpoint) => checkpoint.epoch == epoch,
+            Statement::Yield(_) => false,
+        };
+        let statements: Vec<_> = self.statements.iter().filter(is_active).cloned().collect();
+        for (statement, signature) in
+            statements.last().into_iter().chain(self.colluders.random.choose_item(&statements))
+        {
+            if let Some(request) = self.build_request(statement, signature) {
+                let (primaries, seed) = (self.colluders.record.primaries, Digest(self.colluders.random.draw_bytes()));
+                self.check_defense(&Challenge { request, primaries, seed });
+            }
+        }
+    }
+
+    fn build_request(&mut self, statement: &Statement, signature: &StatementSignature) -> Option<ChallengeRequest> {
+        let (checkpoint, vote) = match *statement {
+            Statement::Checkpoint(checkpoint) => {
+                let signatures = [signature.clone(), self.colluders.sign_statement(1, *statement)];
+                (SignedCheckpoint { checkpoint, signatures }, None)
+            }
+            Statement::Vote(value) | Statement::Yield(value) => {
+                let forged = self.colluders.random.choose_recent(&self.colluders.logs)?.0.clone();
+                (forged, Some(Box::new(SignedVote { value, signature: signature.clone() })))
+            }
+        };
+        let (provider, bytes) =
+            (self.colluders.topology.get_provider_id(VICTIM), ByteRange::from_checkpoint(&checkpoint.checkpoint));
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: SAMPLE_COUNT, nonce: 0, vote };
+        request.check_limits().is_ok().then_some(request)
+    }
+
+    fn check_defense(&mut self, challenge: &Challenge) {
+        let (entries, network, verifier) =
+            (self.list_stored_entries(), &self.colluders.topology.network, &*self.colluders.verifier);
+        let read_position = |_: &Checkpoint, position: u64| {
+            let index = entries.partition_point(|entry| entry.byte_offset <= position) - 1;
+            Ok((index as u64, entries[index].clone()))
+        };
+        self.summary.later_epoch_count += u64::from(self.colluders.record.epoch > 0);
+        if build_answer(&self.disk, challenge, read_position)
+            .is_ok_and(|answer| answer.verify(challenge, network, verifier).is_ok())
+        {
+            self.summary.answer_count += 1;
+            return;
+        }
+        let exoneration = build_exoneration(&self.disk, challenge, read_position).map_err(|error| error.to_string());
+        let verified = exoneration.and_then(|exoneration| {
+            exoneration
+                .verify(challenge, network, verifier)
+                .map(|()| exoneration.ground)
+                .map_err(|error| error.to_string())
+        });
+        match verified {
+            Ok(ExonerationGround::Samples(_)) => self.summary.partial_count += 1,
+            Ok(ExonerationGround::LaterDeletion(_)) => self.summary.later_deletion_count += 1,
+            Err(error) => panic!(
+                "false blame in seed {}: {error}\nchallenged {:?} under {:?}\nstored {:?}",
+                self.seed,
+                challenge.request.checkpoint.checkpoint,
+                challenge.request.get_commitment(),
+                self.get_stored_bucket().state,
+            ),
+        }
+    }
+}
