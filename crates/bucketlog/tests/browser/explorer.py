@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 
 TIMEOUT_MS = 60_000
 MARKUP = '<img src=x onerror=alert(1)>"&amp;'
@@ -24,10 +24,12 @@ class Client:
         self.executable = executable
         self.home = home
 
-    def run_command(self, *arguments: str, stdin: bytes = b"") -> bytes:
+    def run_command(self, *arguments: str, stdin: bytes = b"", expected_code: int = 0) -> bytes:
         environment = {"HOME": str(self.home), "PATH": os.environ["PATH"], "BUCKETLOG_TIMEOUT": "60s"}
         command = [self.executable, *arguments]
-        return subprocess.run(command, input=stdin, env=environment, check=True, stdout=subprocess.PIPE).stdout
+        result = subprocess.run(command, input=stdin, env=environment, check=False, stdout=subprocess.PIPE)
+        assert result.returncode == expected_code, f"{arguments} exited {result.returncode}"
+        return result.stdout
 
     def get_json(self, *arguments: str) -> Any:
         return json.loads(self.run_command("--json", *arguments))
@@ -70,6 +72,11 @@ class Visitor:
                 self.page.screenshot(path=self.screenshot_directory / f"{name}-{width}.png", full_page=True)
 
 
+def remove_reload(route: Route) -> None:
+    response = route.fetch()
+    route.fulfill(response=response, body=response.text().replace('http-equiv="refresh"', ""))
+
+
 def check_overview(visitor: Visitor, client: Client) -> None:
     visitor.page.goto(visitor.base_url)
     expect(visitor.page.get_by_text("No provider has anchored")).to_be_visible()
@@ -78,6 +85,10 @@ def check_overview(visitor: Visitor, client: Client) -> None:
     # The page reloads by itself.
     expect(visitor.page.locator("tbody tr").first).to_be_visible()
     expect(visitor.page.locator('rect[height="100"]').first).to_be_attached()
+    # A reload would interrupt the layout check.
+    visitor.page.route(visitor.base_url + "/", remove_reload, times=1)
+    expect(visitor.page.locator("meta[http-equiv=refresh]")).to_have_count(0)
+    visitor.check_layout("overview")
 
 
 def check_providers(visitor: Visitor, client: Client, node: Any) -> None:
@@ -130,6 +141,23 @@ def check_verification(visitor: Visitor, client: Client) -> None:
     expect(page.get_by_role("status")).to_contain_text("The file is valid")
 
 
+def check_verdict(visitor: Visitor, client: Client, provider_id: str) -> None:
+    page = visitor.page
+    visitor.open_section("Verdicts")
+    expect(page.get_by_text("has issued no verdict")).to_be_visible()
+    client.run_command("cluster", "stop", provider_id)
+    client.run_command("audit", "--evidence-dir", str(client.home / "evidence"), expected_code=3)
+    page.reload()
+    expect(page.locator("tbody tr").filter(has_text=provider_id[:12]).first).to_contain_text("storage challenge")
+    visitor.check_layout("verdicts")
+    visitor.open_section("Verify")
+    (evidence_file,) = (client.home / "evidence").iterdir()
+    page.get_by_label("File").set_input_files(evidence_file)
+    page.get_by_role("button", name="Verify").click()
+    expect(page.get_by_role("status")).to_contain_text(f"Provider {provider_id} failed a storage challenge")
+    visitor.check_layout("evidence")
+
+
 def check_explorer(client: Client, chromium: str, screenshot_directory: Path | None) -> None:
     nodes = client.get_json("cluster", "status")["nodes"]
     providers = [node for node in nodes if node["role"] == "provider"]
@@ -144,8 +172,7 @@ def check_explorer(client: Client, chromium: str, screenshot_directory: Path | N
         check_providers(visitor, client, providers[0])
         check_bucket(visitor, client, provider_ids[1:])
         check_verification(visitor, client)
-        visitor.open_section("Verdicts")
-        visitor.check_layout("verdicts")
+        check_verdict(visitor, client, provider_ids[3])
         assert not visitor.problems, visitor.problems
 
 
