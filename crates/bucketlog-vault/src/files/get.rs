@@ -90,7 +90,7 @@ impl Vault {
         self.refresh().await?;
         let state = self.0.state.read();
         let log_size = version.map_or(u64::MAX, |version| version.saturating_add(1)).min(state.log_size);
-        Ok((state.catalog.list_tree(path, version)?, log_size))
+        Ok((state.list_tree(path, version)?, log_size))
     }
 
     async fn read_chunk(&self, item: &Item, index: usize) -> Result<Vec<u8>> {

@@ -77,6 +77,17 @@ pub(super) struct State {
     pub unreadable_sequences: Vec<u64>,
 }
 
+impl State {
+    pub fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
+        match version.filter(|version| *version >= self.log_size) {
+            Some(version) => Err(FileError::InvalidInput(format!(
+                "version {version} does not exist yet; `bucketlog history` lists the versions"
+            ))),
+            None => self.catalog.list_tree(path, version),
+        }
+    }
+}
+
 impl Vault {
     /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
     pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
@@ -113,7 +124,7 @@ impl Vault {
     /// Lists `path` and everything below it, parents first, as of the version number `version` or now.
     pub async fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
         self.refresh().await?;
-        self.0.state.read().catalog.list_tree(path, version)
+        self.0.state.read().list_tree(path, version)
     }
 
     /// Lists the versions of `path` and of everything that was ever below it, oldest first.

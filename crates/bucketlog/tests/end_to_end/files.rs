@@ -96,6 +96,7 @@ fn history_restores_old_versions_until_rm_deletes_them() {
     user.get_json(&["put", "tree"]);
     let version = user.get_json(&["history", "tree/script"])["versions"][0]["version"].to_string();
     assert_eq!(user.get_stdout(&["get", "tree/script", "-", "--version", &version], b""), b"#!/bin/sh");
+    user.assert_failure(&["get", "tree", "copy", "--version", "999"], b"", 1, "version 999 does not exist yet");
     user.assert_failure(&["get", "missing", "copy"], b"", 1, "`bucketlog ls` lists");
     user.assert_failure(&["get", "tree/../..", "copy"], b"", 2, "invalid path");
     user.assert_failure(&["put", "missing"], b"", 1, "cannot access missing");
