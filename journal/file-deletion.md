@@ -31,3 +31,10 @@ A full bucket accepts delete entries but no blobs, and the retirement is a blob.
 | Keep a 64 KiB padding entry, and delete it when a removal is refused | Chosen. It costs two appends in a bucket's first `put`. |
 
 An unpaid bucket, or one without write allowance, still refuses `rm`.
+
+## Deleted contents in shared packs
+
+The first version rewrote a pack only when less than 67% of it was in use, which bounded the space at 1.5 times. But `rm` of
+a small file then left its bytes in the bucket, where a key that was granted later could decrypt them. Now any unused byte
+causes the rewrite. That costs up to 1 MiB of upload per deleted version, and at most one rewrite of each pack per command.
+Marking only the packs of `rm` was rejected without building: it misses versions that `gc --keep` discarded earlier.

@@ -17,8 +17,6 @@ use super::upload::{PackBuilder, group_chunks};
 use super::vault::Shared;
 use super::{Vault, VaultPath};
 
-/// A pack is rewritten if less of it is in use, so packs occupy at most 1.5 times the bytes that versions use.
-const MIN_LIVE_PERCENT: u64 = 67;
 /// The most packs that one record retires. Such a record is small enough for a bucket that has reached its quota.
 const MAX_RETIREMENTS_PER_RECORD: usize = 1024;
 
@@ -42,7 +40,7 @@ pub struct GarbageReport {
     pub rewritten_bytes: u64,
     /// Packs that stay because they belong to an upload that is running or was interrupted.
     pub unfinished_pack_count: usize,
-    /// True if mostly unused packs stay because the quota leaves no room to rewrite them.
+    /// True if partly used packs stay, with their deleted contents, because the quota leaves no room to rewrite them.
     pub lacks_quota: bool,
 }
 
@@ -60,7 +58,8 @@ impl Vault {
         Ok((removed_count, self.collect_garbage(&GarbageOptions::default()).await?))
     }
 
-    /// Deletes the packs that no version uses, and rewrites those that are mostly unused.
+    /// Deletes the packs that no version uses, and rewrites those that are partly used, so that no deleted contents
+    /// stay readable.
     ///
     /// It is safe while other devices read, write or collect, and continues where an interrupted call stopped.
     pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
@@ -86,7 +85,7 @@ impl Vault {
         }
         // Deleting comes first, because rewriting needs free quota.
         let mut report = GarbageReport { deleted_pack_count: self.delete_packs(unused).await?, ..Default::default() };
-        match retry_after_collection(|| self.rewrite_sparse_packs()).await {
+        match retry_after_collection(|| self.rewrite_partly_used_packs()).await {
             Ok((rewritten, byte_count)) => {
                 report.rewritten_bytes = byte_count;
                 report.deleted_pack_count += self.delete_packs(rewritten).await?;
@@ -142,15 +141,14 @@ impl Vault {
         Ok(retired.len())
     }
 
-    /// Copies the live chunks of mostly unused packs into new ones. Returns the old packs and the bytes written.
-    async fn rewrite_sparse_packs(&self) -> Result<(Vec<u64>, u64)> {
+    /// Copies the live chunks of partly used packs into new ones. Returns the old packs and the bytes written.
+    async fn rewrite_partly_used_packs(&self) -> Result<(Vec<u64>, u64)> {
         self.refresh().await?;
         self.share_keys().await?;
         let get_live_bytes =
             |pack: &PackUsage| pack.live_chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum::<u64>();
-        let is_sparse =
-            |pack: &PackUsage| (1..(pack.byte_count * MIN_LIVE_PERCENT).div_ceil(100)).contains(&get_live_bytes(pack));
-        let packs = self.list_packs(is_sparse, |pack| pack);
+        let is_partly_used = |pack: &PackUsage| (1..pack.byte_count).contains(&get_live_bytes(pack));
+        let packs = self.list_packs(is_partly_used, |pack| pack);
         self.0.total_bytes.fetch_add(packs.iter().map(get_live_bytes).sum(), Ordering::Relaxed);
         let sequences = packs.iter().map(|pack| pack.sequence).collect();
         let chunks: Vec<_> = packs.into_iter().flat_map(|pack| pack.live_chunks).collect();

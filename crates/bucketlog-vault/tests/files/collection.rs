@@ -33,6 +33,22 @@ async fn deletion_frees_space_and_keeps_shared_chunks() {
 }
 
 #[tokio::test]
+async fn deleting_a_small_file_deletes_the_pack_that_it_shared() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let kept = generate_bytes(500_000);
+    device.write_local("tree/kept", &kept);
+    device.write_local("tree/secret", "password");
+    device.put_path("tree").await;
+    assert!(bucket.entries.lock()[FIRST_PACK as usize].blob.len() > kept.len());
+
+    assert_eq!(device.vault.delete_tree(&parse_path("tree/secret")).await.unwrap().1.deleted_pack_count, 1);
+    assert!(bucket.entries.lock()[FIRST_PACK as usize].blob.is_empty());
+    assert!(bucket.open_device().await.read_remote("tree/kept").await == kept);
+    assert_eq!(device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap().rewritten_bytes, 0);
+}
+
+#[tokio::test]
 async fn collection_keeps_the_requested_number_of_old_versions() {
     let device = TestBucket::new().open_device().await;
     let (path, mut versions) = (parse_path("note"), Vec::new());

@@ -123,8 +123,8 @@ fn describe_garbage(report: &GarbageReport) -> (Value, String) {
         );
     }
     if lacks_quota {
-        text +=
-            "\nThe quota leaves no room to rewrite partly used packs; delete more, or raise it with `bucketlog fund`.";
+        text += "\nSome deleted contents remain, because the quota leaves no room to rewrite their packs; delete more or \
+             raise it with `bucketlog fund`, and then run `bucketlog gc`.";
     }
     let json = json!({
         "deleted_pack_count": deleted_pack_count,
