@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
@@ -13,11 +14,14 @@ use crate::Store;
 use crate::journal::compacted::CompactedWriter;
 use crate::journal::frame::{HEADER_BYTES, Header};
 use crate::journal::scan::{ScanItem, scan_segment};
-use crate::maintenance::Signal;
+use crate::maintenance::{RETRY_INTERVAL, Signal};
 use crate::pack::get_unix_seconds;
 use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
 use crate::store::Shared;
+
+/// Lets a burst of deletions finish before compaction starts.
+const START_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct JournalCompactor {
@@ -38,12 +42,11 @@ impl Store {
 impl Shared {
     pub fn run_journal_compactions(&self) {
         let signal = &self.journal_compactor.signal;
-        // The pause lets a burst of deletions finish, and paces the retries after a full disk.
-        while signal.wait_for_work() && signal.wait_before_retry() {
+        while signal.wait_for_work() && signal.wait_for(START_DELAY) {
             let result = std::iter::repeat_with(|| self.run_compaction_step()).find(|step| !matches!(step, Ok(true)));
             if let Some(Err(error)) = result.filter(|_| self.journal.progress.check_failure().is_ok()) {
                 tracing::warn!(%error, "cannot compact the journal");
-                if matches!(&error, StorageError::Io(error) if is_disk_full(error)) {
+                if matches!(&error, StorageError::Io(error) if is_disk_full(error)) && signal.wait_for(RETRY_INTERVAL) {
                     signal.request_work();
                 }
             }

@@ -13,7 +13,7 @@ use crate::progress::is_disk_full;
 use crate::state::SnapshotId;
 use crate::store::Shared;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// `has_capacity` is false while the memtable exceeds its flush threshold by this factor.
 const MAX_MEMTABLE_FACTOR: usize = 3;
 /// Fewer obsolete rows than this wait for the next regular flush.
@@ -58,9 +58,9 @@ impl Signal {
     }
 
     /// Returns false if the thread must exit.
-    pub fn wait_before_retry(&self) -> bool {
+    pub fn wait_for(&self, duration: Duration) -> bool {
         let mut flags = self.flags.lock();
-        self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, RETRY_INTERVAL);
+        self.condition.wait_while_for(&mut flags, |flags| !flags.is_stopped, duration);
         !flags.is_stopped
     }
 }
@@ -165,7 +165,7 @@ impl Shared {
             tracing::warn!(%error, "the index waits for free disk space");
             // A failed attempt leaves a partial table until the next start, so it is repeated only with ample space.
             loop {
-                if !signal.wait_before_retry() {
+                if !signal.wait_for(RETRY_INTERVAL) {
                     return Err(error.into());
                 }
                 if file_layer.get_available_bytes(directory)? >= *min_free_bytes {

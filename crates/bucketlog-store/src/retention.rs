@@ -109,7 +109,7 @@ impl<'a> Retention<'a> {
             && (row.blob.deleted_by.is_some() || !row.blob.is_deletable)
             && !self.examined_runs.get(bucket).is_some_and(|run| run.contains(sequence))
         {
-            self.examined_runs.insert(*bucket, shared.pack_run(bucket, *sequence)?);
+            self.examined_runs.insert(*bucket, shared.pack_runs(bucket, *sequence)?);
             found = find_row()?;
         }
         Ok(match found {

@@ -13,12 +13,11 @@ use crate::record::UpdateRecord;
 use crate::store::Shared;
 
 /// A shorter run waits until its neighbors are deleted, because a pack takes about 1 KB beyond its entries.
-const MIN_OPEN_RUN_LENGTH: usize = 32;
+const MIN_OPEN_RUN_LENGTH: u64 = 32;
 /// A pack ends with the update that reaches this many entries. Reading any entry unpacks them all.
 const MAX_PACK_LENGTH: u64 = 256;
 /// The most rows that are read on each side of an entry. It exceeds the entries of one update.
 const MAX_SEARCH_LENGTH: u64 = 2 * bucketlog_proof::limits::MAX_ROUND_ENTRIES as u64;
-const SEARCH_PAGE_LENGTH: u64 = 32;
 
 /// A bucket's log at the start of a search.
 struct Log {
@@ -30,12 +29,22 @@ struct Log {
     end_position: u64,
 }
 
-/// Adjacent entries that are deleted blobs, delete entries or policy entries.
-struct Run {
-    sequences: Range<u64>,
-    rows: Vec<EntryRow>,
-    /// True if a neighbor may join the run later.
-    is_open: bool,
+/// Whether an entry can be packed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    Packed,
+    /// A deleted blob, a delete entry or a policy entry.
+    Dead,
+    /// It may become dead later.
+    Live,
+}
+
+impl Log {
+    fn get_status(&self, entry: &IndexedEntry) -> Status {
+        let Some(row) = entry.as_row() else { return Status::Packed };
+        let is_dead = row.blob.deleted_by.map_or(!row.blob.is_deletable, |sequence| sequence < self.size);
+        if is_dead && row.update.position < self.end_position { Status::Dead } else { Status::Live }
+    }
 }
 
 /// An update whose entries can be packed.
@@ -45,63 +54,54 @@ struct Candidate {
 }
 
 impl Shared {
-    /// Packs the run that contains the entry at `sequence`, if that is worthwhile. Returns the examined entries.
-    pub fn pack_run(&self, bucket: &BucketId, sequence: u64) -> Result<Range<u64>, StorageError> {
+    /// Packs the worthwhile runs that contain `sequence` or the next entries. Returns the entries that it has examined.
+    pub fn pack_runs(&self, bucket: &BucketId, sequence: u64) -> Result<Range<u64>, StorageError> {
         let Some(head) = self.load_head(bucket)? else { return Ok(0..0) };
         let (prefix, size) = (head.prefix, head.end.frontier.size());
         let checkpoint_position = prefix.checkpoint_location.map_or(0, |location| location.position);
         let end_position = checkpoint_position.min(self.state.global.read().summary.anchors.last_position);
         let key = prefix.get_log_key(self.hasher.hash_bucket(bucket));
         let log = Log { bucket: *bucket, prefix, key, size, end_position };
-        let run = self.find_run(&log, sequence.min(size))?;
-        if run.rows.len() >= if run.is_open { MIN_OPEN_RUN_LENGTH } else { 2 } {
-            self.pack_rows(&log, run.sequences.start, &run.rows)?;
+        let mut examined = sequence.min(size)..size.min(sequence + MIN_OPEN_RUN_LENGTH);
+        let (first_sequence, rows) = self.read_whole_runs(&log, examined.clone())?;
+        let statuses: Vec<_> = rows.iter().map(|row| log.get_status(row)).collect();
+        let mut indexes = 0..0;
+        for run in statuses.chunk_by(PartialEq::eq) {
+            indexes = indexes.end..indexes.end + run.len();
+            let sequences = first_sequence + indexes.start as u64..first_sequence + indexes.end as u64;
+            if run[0] != Status::Dead || sequences.end <= examined.start || sequences.start >= examined.end {
+                continue;
+            }
+            let neighbors = [indexes.start.checked_sub(1), Some(indexes.end)];
+            let is_open = neighbors.into_iter().flatten().any(|index| statuses.get(index) == Some(&Status::Live));
+            if run.len() as u64 >= if is_open { MIN_OPEN_RUN_LENGTH } else { 2 } {
+                let rows: Vec<_> = rows[indexes.clone()].iter().filter_map(IndexedEntry::as_row).collect();
+                self.pack_rows(&log, sequences.start, &rows)?;
+            }
+            examined.end = examined.end.max(sequences.end);
         }
-        Ok(run.sequences)
+        Ok(examined)
     }
 
-    fn find_run(&self, log: &Log, sequence: u64) -> Result<Run, StorageError> {
-        let later_end = log.size.min(sequence + MAX_SEARCH_LENGTH);
-        let later_pages = (sequence..later_end).step_by(SEARCH_PAGE_LENGTH as usize);
-        let later_pages = later_pages.map(|start| start..later_end.min(start + SEARCH_PAGE_LENGTH));
-        let (later_rows, is_end_open) = self.collect_dead_rows(log, later_pages, false)?;
-        let earlier_ends = (sequence.saturating_sub(MAX_SEARCH_LENGTH) + 1..=sequence).rev();
-        let earlier_pages = earlier_ends.step_by(SEARCH_PAGE_LENGTH as usize);
-        let earlier_pages = earlier_pages.map(|end| end.saturating_sub(SEARCH_PAGE_LENGTH)..end);
-        let (mut rows, is_start_open) = self.collect_dead_rows(log, earlier_pages, true)?;
-        let sequences = sequence - rows.len() as u64..sequence + later_rows.len() as u64;
-        rows.reverse();
-        rows.extend(later_rows);
-        Ok(Run { sequences, rows, is_open: is_start_open || is_end_open })
-    }
-
-    /// Returns the rows of `pages` up to the first that is packed or must stay, and whether the latter ended them.
-    fn collect_dead_rows(
-        &self,
-        log: &Log,
-        pages: impl Iterator<Item = Range<u64>>,
-        is_reversed: bool,
-    ) -> Result<(Vec<EntryRow>, bool), StorageError> {
-        let mut rows = Vec::new();
-        for page in pages {
-            let mut entries = self.read_entry_rows(log.key, page)?;
-            if is_reversed {
-                entries.reverse();
+    /// Reads the rows at `sequences`, and beyond them up to an entry that is not dead. Returns the first one's sequence
+    /// number too.
+    fn read_whole_runs(&self, log: &Log, sequences: Range<u64>) -> Result<(u64, Vec<IndexedEntry>), StorageError> {
+        let mut margin = MIN_OPEN_RUN_LENGTH;
+        loop {
+            let (start, end) = (sequences.start.saturating_sub(margin), log.size.min(sequences.end + margin));
+            let rows = self.read_entry_rows(log.key, start..end)?;
+            let has_boundary = |rows: &[IndexedEntry]| rows.iter().any(|row| log.get_status(row) != Status::Dead);
+            let is_start_known = start == 0 || has_boundary(&rows[..(sequences.start - start) as usize]);
+            let is_end_known = end == log.size || has_boundary(&rows[(sequences.end - start) as usize..]);
+            if (is_start_known && is_end_known) || margin >= MAX_SEARCH_LENGTH {
+                return Ok((start, rows));
             }
-            for entry in entries {
-                let IndexedEntry::Row(row) = entry else { return Ok((rows, false)) };
-                let is_dead = row.blob.deleted_by.map_or(!row.blob.is_deletable, |sequence| sequence < log.size);
-                if !is_dead || row.update.position >= log.end_position {
-                    return Ok((rows, true));
-                }
-                rows.push(row);
-            }
+            margin *= 4;
         }
-        Ok((rows, false))
     }
 
     /// Splits `rows`, which start at `first_sequence`, into runs of whole, consecutive updates, and packs each.
-    fn pack_rows(&self, log: &Log, first_sequence: u64, rows: &[EntryRow]) -> Result<(), StorageError> {
+    fn pack_rows(&self, log: &Log, first_sequence: u64, rows: &[&EntryRow]) -> Result<(), StorageError> {
         let list_groups = || rows.chunk_by(|left, right| left.update == right.update);
         list_groups().for_each(|group| self.journal.prefetch_bytes(group[0].update));
         let (mut candidates, mut sequence) = (Vec::<Candidate>::new(), first_sequence);
@@ -122,7 +122,7 @@ impl Shared {
     }
 
     /// Returns the update that appended exactly `rows`, from `sequence` on, unless it has to stay in the journal.
-    fn load_candidate(&self, log: &Log, sequence: u64, rows: &[EntryRow]) -> Result<Option<Candidate>, StorageError> {
+    fn load_candidate(&self, log: &Log, sequence: u64, rows: &[&EntryRow]) -> Result<Option<Candidate>, StorageError> {
         let location = rows[0].update;
         let record: UpdateRecord = match self.journal.read_record(RecordKind::Update, location) {
             Err(StorageError::Damaged(_)) => return Ok(None),
@@ -135,9 +135,9 @@ impl Shared {
     }
 
     /// Journals the pack of `candidates`, whose entries have `rows`, unless one of those is damaged or a policy entry.
-    fn write_pack(&self, log: &Log, candidates: &[Candidate], rows: &[EntryRow]) -> Result<(), StorageError> {
+    fn write_pack(&self, log: &Log, candidates: &[Candidate], rows: &[&EntryRow]) -> Result<(), StorageError> {
         let (first, last) = (&candidates[0], &candidates[candidates.len() - 1]);
-        let entries = self.read_intact_entries(&Vec::from_iter(rows))?;
+        let entries = self.read_intact_entries(rows)?;
         if rows.len() < 2 || entries.len() < rows.len() {
             return Ok(());
         }
