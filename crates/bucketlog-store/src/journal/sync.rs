@@ -48,6 +48,7 @@ pub(crate) struct SyncWorker<'a> {
     needs_trailer: bool,
     space_check_time: Instant,
     space_check_position: u64,
+    is_space_low: bool,
 }
 
 impl<'a> SyncWorker<'a> {
@@ -68,6 +69,7 @@ impl<'a> SyncWorker<'a> {
             needs_trailer: false,
             space_check_time: Instant::now(),
             space_check_position: 0,
+            is_space_low: false,
         };
         worker.check_space();
         while let Some(batch) = worker.wait_for_batch() {
@@ -208,6 +210,14 @@ impl<'a> SyncWorker<'a> {
         let has_reserved_space = spaces[self.directory_index] >= min_free_bytes / 2 && spaces[0] >= min_free_bytes / 8;
         journal.has_reserved_space.store(has_free_space || has_reserved_space, Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
+        if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {
+            tracing::warn!(
+                available_bytes = ?spaces,
+                min_free_bytes,
+                "new entries are refused for lack of disk space: run `bucketlog provider prune`, or add a disk to \
+                 extra_data_directories"
+            );
+        }
         journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 }
