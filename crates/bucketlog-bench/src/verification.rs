@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bucketlog_client::{Bucket, Error};
-use bucketlog_proof::{BucketRecord, ProviderId};
+use bucketlog_proof::ProviderId;
 use bytes::Bytes;
 use futures::future::{join_all, ready, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -230,6 +230,10 @@ impl Verification {
                 }
             }
             let Some(epoch) = state.epochs.last().filter(|epoch| is_sampled || epoch.number > 0) else { return state };
+            // A fresh head needs a quorum. Without one, each primary is still asked for what it holds.
+            if let Err(error) = retry_for(self.catch_up_timeout, || bucket.head()).await {
+                state.violations.add(ViolationKind::StalledBucket, format!("a fresh read failed: {error}"));
+            }
             if let Some(replicas) = self.read_replicas(bucket, epoch, operations).await {
                 return FinalState { replicas, ..state };
             }
@@ -240,9 +244,14 @@ impl Verification {
     async fn read_replicas(&self, bucket: &Bucket, epoch: &Epoch, operations: &[Operation]) -> Option<Vec<ReplicaLog>> {
         let size = operations.iter().map(|operation| operation.size).max().unwrap_or(0);
         let (bucket_index, record) = (operations[0].bucket_index, bucket.record());
+        if record.epoch > epoch.number {
+            return None;
+        }
+        let known = Some(bucket.get_known_checkpoint()).filter(|known| known.round > 0);
+        let attach_bucket = || self.buckets.attach_record(bucket_index, record, known);
         let read_replica = async |(provider, provider_index)| {
             let attempt_read = || async {
-                let result = self.read_log((bucket_index, record), provider, size).await;
+                let result = read_log(attach_bucket(), provider, size).await;
                 let has_moved =
                     result.is_err() && bucket.refresh_record().await.is_ok_and(|record| record.epoch > epoch.number);
                 if has_moved { Ok(None) } else { result.map(Some).map_err(|error| error.to_string()) }
@@ -256,35 +265,32 @@ impl Verification {
         let primaries = primaries.filter(|(_, index)| Some(*index) != faulty_index);
         join_all(primaries.map(read_replica)).await.into_iter().collect()
     }
+}
 
-    /// Reads all that `provider` holds, which must be at least `min_size` entries, through a handle with no state.
-    async fn read_log(
-        &self,
-        (bucket_index, record): (u32, BucketRecord),
-        provider: ProviderId,
-        min_size: u64,
-    ) -> Result<Vec<LogEntry>, Error> {
-        let bucket: Bucket = self.buckets.attach_record(bucket_index, record, None).pin_provider(provider)?;
-        let mut log = Vec::new();
-        let mut size = match min_size {
-            0 => bucket.read_latest().await?.map_or(0, |entry| entry.checkpoint.size),
-            _ => min_size,
-        };
-        while (log.len() as u64) < size {
-            let mut entries = bucket.read_range(log.len() as u64..size);
-            while let Some(entry) = entries.try_next().await? {
-                size = size.max(entry.checkpoint.size);
-                let (blob_length, blob_hash) = describe_blob(&entry);
-                log.push(LogEntry {
-                    kind: entry.header.kind as u8,
-                    is_deleted: entry.deleted_by.is_some(),
-                    write_id: entry.header.write_id.0,
-                    writer: entry.header.writer.0,
-                    blob_length,
-                    blob_hash,
-                });
-            }
+/// Reads all that `provider` holds, which must extend the handle's checkpoint and have at least `min_size` entries.
+async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result<Vec<LogEntry>, Error> {
+    let bucket = bucket.pin_provider(provider)?;
+    let (mut log, known_size) = (Vec::new(), bucket.get_known_checkpoint().size);
+    let mut size = match known_size.max(min_size) {
+        0 => bucket.read_latest().await?.map_or(0, |entry| entry.checkpoint.size),
+        // A range beyond the known checkpoint would need a quorum, and a single entry needs only `provider`.
+        size if size > known_size => bucket.read(size - 1).await?.checkpoint.size,
+        size => size,
+    };
+    while (log.len() as u64) < size {
+        let mut entries = bucket.read_range(log.len() as u64..size);
+        while let Some(entry) = entries.try_next().await? {
+            size = size.max(entry.checkpoint.size);
+            let (blob_length, blob_hash) = describe_blob(&entry);
+            log.push(LogEntry {
+                kind: entry.header.kind as u8,
+                is_deleted: entry.deleted_by.is_some(),
+                write_id: entry.header.write_id.0,
+                writer: entry.header.writer.0,
+                blob_length,
+                blob_hash,
+            });
         }
-        Ok(log)
     }
+    Ok(log)
 }

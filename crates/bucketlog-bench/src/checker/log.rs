@@ -66,7 +66,9 @@ pub fn check_replicas(
     check_entries(log, operations, violations);
 
     let roots = list_prefix_roots(bucket, log);
-    check_seals(epochs, &roots, violations);
+    if get_longest_log(replicas).is_some() {
+        check_seals(epochs, &roots, violations);
+    }
     let is_conflicting = |size: u64, root: &[u8]| roots.get(size as usize).is_some_and(|own| !own.starts_with(root));
     for Operation { size, root, .. } in operations.iter().filter(|operation| operation.has_checkpoint()) {
         if is_conflicting(*size, root) {

@@ -40,7 +40,8 @@ async fn listed_fault_excuses_one_replica_and_never_a_lost_write() {
     cluster.set_launcher(Launcher { executable: Some(EXECUTABLE.into()), dies_with_parent: true, customize: None });
     cluster.start_all().await.unwrap();
     fixture.write_file("trace.csv", "0,append,0,0,100\n");
-    let [listed, unlisted, lost] = ["listed", "unlisted", "lost"].map(|name| WaitingRun::start(&fixture, name));
+    let [listed, unlisted, stalled, lost] =
+        ["listed", "unlisted", "stalled", "lost"].map(|name| WaitingRun::start(&fixture, name));
     let names = ["provider-0", "provider-1", "provider-2"];
     let rows = names.map(|name| format!("0,,kill,{}\n", cluster.get_node(name).unwrap().address));
 
@@ -51,9 +52,12 @@ async fn listed_fault_excuses_one_replica_and_never_a_lost_write() {
     let findings = std::fs::read_to_string(fixture.get_path("unlisted.jsonl")).unwrap();
     assert!(findings.contains("returns no log") && findings.contains(r#""status":"offline""#), "{findings}");
 
-    for name in &names[1..] {
-        cluster.kill_node(name).await.unwrap();
-    }
+    // The last primary has the write, though the bucket has no quorum for a fresh read.
+    cluster.kill_node(names[1]).await.unwrap();
+    let report = stalled.finish(&fixture, "");
+    assert_eq!(report["violations"]["counts"], json!({"unreadable_replica": 2, "stalled_bucket": 1}), "{report}");
+
+    cluster.kill_node(names[2]).await.unwrap();
     let report = lost.finish(&fixture, &rows.concat());
     cluster.kill_all().await.unwrap();
     assert_eq!(report["violations"]["counts"]["lost_write"], 2, "{report}");
