@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_proof::{NetworkId, ProviderId};
 
 use crate::{DiskLayer, FileLayer};
@@ -28,7 +29,8 @@ pub struct StoreConfig {
     pub min_deleted_bytes: u64,
     /// It is also compacted while all garbage, with superseded votes and padding, takes half and at least this much.
     pub min_garbage_bytes: u64,
-    /// How long a pack keeps the checkpoints that answer disputes of its entries. It must exceed the dispute window.
+    /// How long a pack keeps the checkpoints that answer disputes of its entries.
+    /// It exceeds the dispute window, which pauses while the ledger is down.
     pub dispute_retention: Duration,
     /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
     pub zero_fill_bytes: u64,
@@ -54,7 +56,7 @@ impl StoreConfig {
             segment_bytes: 1 << 30,
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,
-            dispute_retention: Duration::from_secs(7 * 24 * 3600),
+            dispute_retention: Duration::from_millis(7 * DISPUTE_WINDOW_MS),
             zero_fill_bytes: 1 << 20,
             memtable_bytes: 12 << 20,
             replay_bytes: 192 << 20,

@@ -71,6 +71,16 @@ impl LogReader for Store {
         Ok(blobs.filter(|blob| blob.is_deletable).map(|blob| u64::from(blob.get_stored_length())).sum())
     }
 
+    fn list_deleting_sequences(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        let entries = self.shared.read_entry_rows(self.shared.get_log_key(bucket)?, sequences.clone())?;
+        let get_deleted_by = |(sequence, entry)| Ok(self.shared.resolve_row(bucket, sequence, entry)?.blob.deleted_by);
+        sequences.zip(entries).map(get_deleted_by).collect()
+    }
+
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, &[Marker::LostState]))
     }
@@ -267,10 +277,16 @@ impl Shared {
         log_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        match self.get_row(log_key, &Key::for_entry(log_key, sequence))? {
-            Some(IndexedEntry::Row(row)) => Ok(row),
-            Some(IndexedEntry::Packed(pack)) => Ok(self.read_packed_entry(bucket, pack, sequence)?.1),
-            None => Err(build_input_error(format!("bucket {bucket} has no entry {sequence}"))),
+        let build_error = || build_input_error(format!("bucket {bucket} has no entry {sequence}"));
+        let entry = self.get_row(log_key, &Key::for_entry(log_key, sequence))?.ok_or_else(build_error)?;
+        self.resolve_row(bucket, sequence, entry)
+    }
+
+    /// Returns the row of `entry`, from its pack if it has one.
+    fn resolve_row(&self, bucket: &BucketId, sequence: u64, entry: IndexedEntry) -> Result<EntryRow, StorageError> {
+        match entry {
+            IndexedEntry::Row(row) => Ok(row),
+            IndexedEntry::Packed(pack) => Ok(self.read_packed_entry(bucket, pack, sequence)?.1),
         }
     }
 

@@ -191,11 +191,14 @@ impl Store {
             NewEntries::None => Ok(Vec::new()),
             NewEntries::Copied { entries, deleted_by } => {
                 check_write_size(entries.iter())?;
+                // The IDs are hashed before the journal is locked.
+                let summarize_copy = |(entry, &deleted_by)| summarize_entry(entry, deleted_by, Location::default());
+                let mut summaries: Vec<_> = entries.iter().zip(deleted_by).map(summarize_copy).collect();
                 let mut appender = self.shared.journal.start_append()?;
-                let append_entry = |(entry, &deleted_by)| {
-                    summarize_entry(entry, deleted_by, appender.append_record(RecordKind::Entry, entry))
-                };
-                Ok(entries.iter().zip(deleted_by).map(append_entry).collect())
+                for (summary, entry) in summaries.iter_mut().zip(entries) {
+                    summary.location = appender.append_record(RecordKind::Entry, entry);
+                }
+                Ok(summaries)
             }
             NewEntries::Staged(staged, entries) => {
                 let mut summaries = Vec::with_capacity(entries.len());

@@ -120,6 +120,12 @@ impl Key {
         &self.bytes[..self.length.into()]
     }
 
+    /// Returns a value that orders the keys of one table, and compares faster than their bytes.
+    pub fn to_sort_key(self) -> [u64; 3] {
+        let (words, _) = self.bytes[1..].as_chunks();
+        std::array::from_fn(|index| u64::from_be_bytes(words[index]))
+    }
+
     pub fn get_table_index(&self) -> usize {
         self.bytes[0].into()
     }

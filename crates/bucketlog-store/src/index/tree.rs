@@ -100,7 +100,7 @@ impl Tree {
         for table_index in 0..Table::COUNT {
             for memtable in memtables {
                 rows.extend(memtable.list_rows(table_index));
-                rows.sort_unstable_by_key(|row| row.0);
+                rows.sort_unstable_by_key(|row| row.0.to_sort_key());
                 for (key, value) in rows.drain(..) {
                     let result = match value {
                         [] => ingestion.write_tombstone(key.as_slice()),

@@ -153,6 +153,7 @@ impl ModelBucket {
             stored_entries.extend(store.read_entries(&self.id, stored_entries.len() as u64..size, 20_000)?);
         }
         let (mut byte_offset, deleting_sequences) = (0, list_deleting_sequences(&self.entries));
+        assert_eq!(store.list_deleting_sequences(&self.id, 0..size)?, deleting_sequences);
         assert_eq!(store.count_live_bytes(&self.id, 0..size)?, count_live_bytes(&self.entries));
         for (sequence, (entry, stored)) in (0..).zip(self.entries.iter().zip(stored_entries)) {
             let deleted_by = deleting_sequences[sequence as usize];
