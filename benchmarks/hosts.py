@@ -8,7 +8,7 @@ exchange no files. Anyone who knows the secret can act as any node: do not use t
 
 A host runs one node for each time that it is listed. Every host, listed or not, gets DIR/network.json.
 
-A provider that is started with --fault-dir runs inside bucketlog-bench, and cheats from the action `withhold`,
+A provider that is started with --fault-dir runs inside bucketlog-bench, and misbehaves from the action `withhold`,
 `equivocate` or `drop_blobs` (a tenth of them) until `behave`.
 """
 
@@ -66,7 +66,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", help="comma-separated node names or roles to which the action is limited")
     parser.add_argument("--executable", default="bucketlog")
     parser.add_argument("--bench-executable", default="bucketlog-bench")
-    parser.add_argument("--fault-dir", type=Path, help="lets this host's providers cheat, and receives their state")
+    parser.add_argument("--fault-dir", type=Path, help="lets this host's providers inject faults, and receives their state")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--window", default="60s", help="the length of a leader's window")
     for role in ["provider", "ledger"]:

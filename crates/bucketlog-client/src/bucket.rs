@@ -111,7 +111,7 @@ impl Bucket {
 
     /// Sends `entries` in order to one primary, and returns their results in that order once all are saved.
     ///
-    /// They take their sequence numbers in that order unless a primary fails, refuses or cheats meanwhile.
+    /// They take their sequence numbers in that order unless a primary fails, refuses or misbehaves meanwhile.
     /// A batch is not atomic: after an error, any of its entries may be saved.
     pub async fn submit_batch(&self, entries: Vec<SignedEntry>) -> Result<Vec<Saved>, Error> {
         entries.iter().try_for_each(|entry| self.check_submission(entry))?;

@@ -180,8 +180,8 @@ fn a_round_is_decided_once_and_only_by_two_current_primaries() {
     }
     assert_eq!(harness.submit_round(1, harness.build_submission(value, valid)), Some(value));
     for round in [4, 5] {
-        let rival = harness.build_submission(harness.parties.build_value(0, round), valid);
-        assert_eq!(harness.submit_round(0, rival), Some(value));
+        let competing = harness.build_submission(harness.parties.build_value(0, round), valid);
+        assert_eq!(harness.submit_round(0, competing), Some(value));
     }
     let next = harness.parties.build_value(0, 6);
     assert_eq!(harness.submit_round(0, harness.build_submission(next, valid)), Some(next));
@@ -221,11 +221,11 @@ fn a_posted_checkpoint_needs_two_primaries_and_is_recorded_once() {
         let operation = Operation::PostCheckpoint(Box::new(SignedCheckpoint { checkpoint: posted, signatures }));
         harness.execute_operation(5, operation).is_ok()
     };
-    let rival = Checkpoint { size: 2, ..checkpoint };
+    let competing = Checkpoint { size: 2, ..checkpoint };
     assert!(!post_checkpoint(checkpoint, checkpoint, [0, 0]) && !post_checkpoint(checkpoint, checkpoint, [0, 3]));
-    assert!(!post_checkpoint(checkpoint, rival, [0, 1]));
+    assert!(!post_checkpoint(checkpoint, competing, [0, 1]));
     assert!(post_checkpoint(checkpoint, checkpoint, [0, 1]) && post_checkpoint(checkpoint, checkpoint, [1, 2]));
-    assert!(!post_checkpoint(rival, rival, [0, 1]));
+    assert!(!post_checkpoint(competing, competing, [0, 1]));
     assert_eq!(harness.get_size(), size + 1);
     assert_eq!(harness.ledger.view().prove_record(size).unwrap().unwrap().0.record, Record::Checkpoint(checkpoint));
 }

@@ -26,8 +26,8 @@ pub fn rank_primaries(
 
 /// Returns true if primary `first_index` prevails over `second_index` when both insist on a proposal in `round`.
 ///
-/// Any six consecutive rounds use all six orders, so each honest primary gets one in which a cheat comes last and it
-/// comes first.
+/// Any six consecutive rounds use all six orders, so each honest primary gets one in which an adversary comes last and
+/// it comes first.
 pub(crate) fn has_precedence(round: u64, first_index: usize, second_index: usize) -> bool {
     let get_rank = |index: usize| (round % 3 + index as u64) % 3;
     (get_rank(first_index) < get_rank(second_index)) == round.is_multiple_of(2)

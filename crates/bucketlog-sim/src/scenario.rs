@@ -202,7 +202,8 @@ fn check_recovery(cluster: &mut Cluster, injector: &mut FaultInjector) {
         cluster.cut_power(faulty_providers.first().copied().unwrap_or(any_provider));
     }
     cluster.env.trace_event(|| "faults end".into());
-    // Only safety is promised for a bucket with a cheat and a primary that has not recovered, or with three of the latter.
+    // Only safety is promised for a bucket with an adversary and a primary that has not recovered, or with three of the
+    // latter.
     let get_max_faulty_count =
         |members: &[usize; 3]| if members.iter().any(|index| Some(*index) == adversary_index) { 0 } else { 2 };
     let mut list_live_buckets = |cluster: &Cluster| -> Vec<BucketId> {

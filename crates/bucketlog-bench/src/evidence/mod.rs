@@ -1,4 +1,4 @@
-//! Collects the evidence of a run, verifies it as a stranger would, and judges it against the fault schedule.
+//! Collects the evidence of a run, verifies it as a third party would, and judges it against the fault schedule.
 
 pub mod abandoned;
 mod statuses;
@@ -223,7 +223,7 @@ fn find_false_blame(verdict: &Verdict, providers: &[ProviderRecord], faults: &[F
     (!is_justified).then(|| format!("blames {node}, whose faults do not explain {verdict:?}"))
 }
 
-/// Returns true if `action` makes a provider cheat in a way that may cost it its stake.
+/// Returns true if `action` gives a provider a Byzantine fault that may cost it its stake.
 fn is_slashable(action: Action) -> bool {
     matches!(action, Action::Equivocate | Action::DropBlobs(_) | Action::Outsource)
 }

@@ -9,7 +9,7 @@ use super::schedule::NodeName;
 #[derive(Clone, Debug, Default)]
 pub struct Outages {
     pub ledger_node_count: usize,
-    /// Intervals in which a node was down, cut off, cheating or unable to write. An open one ends at `u64::MAX`.
+    /// Intervals in which a node was down, partitioned, Byzantine or unable to write. An open one ends at `u64::MAX`.
     intervals: BTreeMap<NodeName, Vec<Range<u64>>>,
     /// The time of the first fault of any kind, by provider index.
     first_fault_times: BTreeMap<usize, u64>,

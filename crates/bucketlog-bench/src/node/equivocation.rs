@@ -1,7 +1,8 @@
 //! A provider that tries to fork its buckets.
 //!
-//! As a proposer, it sends its two peers different proposals, co-signs both outcomes at once, claims that the rival
-//! is committed, and submits the rival to the ledger. As a follower, it votes for every proposal that it receives.
+//! As a proposer, it sends its two peers different proposals, co-signs both outcomes at once, claims that the competing
+//! proposal is committed, and submits the competing proposal to the ledger. As a follower, it votes for every proposal
+//! that it receives.
 
 use std::sync::Arc;
 
@@ -14,18 +15,18 @@ use bucketlog_protocol::message::{Commit, Offer, RelayedVote};
 use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
 use foldhash::HashMap;
 
-/// The most rival proposals that are remembered.
-const MAX_RIVAL_COUNT: usize = 1 << 17;
+/// The most competing proposals that are remembered.
+const MAX_COMPETING_PROPOSAL_COUNT: usize = 1 << 17;
 
 pub struct Equivocator {
     identity: Identity,
     /// The position of the real shard's latest signature, so that forged ones reveal no rollback.
     position: Option<BatchPosition>,
-    rivals: HashMap<BucketId, Rival>,
+    competing_proposals: HashMap<BucketId, CompetingProposal>,
     extra_outputs: Vec<Output>,
 }
 
-struct Rival {
+struct CompetingProposal {
     value: RoundValue,
     support: Support,
     checkpoint: Checkpoint,
@@ -34,7 +35,7 @@ struct Rival {
 
 impl Equivocator {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, position: None, rivals: HashMap::default(), extra_outputs: Vec::new() }
+        Self { identity, position: None, competing_proposals: HashMap::default(), extra_outputs: Vec::new() }
     }
 
     /// Returns false if the real shard must not see `input`.
@@ -49,13 +50,16 @@ impl Equivocator {
                 }
             }
             Input::Message { sender, message: Message::Support { value, support, .. } } => {
-                if let Some(rival) = self.rivals.get(&value.bucket).filter(|rival| rival.value == *value) {
-                    let submission = Submission { value: *value, supports: [rival.support.clone(), support.clone()] };
+                if let Some(competing) =
+                    self.competing_proposals.get(&value.bucket).filter(|competing| competing.value == *value)
+                {
+                    let submission =
+                        Submission { value: *value, supports: [competing.support.clone(), support.clone()] };
                     // The recipient's own vote stands in for that of the third primary, which voted otherwise.
                     let commit = Commit {
                         value: *value,
-                        checkpoint: rival.checkpoint,
-                        cosignature: rival.cosignature.clone(),
+                        checkpoint: competing.checkpoint,
+                        cosignature: competing.cosignature.clone(),
                         vote: RelayedVote::Signed(support.signature.clone()),
                         is_urgent: true,
                     };
@@ -87,14 +91,15 @@ impl Equivocator {
         outputs.append(&mut self.extra_outputs);
     }
 
-    /// Replaces `offer` by its rival if `peer` is the primary that follows this one, and co-signs its outcome.
+    /// Replaces `offer` by its competing proposal if `peer` is the primary that follows this one, and co-signs its
+    /// outcome.
     fn rewrite_offer(&mut self, peer: ProviderId, offer: &mut Offer, reader: &dyn LogReader) -> Option<()> {
         let bucket = offer.proposal.bucket;
         let state =
             reader.load_bucket(&bucket).ok()?.filter(|state| state.checkpoint.digest() == offer.proposal.parent)?;
         let primaries = state.info.record.primaries;
-        let is_rival = primaries.0[(primaries.get_index(&offer.proposal.proposer).ok()? + 1) % 3] == peer;
-        if is_rival {
+        let is_competing = primaries.0[(primaries.get_index(&offer.proposal.proposer).ok()? + 1) % 3] == peer;
+        if is_competing {
             // Reversed entries give another root. A single entry gives another proposal with the same root.
             offer.entries = offer.entries.iter().rev().cloned().collect::<Arc<[SignedEntry]>>();
             let entries_root = build_entry_tree(offer.entries.iter().map(|signed| signed.entry.header.id())).root();
@@ -109,12 +114,13 @@ impl Equivocator {
         let statements = [Statement::Vote(value), Statement::Checkpoint(checkpoint)];
         let [signature, cosignature] = self.sign_statements(statements, offer.support.signature.position);
         self.send_message(peer, Message::Cosign { checkpoint, cosignature: cosignature.clone(), is_retry: false });
-        if is_rival {
+        if is_competing {
             (offer.support, offer.third_vote) = (Support { kind: SupportKind::Vote, signature }, None);
-            if self.rivals.len() >= MAX_RIVAL_COUNT {
-                self.rivals.clear();
+            if self.competing_proposals.len() >= MAX_COMPETING_PROPOSAL_COUNT {
+                self.competing_proposals.clear();
             }
-            self.rivals.insert(bucket, Rival { value, support: offer.support.clone(), checkpoint, cosignature });
+            self.competing_proposals
+                .insert(bucket, CompetingProposal { value, support: offer.support.clone(), checkpoint, cosignature });
         }
         Some(())
     }

@@ -122,9 +122,9 @@ fn rank_candidates(candidates: &mut [Candidate], goal: Goal) {
     match goal {
         Goal::Cheapest => candidates.sort_by_key(|item| (item.monthly_cost, !item.is_primary, item.latency)),
         Goal::Fastest => candidates.sort_by_key(|item| {
-            let handicap =
+            let get_margin =
                 |latency: Duration| if item.is_primary { Duration::ZERO } else { MIN_LATENCY_GAIN.max(latency / 10) };
-            item.latency.map(|latency| latency + handicap(latency))
+            item.latency.map(|latency| latency + get_margin(latency))
         }),
     }
 }

@@ -256,7 +256,7 @@ fn schedule_14_loss_declaration_after_a_challenge_fails_it() {
 }
 
 #[test]
-fn schedule_14_answer_to_a_cheats_own_challenge_reveals_no_bytes() {
+fn schedule_14_answer_to_a_self_issued_challenge_reveals_no_bytes() {
     let mut audits = AuditHarness::new();
     audits.challenger = audits.harness.parties.get_provider(NON_SIGNER).clone();
     audits.submit_requests(vec![audits.build_request(SIGNER, 64)]).remove(0).unwrap();

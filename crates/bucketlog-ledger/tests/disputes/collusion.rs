@@ -1,4 +1,4 @@
-//! Two primaries and the owner collude against the third primary, and a cheat tries to hide behind its defenses.
+//! Two primaries and the owner collude against the third primary, and an adversary tries to hide behind its defenses.
 
 use bucketlog_ledger::state::Rejection;
 use bucketlog_proof::audit::*;
@@ -159,7 +159,7 @@ fn undelivered_bytes_cost_no_fee_and_cannot_be_fetched_for_a_running_challenge()
 }
 
 #[test]
-fn report_of_undelivered_bytes_does_not_let_a_cheat_outwait_a_challenge() {
+fn report_of_undelivered_bytes_does_not_let_an_adversary_outwait_a_challenge() {
     let mut audits = AuditHarness::new();
     let loss = Loss { bucket: audits.entry.header.bucket, bytes: ALL_BYTES };
     audits.execute_audit(SIGNER, AuditOperation::ReportUndelivered(loss)).unwrap();

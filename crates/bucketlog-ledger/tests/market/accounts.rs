@@ -18,8 +18,8 @@ fn a_transfer_takes_effect_once() {
     harness.execute_action(PAYER, MarketAction::Transfer { recipient, amount }).unwrap();
     harness.apply_command(&first).expect("a late retry succeeds");
     let operation = MarketOperation { nonce: 0, request_id: 1, action: MarketAction::Transfer { recipient, amount } };
-    let rival = Command::Market { sender: PAYER, operation };
-    assert_eq!(harness.apply_command(&rival), Err(MarketRejection::WrongNonce { expected: 2, actual: 0 }.into()));
+    let competing = Command::Market { sender: PAYER, operation };
+    assert_eq!(harness.apply_command(&competing), Err(MarketRejection::WrongNonce { expected: 2, actual: 0 }.into()));
     assert_eq!(
         (harness.get_balance(recipient), harness.get_balance(PAYER)),
         (amount * 2, INITIAL_BALANCE - amount * 2)

@@ -355,24 +355,24 @@ fn schedule_10_former_primary_is_not_blamed_for_a_challenge_before_or_after_its_
 #[test]
 fn schedule_14_challenged_primary_does_not_become_a_joining_one_through_a_migration() {
     let mut harness = Harness::with_bucket();
-    let (bucket, cheat) = (get_bucket_id(0), get_provider(2));
+    let (bucket, adversary) = (get_bucket_id(0), get_provider(2));
     let mut seal = create_seal(&harness.get_entry(0).record);
     seal.checkpoint.byte_count = 100;
     harness.challenge_provider(2, &seal).unwrap();
     let request =
-        VerifiedMigrationRequest { owner: cheat, bucket, epoch: 1, primaries: Some(get_primaries([2, 3, 4])) };
+        VerifiedMigrationRequest { owner: adversary, bucket, epoch: 1, primaries: Some(get_primaries([2, 3, 4])) };
     assert!(harness.submit_request(request).unwrap_err().contains("owner"));
 
-    // Nor does the owner's migration help, even if the cheat is the primary that has not signed or confirmed.
+    // Nor does the owner's migration help, even if the adversary is the primary that has not signed or confirmed.
     harness.request_migration(1, Some([2, 3, 4])).unwrap();
-    assert!(!harness.view().get_audit_status(&cheat, Some(bucket)).unwrap().is_joining);
+    assert!(!harness.view().get_audit_status(&adversary, Some(bucket)).unwrap().is_joining);
     harness.activate_with_seal(0, seal.clone());
-    assert!(!harness.view().get_audit_status(&cheat, Some(bucket)).unwrap().is_joining);
+    assert!(!harness.view().get_audit_status(&adversary, Some(bucket)).unwrap().is_joining);
     let first_checkpoint = label_checkpoint(seal.checkpoint.to_successor(1).unwrap(), [3, 4].map(get_provider));
     harness.challenge_provider(2, &first_checkpoint).unwrap();
     assert_eq!([3, 4].map(|index| harness.pass_challenges(index)), [1, 1]);
     harness.run_heartbeats(31_000, &[]);
-    let status = harness.view().get_provider(&cheat).unwrap().unwrap().record.status;
+    let status = harness.view().get_provider(&adversary).unwrap().unwrap().record.status;
     assert_eq!(status, bucketlog_proof::ProviderStatus::Evicted);
 }
 

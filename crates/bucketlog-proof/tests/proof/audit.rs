@@ -176,10 +176,10 @@ fn evidence_blames_only_a_primary_for_a_cosigned_checkpoint() {
     assert_eq!((summary.provider, summary.kind), (fixture.providers[1].public_key(), "failed_challenge"));
     assert!(summary.to_string().contains("online for 30 s and had sent no valid answer"), "{summary}");
 
-    let [mut outsider, mut unsigned] = [(); 2].map(|()| challenge_position(&fixture, 0));
-    outsider.request.provider = derive_key(99).public_key();
+    let [mut non_primary, mut unsigned] = [(); 2].map(|()| challenge_position(&fixture, 0));
+    non_primary.request.provider = derive_key(99).public_key();
     unsigned.request.checkpoint = fixture.sign_checkpoint([&fixture.providers[0], &derive_key(99)]);
-    for challenge in [outsider, unsigned] {
+    for challenge in [non_primary, unsigned] {
         let result = build_evidence(&fixture, challenge).verify(&fixture.genesis);
         assert!(matches!(result, Err(VerifyError::NotPrimary { .. })), "{result:?}");
     }

@@ -9,7 +9,7 @@ use crate::{RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
 const MAX_TOKENS_PER_ENTRY: usize = 4;
-/// A primary that is at most this many rounds behind still queues entries. A cheat can keep it slightly behind.
+/// A primary that is at most this many rounds behind still queues entries. An adversary can keep it slightly behind.
 const MAX_ADMITTED_LAG: u64 = 8;
 
 enum Admission {

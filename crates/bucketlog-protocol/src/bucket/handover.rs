@@ -87,7 +87,7 @@ impl Bucket {
         if !is_from_peer {
             self.send_ready(context);
         }
-        // A joining cheat could tell one primary alone, whose seal the others would refuse in every round.
+        // A joining adversary could tell one primary alone, whose seal the others would refuse in every round.
         if let Some(handover) = self.handover.as_mut().filter(|handover| handover.is_peer_ready) {
             handover.all_ready.get_or_insert((context.now_us(), self.checkpoint.round));
         }
@@ -103,7 +103,7 @@ impl Bucket {
 
     /// Returns true if `offer` seals before the copies are ready, and no honest peer is known to support it.
     ///
-    /// Such a seal would time out, so a cheat could otherwise abort every migration of a large bucket.
+    /// Such a seal would time out, so an adversary could otherwise abort every migration of a large bucket.
     pub(super) fn is_premature_seal(&self, offer: &Offer) -> bool {
         if !offer.proposal.is_seal() || offer.third_vote.is_some() || self.are_joiners_ready() {
             return false;

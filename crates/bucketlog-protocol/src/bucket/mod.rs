@@ -4,7 +4,7 @@
 //! and `commit` (store the checkpoint and answer). `completion` finishes stalled rounds, `catch_up` copies missed
 //! ones, `recovery` follows a loss of disk state, and `settle` holds reads until the bucket is current.
 //! `reservation` prevents competing proposals during a ledger outage.
-//! `liability` keeps colluding peers from making this primary look like a cheat.
+//! `liability` keeps colluding peers from making this primary look faulty.
 //! `membership` follows the ledger's migration records, and `handover` moves the bucket to its next epoch.
 
 mod admission;

@@ -16,11 +16,11 @@ use crate::message::{Commit, Offer, RelayedVote};
 use crate::round::Round;
 use crate::{Storage, StorageError, VoteTag};
 
-/// Bounds what a cheating peer can make a primary store in one round. An honest peer offers at most three values.
+/// Bounds what a Byzantine peer can make a primary store in one round. An honest peer offers at most three values.
 const MAX_CANDIDATES_PER_SENDER: usize = 4;
 /// A shard holds this many times its own queue limit in candidates from peers.
 const CANDIDATE_BYTES_FACTOR: usize = 3;
-/// A primary insists on its own proposal for this many retries, which outlasts a peer's fetch from a silent cheat.
+/// A primary insists on its own proposal for this many retries, which outlasts a peer's fetch from a silent adversary.
 const PRECEDENCE_RETRY_COUNT: u32 = 4;
 
 impl Bucket {
@@ -147,7 +147,7 @@ impl Bucket {
 
     /// Keeps `offer` until this primary can join its round, unless too many bytes wait so. Its sender repeats it.
     fn hold_early_offer(&mut self, context: &Context<impl Storage>, sender: ProviderId, offer: Offer) {
-        // A busy bucket's next offer often precedes this primary's co-signature. A cheat must not crowd that one out.
+        // A busy bucket's next offer often precedes this primary's co-signature. An adversary must not evict it.
         let is_expected = offer.proposal.round == self.get_next_round() + 1
             && self.round.as_ref().is_some_and(|round| round.decided_index.is_some());
         self.early_offers.retain(|(other, _)| *other != sender);

@@ -1,6 +1,6 @@
 //! Limits the appends in progress to what the provider saves in about half a second.
 //!
-//! A longer queue adds no throughput. It makes clients time out and retry at other primaries, whose rival proposals
+//! A longer queue adds no throughput. It makes clients time out and retry at other primaries, whose competing proposals
 //! then cost more than the writes themselves. See journal/overload.md.
 
 use std::sync::Arc;

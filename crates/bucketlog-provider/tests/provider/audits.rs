@@ -22,13 +22,13 @@ const OLD_ENTRY_AGE: Duration = Duration::from_secs(13);
 
 /// Once armed, lacks entry 0 of every bucket until a peer supplies it.
 #[derive(Debug)]
-pub struct Cheat {
+pub struct Adversary {
     pub repair_mode: RepairMode,
     pub is_armed: AtomicBool,
     pub repair_count: AtomicU64,
 }
 
-impl BlobHook for Cheat {
+impl BlobHook for Adversary {
     fn is_blob_available(&self, _: &Checkpoint, sequence: u64) -> bool {
         sequence > 0 || !self.is_armed.load(Ordering::Relaxed) || self.repair_count.load(Ordering::Relaxed) > 0
     }
@@ -54,10 +54,10 @@ pub async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Clust
 }
 
 /// Returns a cluster in which provider 0 lacks an entry that is too old to be fetched freely.
-async fn start_with_cheat(repair_mode: RepairMode, audit_rate: u32) -> (Cluster, Bucket, Arc<Cheat>) {
-    let cheat = Arc::new(Cheat { repair_mode, is_armed: false.into(), repair_count: 0.into() });
+async fn start_with_adversary(repair_mode: RepairMode, audit_rate: u32) -> (Cluster, Bucket, Arc<Adversary>) {
+    let adversary = Arc::new(Adversary { repair_mode, is_armed: false.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
-        cluster.configs[0].blob_hook = Some(cheat.clone());
+        cluster.configs[0].blob_hook = Some(adversary.clone());
         cluster.configs[1].audit_samples_per_second = audit_rate;
     });
     let cluster = cluster.await;
@@ -69,8 +69,8 @@ async fn start_with_cheat(repair_mode: RepairMode, audit_rate: u32) -> (Cluster,
     let get_status = async || cluster.ledger.get_audit_status(cluster.keys[0].public_key(), None).await.ok();
     wait_until("no recovery period is open", async || get_status().await.filter(|status| status.recovery.is_none()))
         .await;
-    cheat.is_armed.store(true, Ordering::Relaxed);
-    (cluster, bucket, cheat)
+    adversary.is_armed.store(true, Ordering::Relaxed);
+    (cluster, bucket, adversary)
 }
 
 pub async fn build_request(cluster: &Cluster, bucket: &Bucket, index: usize) -> ChallengeRequest {
@@ -187,16 +187,17 @@ async fn scrub_declares_and_repairs_old_damage_before_a_challenge() {
 
 #[tokio::test]
 async fn damage_is_repaired_while_the_ledger_is_down() {
-    let (mut cluster, bucket, cheat) = start_with_cheat(RepairMode::DeclareAndFetch, 0).await;
+    let (mut cluster, bucket, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, 0).await;
     cluster.stop_ledger();
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 4).await[0], vec![0; 3000]);
-    assert_eq!(cheat.repair_count.load(Ordering::Relaxed), 1);
+    assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 1);
 }
 
 #[tokio::test]
 async fn peer_audit_makes_an_honest_primary_repair_and_is_not_escalated() {
-    let (cluster, _, cheat) = start_with_cheat(RepairMode::DeclareAndFetch, 20).await;
-    wait_until("the entry is repaired", async || (cheat.repair_count.load(Ordering::Relaxed) > 0).then_some(())).await;
+    let (cluster, _, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, 20).await;
+    wait_until("the entry is repaired", async || (adversary.repair_count.load(Ordering::Relaxed) > 0).then_some(()))
+        .await;
     let count_samples = async || cluster.get_metric(1, "audit_passed_samples_total").await;
     let previous_count = count_samples().await.unwrap();
     wait_until("later audits pass", async || count_samples().await.filter(|count| *count > previous_count + 50)).await;
@@ -227,18 +228,18 @@ async fn schedule_12_primary_answers_100_000_open_challenges_while_it_saves_writ
 }
 
 #[tokio::test]
-async fn schedule_14_cheat_that_fetches_on_demand_is_refused_and_evicted_by_its_peers() {
-    let (cluster, _, cheat) = start_with_cheat(RepairMode::FetchOnly, 4).await;
+async fn schedule_14_adversary_that_fetches_on_demand_is_refused_and_evicted_by_its_peers() {
+    let (cluster, _, adversary) = start_with_adversary(RepairMode::FetchOnly, 4).await;
     assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);
-    assert_eq!(cheat.repair_count.load(Ordering::Relaxed), 0);
+    assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 0);
     for index in [1, 2] {
         assert!(cluster.get_metric(index, "refused_fetches_total").await > Some(0));
     }
 }
 
 #[tokio::test]
-async fn schedule_14_cheat_that_declares_a_challenged_loss_is_evicted() {
-    let (cluster, bucket, _) = start_with_cheat(RepairMode::DeclareAndFetch, 0).await;
+async fn schedule_14_adversary_that_declares_a_challenged_loss_is_evicted() {
+    let (cluster, bucket, _) = start_with_adversary(RepairMode::DeclareAndFetch, 0).await;
     let request =
         ChallengeRequest { bytes: ByteRange { start: 0, end: 3000 }, ..build_request(&cluster, &bucket, 0).await };
     open_challenges(&cluster, vec![request]).await;
@@ -263,8 +264,8 @@ impl ShardHook for CosignatureFilter {
 #[tokio::test]
 async fn signer_answers_a_challenge_on_a_checkpoint_that_the_other_signer_withheld() {
     let mut cluster = start_without_audits(|cluster| {
-        let cheat = cluster.keys[1].public_key();
-        cluster.hooks[0] = Some(Arc::new(move |_| Box::new(CosignatureFilter(cheat))));
+        let adversary = cluster.keys[1].public_key();
+        cluster.hooks[0] = Some(Arc::new(move |_| Box::new(CosignatureFilter(adversary))));
     })
     .await;
     let bucket = Bucket::create(&cluster).await;

@@ -1,4 +1,4 @@
-//! Providers 1 and 2 collude against provider 0, or provider 0 cheats without ever co-signing.
+//! Providers 1 and 2 collude against provider 0, or provider 0 drops blobs without ever co-signing.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,7 +15,7 @@ use bucketlog_provider::{RepairMode, ShardHook};
 use bucketlog_rpc::provider::AppendRequest;
 use futures::{TryStreamExt, stream};
 
-use crate::audits::{Cheat, EmptyFetches, build_request, open_challenges, start_without_audits};
+use crate::audits::{Adversary, EmptyFetches, build_request, open_challenges, start_without_audits};
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
 
@@ -125,9 +125,10 @@ impl ShardHook for CosignatureWithholder {
 
 #[tokio::test]
 async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_vote() {
-    let cheat = Arc::new(Cheat { repair_mode: RepairMode::None, is_armed: true.into(), repair_count: 0.into() });
+    let adversary =
+        Arc::new(Adversary { repair_mode: RepairMode::None, is_armed: true.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
-        cluster.configs[0].blob_hook = Some(cheat);
+        cluster.configs[0].blob_hook = Some(adversary);
         cluster.hooks[0] = Some(Arc::new(|_| Box::new(CosignatureWithholder)));
         cluster.configs[1].audit_samples_per_second = 4;
     })
@@ -149,7 +150,7 @@ async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_v
             _ => None,
         })
     };
-    let verdict = wait_until("the cheat is slashed", find_slash).await;
+    let verdict = wait_until("the adversary is slashed", find_slash).await;
     assert_eq!(verdict.provider, cluster.keys[0].public_key());
     assert!(matches!(&verdict.fault, Fault::FailedChallenge(_)), "{verdict:?}");
 }

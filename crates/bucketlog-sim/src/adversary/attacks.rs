@@ -183,7 +183,7 @@ impl Forger<'_> {
         issue_blob_entry(self.bucket, &self.env.topology.owner_key.clone(), self.env)
     }
 
-    /// Returns a proposal for the next round, or a rival for the round that was just co-signed.
+    /// Returns a proposal for the next round, or a competing proposal for the round that was just co-signed.
     fn create_valid_candidate(&mut self) -> Candidate {
         let entry = self.create_owner_entry();
         let round = self.get_cosigned_round() + u64::from(self.env.random.draw_bool(0.7));
@@ -196,7 +196,7 @@ impl Forger<'_> {
         match self.env.random.draw_index(7) {
             0 => signed.entry.blob = vec![0xff; signed.entry.blob.len().max(1)].into(),
             1 => signed.entry.header.write_id.0[0] ^= 1,
-            2 => signed = issue_blob_entry(self.bucket, &derive_key("stranger", 0), self.env),
+            2 => signed = issue_blob_entry(self.bucket, &derive_key("third_party", 0), self.env),
             3 => signed = issue_blob_entry(self.bucket, &topology.guest_key, self.env),
             4 => signed = issue_blob_entry(topology.buckets[0].id, &topology.owner_key, self.env),
             5 => signed = issue_entry(self.bucket, EntryKind::Policy, vec![0xff], &topology.owner_key, self.env),

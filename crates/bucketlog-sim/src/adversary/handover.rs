@@ -1,4 +1,4 @@
-//! The Byzantine provider's attacks on a migration, as an old primary, a new one or an outsider.
+//! The Byzantine provider's attacks on a migration, as an old primary, a new one or a provider that is neither.
 
 use bucketlog_proof::{MigrationStep, SignedCheckpoint, Statement, SupportKind};
 use bucketlog_protocol::Message;

@@ -3,7 +3,7 @@
 use bucketlog_protocol::ballot::Ballot;
 
 pub const MAX_ROUND_COUNT: usize = 3;
-/// Two proposals in the name of each primary: one for each incarnation, or a cheat's two equivocations.
+/// Two proposals in the name of each primary: one for each incarnation, or an adversary's two equivocations.
 pub const VALUE_COUNT: usize = 6;
 
 pub type Value = u8;

@@ -32,21 +32,21 @@ fn receipt_is_honored_when_its_proposer_loses_the_round_and_restarts() {
 
 #[test]
 fn two_proposals_for_one_round_convict_their_proposer() {
-    let mut script = Script::start_with_cheat();
-    script.offer_rival(1, &[A]);
-    script.offer_rival(1, &[B]);
+    let mut script = Script::start_with_adversary();
+    script.offer_competing_proposal(1, &[A]);
+    script.offer_competing_proposal(1, &[B]);
     script.check_progress();
-    let [cheat, honest] = [X, A].map(|index| script.list_sanctions(&script.env.topology.get_provider_id(index)));
-    assert_eq!((cheat.first(), honest.first()), (Some(&Sanction::Eviction), None));
+    let [adversary, honest] = [X, A].map(|index| script.list_sanctions(&script.env.topology.get_provider_id(index)));
+    assert_eq!((adversary.first(), honest.first()), (Some(&Sanction::Eviction), None));
 }
 
 #[test]
 fn two_cosignatures_for_one_round_convict_their_signer() {
-    let mut script = Script::start_with_cheat();
-    let candidate = script.offer_rival(1, &[A]);
-    let checkpoint = script.get_cheat().compute_checkpoint(&candidate);
-    script.get_cheat().send_cosignature(A, checkpoint);
-    script.get_cheat().send_cosignature(A, bucketlog_proof::Checkpoint { size: 2, ..checkpoint });
+    let mut script = Script::start_with_adversary();
+    let candidate = script.offer_competing_proposal(1, &[A]);
+    let checkpoint = script.get_forger().compute_checkpoint(&candidate);
+    script.get_forger().send_cosignature(A, checkpoint);
+    script.get_forger().send_cosignature(A, bucketlog_proof::Checkpoint { size: 2, ..checkpoint });
     script.run_for(EXCHANGE_US);
     assert_eq!(script.list_sanctions(&script.env.topology.get_provider_id(X)), [Sanction::Eviction]);
 }

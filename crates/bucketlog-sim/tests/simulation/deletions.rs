@@ -104,12 +104,12 @@ fn unpaid_bucket_accepts_only_deletions_until_it_is_renewed() {
 
 #[test]
 fn honest_primaries_do_not_vote_for_a_round_above_the_quota() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.set_all_limits(LIMITS);
     for (lengths, is_valid) in [([60, 41], false), ([60, 40], true)] {
         let entries = lengths.map(|length| script.create_blob(length)).to_vec();
-        let candidate = script.get_cheat().create_candidate_for_round(1, entries);
-        script.get_cheat().send_offer(A, &candidate, SupportKind::Vote);
+        let candidate = script.get_forger().create_candidate_for_round(1, entries);
+        script.get_forger().send_offer(A, &candidate, SupportKind::Vote);
         script.run_for(EXCHANGE_US);
         assert_eq!(script.has_signed(A, Statement::Vote(candidate.proposal.to_value())), is_valid);
     }

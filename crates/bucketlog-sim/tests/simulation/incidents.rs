@@ -41,14 +41,14 @@ fn follower_that_lost_power_pairs_with_a_lagging_primary_without_a_fork() {
 
 #[test]
 fn followers_refuse_a_blob_with_a_flipped_bit() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     let mut signed =
         std::iter::repeat_with(|| script.create_entry()).find(|signed| !signed.entry.blob.is_empty()).unwrap();
     let mut blob = signed.entry.blob.to_vec();
     blob[0] ^= 1;
     signed.entry.blob = blob.into();
-    let candidate = script.get_cheat().create_candidate(vec![signed]);
-    script.get_cheat().send_offer(A, &candidate, SupportKind::Vote);
+    let candidate = script.get_forger().create_candidate(vec![signed]);
+    script.get_forger().send_offer(A, &candidate, SupportKind::Vote);
     script.run_for(EXCHANGE_US);
     assert!(!script.has_signed(A, Statement::Vote(candidate.proposal.to_value())));
 }

@@ -1,4 +1,5 @@
-//! One test for each rule of recovery from an old or empty disk. `X` cheats only where a test starts with a cheat.
+//! One test for each rule of recovery from an old or empty disk. `X` is Byzantine only where a test starts with an
+//! adversary.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -18,43 +19,43 @@ use crate::script::*;
 
 #[test]
 fn recovered_primary_supports_only_the_reported_value() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     let decided = script.decide_directly_at(A);
     script.drop_packets(is_honest_round_traffic);
     script.lose_disk(A, Image::default());
     assert!(script.run_recovery(A));
-    let rival = script.offer_rival(1, &[A]);
-    assert!(!script.submit_as_cheat(&rival));
+    let competing = script.offer_competing_proposal(1, &[A]);
+    assert!(!script.submit_as_adversary(&competing));
     script.check_progress();
     assert_eq!(script.find_candidate(&decided), Some(0));
 }
 
 #[test]
 fn primary_does_not_vote_before_both_peers_report() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.decide_directly_at(A);
     script.lose_disk(A, Image::default());
     let is_recovered = script.run_recovery(A);
-    let rival = script.offer_rival(1, &[A]);
-    assert!(!script.submit_as_cheat(&rival));
+    let competing = script.offer_competing_proposal(1, &[A]);
+    assert!(!script.submit_as_adversary(&competing));
     assert!(!is_recovered);
 }
 
 #[test]
 fn peer_does_not_report_before_its_feed_has_the_incarnation() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_honest_round_traffic);
-    let forgotten = script.offer_rival(1, &[A]);
+    let forgotten = script.offer_competing_proposal(1, &[A]);
     script.providers[B].conditions.feed_lag_ms = 600_000;
     script.lose_disk(A, Image::default());
     let is_recovered = script.run_recovery(A);
 
     // B still accepts A's forgotten vote.
-    let rival = script.offer_rival(1, &[A]);
-    script.get_cheat().send_offer(B, &forgotten, SupportKind::Vote);
+    let competing = script.offer_competing_proposal(1, &[A]);
+    script.get_forger().send_offer(B, &forgotten, SupportKind::Vote);
     script.run_for(EXCHANGE_US);
-    script.get_cheat().send_commit(B, &forgotten);
-    assert!(!script.submit_as_cheat(&rival));
+    script.get_forger().send_commit(B, &forgotten);
+    assert!(!script.submit_as_adversary(&competing));
     assert!(!is_recovered);
 
     script.providers[B].conditions.feed_lag_ms = 0;
@@ -77,7 +78,7 @@ fn primary_does_not_vote_before_its_feed_has_its_incarnation() {
 
 #[test]
 fn primary_copies_the_reported_checkpoint_before_it_votes() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.save_entry_at(B);
     script.decide_directly_at(A);
     script
@@ -88,42 +89,42 @@ fn primary_copies_the_reported_checkpoint_before_it_votes() {
     script.drop_packets(is_honest_round_traffic);
     script.run_for(5 * SECOND_US);
     assert!(script.run_recovery(A));
-    let rival = script.offer_rival(2, &[A]);
-    assert!(!script.submit_as_cheat(&rival));
+    let competing = script.offer_competing_proposal(2, &[A]);
+    assert!(!script.submit_as_adversary(&competing));
     assert!(!is_recovered_early);
 }
 
 #[test]
 fn primaries_do_not_vote_again_in_a_round_that_a_forgotten_vote_decided() {
-    let mut script = Script::start_with_cheat();
-    let decided = script.offer_rival(1, &[A]);
+    let mut script = Script::start_with_adversary();
+    let decided = script.offer_competing_proposal(1, &[A]);
     script.cut_power(A);
-    assert!(script.submit_as_cheat(&decided));
+    assert!(script.submit_as_adversary(&decided));
     script.lose_disk(A, Image::default());
     assert!(script.run_recovery(A));
 
     let entry = script.create_entry();
-    let rival = script.get_cheat().create_candidate(vec![entry]);
+    let competing = script.get_forger().create_candidate(vec![entry]);
     for recipient in [A, B] {
-        script.get_cheat().send_offer(recipient, &rival, SupportKind::Vote);
+        script.get_forger().send_offer(recipient, &competing, SupportKind::Vote);
     }
     script.run_for(EXCHANGE_US);
-    script.get_cheat().send_commit(A, &rival);
+    script.get_forger().send_commit(A, &competing);
     script.run_for(EXCHANGE_US);
-    assert!(!script.has_signed(A, Statement::Vote(rival.proposal.to_value())));
+    assert!(!script.has_signed(A, Statement::Vote(competing.proposal.to_value())));
 }
 
 #[test]
 fn follower_refuses_a_commit_of_an_earlier_incarnation() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_honest_round_traffic);
-    let candidate = script.offer_rival(1, &[A, B]);
+    let candidate = script.offer_competing_proposal(1, &[A, B]);
     script.lose_disk(X, Image::default());
     script.run_for(EXCHANGE_US);
     for (incarnation, expected) in [(1, None), (2, Some(0))] {
-        let mut cheat = script.get_cheat();
-        cheat.incarnation = incarnation;
-        cheat.send_commit(A, &candidate);
+        let mut adversary = script.get_forger();
+        adversary.incarnation = incarnation;
+        adversary.send_commit(A, &candidate);
         script.run_for(EXCHANGE_US);
         assert_eq!(script.find_candidate(&candidate), expected);
     }
@@ -141,7 +142,7 @@ fn empty_provider_is_not_taken_for_an_empty_bucket() {
     let bucket = script.bucket;
     let request_index = script.start_read(0, bucket, true);
     let reply = Packet::ReadReply { request_id: request_index as u64, result: Ok(None) };
-    script.get_cheat().send_packet(Node::Client(0), reply);
+    script.get_forger().send_packet(Node::Client(0), reply);
     script.run_for(SECOND_US / 2);
     assert_eq!(script.get_outcome(request_index), None);
 
@@ -208,10 +209,10 @@ fn undetected_backup_does_not_fork() {
     script.power_on(A);
     script.run_for(SECOND_US / 2);
     script.drop_packets(is_round_traffic);
-    let rival = script.propose_at(A);
-    assert_eq!(rival.proposal.round, 1);
+    let competing = script.propose_at(A);
+    assert_eq!(competing.proposal.round, 1);
     script.check_progress();
-    assert_eq!(script.find_candidate(&rival), Some(1));
+    assert_eq!(script.find_candidate(&competing), Some(1));
 }
 
 #[test]

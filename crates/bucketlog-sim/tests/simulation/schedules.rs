@@ -1,4 +1,4 @@
-//! Schedules in which the primary `X` cheats, and `A` and `B` are honest.
+//! Schedules in which the primary `X` is Byzantine, and `A` and `B` are honest.
 
 use bucketlog_proof::{ProviderStatus, RoundValue, Statement, SupportKind};
 use bucketlog_protocol::{Message, ShardConfig};
@@ -11,21 +11,21 @@ use crate::script::*;
 
 #[test]
 fn equivocation_across_a_partition_decides_one_value() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_between_honest);
-    let offers = [A, B].map(|recipient| (recipient, script.offer_rival(1, &[recipient])));
+    let offers = [A, B].map(|recipient| (recipient, script.offer_competing_proposal(1, &[recipient])));
     for (recipient, candidate) in &offers {
         assert!(script.has_signed(*recipient, Statement::Vote(candidate.proposal.to_value())));
-        let checkpoint = script.get_cheat().compute_checkpoint(candidate);
-        script.get_cheat().send_commit(*recipient, candidate);
-        script.get_cheat().send_cosignature(*recipient, checkpoint);
+        let checkpoint = script.get_forger().compute_checkpoint(candidate);
+        script.get_forger().send_commit(*recipient, candidate);
+        script.get_forger().send_cosignature(*recipient, checkpoint);
     }
     script.run_for(EXCHANGE_US);
     assert!(script.get_history().checkpoints.is_empty());
 
     let [(_, first), (_, second)] = &offers;
-    assert!(script.submit_as_cheat(first));
-    assert!(!script.submit_as_cheat(second));
+    assert!(script.submit_as_adversary(first));
+    assert!(!script.submit_as_adversary(second));
     script.run_for(5 * SECOND_US);
     script.check_progress();
     assert_eq!((script.find_candidate(first), script.find_candidate(second)), (Some(0), None));
@@ -33,17 +33,17 @@ fn equivocation_across_a_partition_decides_one_value() {
 
 #[test]
 fn equivocation_costs_no_retry_interval_after_the_decision() {
-    let mut script = Script::start_with_cheat();
-    let winner = script.offer_rival(1, &[A]);
-    script.offer_rival(1, &[B]);
-    assert!(script.submit_as_cheat(&winner));
+    let mut script = Script::start_with_adversary();
+    let winner = script.offer_competing_proposal(1, &[A]);
+    script.offer_competing_proposal(1, &[B]);
+    assert!(script.submit_as_adversary(&winner));
     script.run_for(EXCHANGE_US);
     assert!([A, B].iter().all(|index| script.providers[*index].disk.0.borrow().current.get_round(&script.bucket) == 1));
 }
 
 #[test]
-fn two_proposers_restart_while_the_cheat_withholds_its_vote() {
-    let mut script = Script::start_with_cheat();
+fn two_proposers_restart_while_the_adversary_withholds_its_vote() {
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_between_honest);
     let candidates = [A, B].map(|proposer| script.propose_at(proposer));
     script.restart_provider(A);
@@ -55,60 +55,60 @@ fn two_proposers_restart_while_the_cheat_withholds_its_vote() {
 }
 
 #[test]
-fn yielded_blobs_survive_a_restart_when_the_cheat_withholds_them() {
-    let mut script = Script::start_with_cheat();
+fn yielded_blobs_survive_a_restart_when_the_adversary_withholds_them() {
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_honest_round_traffic);
     let own = script.propose_at(A);
-    let rival = script.offer_rival(1, &[A]);
-    assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
+    let competing = script.offer_competing_proposal(1, &[A]);
+    assert!(script.has_signed(A, Statement::Yield(competing.proposal.to_value())));
     script.cut_power(A);
-    assert!(script.submit_as_cheat(&rival));
+    assert!(script.submit_as_adversary(&competing));
     script.power_on(A);
     script.check_progress();
-    assert_eq!(script.find_candidate(&rival), Some(0));
+    assert_eq!(script.find_candidate(&competing), Some(0));
     assert!(script.find_candidate(&own).is_some());
 }
 
 #[test]
 fn replayed_submission_does_not_reopen_the_current_round() {
-    let mut script = Script::start_with_cheat();
-    let earlier = script.offer_rival(1, &[A, B]);
-    assert!(script.submit_as_cheat(&earlier));
+    let mut script = Script::start_with_adversary();
+    let earlier = script.offer_competing_proposal(1, &[A, B]);
+    assert!(script.submit_as_adversary(&earlier));
     script.run_for(2 * SECOND_US);
 
     script.drop_packets(is_honest_submission);
     let current = script.propose_at(A);
     script.drop_packets(is_honest_round_traffic);
-    let rival = script.offer_rival(2, &[A]);
-    assert!(script.has_signed(A, Statement::Yield(rival.proposal.to_value())));
-    assert!(script.submit_as_cheat(&current));
+    let competing = script.offer_competing_proposal(2, &[A]);
+    assert!(script.has_signed(A, Statement::Yield(competing.proposal.to_value())));
+    assert!(script.submit_as_adversary(&current));
 
-    assert!(!script.submit_as_cheat(&earlier));
-    assert!(!script.submit_as_cheat(&rival));
-    let mut other_epoch = rival.clone();
+    assert!(!script.submit_as_adversary(&earlier));
+    assert!(!script.submit_as_adversary(&competing));
+    let mut other_epoch = competing.clone();
     other_epoch.proposal.epoch += 1;
-    script.get_cheat().send_offer(A, &other_epoch, SupportKind::Vote);
-    assert!(!script.submit_as_cheat(&other_epoch));
+    script.get_forger().send_offer(A, &other_epoch, SupportKind::Vote);
+    assert!(!script.submit_as_adversary(&other_epoch));
     assert_eq!(script.get_decision(), Some(current.proposal.to_value()));
     script.check_progress();
-    assert_eq!((script.find_candidate(&current), script.find_candidate(&rival)), (Some(1), None));
+    assert_eq!((script.find_candidate(&current), script.find_candidate(&competing)), (Some(1), None));
 }
 
 #[test]
 fn proposer_remembers_its_cosignature_across_a_restart() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     let decided = script.decide_directly_at(A);
     script.restart_provider(A);
     script.run_for(SECOND_US);
-    let rival = script.offer_rival(1, &[A, B]);
-    assert!(!script.submit_as_cheat(&rival));
+    let competing = script.offer_competing_proposal(1, &[A, B]);
+    assert!(!script.submit_as_adversary(&competing));
     script.check_progress();
     assert_eq!(script.find_candidate(&decided), Some(0));
 }
 
 #[test]
 fn ledger_refuses_a_proposal_from_before_a_disk_loss() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_between_honest);
     let forgotten = script.propose_at(A);
     script.lose_disk(A, Image::default());
@@ -118,13 +118,13 @@ fn ledger_refuses_a_proposal_from_before_a_disk_loss() {
 
     let decided = script.decide_directly_at(B);
     assert_eq!(decided.proposal.round, forgotten.proposal.round);
-    assert!(!script.submit_as_cheat(&forgotten));
-    script.get_cheat().send_offer(B, &forgotten, SupportKind::Vote);
+    assert!(!script.submit_as_adversary(&forgotten));
+    script.get_forger().send_offer(B, &forgotten, SupportKind::Vote);
     script.check_progress();
     assert_eq!((script.find_candidate(&decided), script.find_candidate(&forgotten)), (Some(0), None));
 }
 
-/// The cheat's next proposal is always waiting when a round ends, because only its co-signature ends a round.
+/// The adversary's next proposal is always waiting when a round ends, because only its co-signature ends a round.
 #[test]
 fn censoring_leader_cannot_hold_back_an_acknowledged_entry() {
     check_censorship_ends(false);
@@ -137,11 +137,11 @@ fn censoring_leader_cannot_hold_back_an_entry_whose_reservations_and_offers_are_
 }
 
 fn check_censorship_ends(is_only_forward_delivered: bool) {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(is_honest_round_traffic);
     let acknowledged = script.propose_at(A);
-    let mut rival = script.offer_rival(1, &[A, B]);
-    assert!(script.submit_as_cheat(&rival));
+    let mut competing = script.offer_competing_proposal(1, &[A, B]);
+    assert!(script.submit_as_adversary(&competing));
 
     let mut forward_count = 0;
     script.drop_packets(move |envelope| match envelope.packet {
@@ -159,45 +159,51 @@ fn check_censorship_ends(is_only_forward_delivered: bool) {
     // The entry becomes overdue at A, is forwarded again and becomes overdue at B, after 1.2 s each. Six rounds follow.
     let deadline_us = script.env.now_us + 6 * SECOND_US;
     while script.find_candidate(&acknowledged).is_none() {
-        assert!(script.env.now_us < deadline_us, "the entry is still censored after round {}", rival.proposal.round);
-        if script.get_decision() == Some(rival.proposal.to_value()) && script.find_candidate(&rival).is_some() {
-            let checkpoint = script.get_cheat().compute_checkpoint(&rival);
-            rival = script.offer_rival(checkpoint.round + 1, &[A, B]);
-            [A, B].into_iter().for_each(|recipient| script.get_cheat().send_cosignature(recipient, checkpoint));
+        assert!(
+            script.env.now_us < deadline_us,
+            "the entry is still censored after round {}",
+            competing.proposal.round
+        );
+        if script.get_decision() == Some(competing.proposal.to_value()) && script.find_candidate(&competing).is_some() {
+            let checkpoint = script.get_forger().compute_checkpoint(&competing);
+            competing = script.offer_competing_proposal(checkpoint.round + 1, &[A, B]);
+            [A, B].into_iter().for_each(|recipient| script.get_forger().send_cosignature(recipient, checkpoint));
         }
-        [A, B].into_iter().for_each(|recipient| script.get_cheat().send_offer(recipient, &rival, SupportKind::Vote));
+        [A, B]
+            .into_iter()
+            .for_each(|recipient| script.get_forger().send_offer(recipient, &competing, SupportKind::Vote));
         script.run_for(4 * EXCHANGE_US);
-        script.submit_as_cheat(&rival);
+        script.submit_as_adversary(&competing);
     }
-    assert!(script.find_candidate(&acknowledged) > Some(5), "the cheat did not lead");
+    assert!(script.find_candidate(&acknowledged) > Some(5), "the adversary did not lead");
     script.check_progress();
 }
 
 /// A proposer accepts a vote on its link alone, and must verify the signature before it passes the vote on.
 #[test]
 fn vote_with_a_false_signature_is_not_submitted() {
-    let mut script = Script::start_with_cheat();
+    let mut script = Script::start_with_adversary();
     script.drop_packets(|envelope| {
         assert!(!is_honest_submission(envelope), "a round was submitted without two valid signatures");
         is_between_honest(envelope)
     });
     let candidate = script.propose_at(A);
-    script.get_cheat().send_false_vote(A, candidate.proposal.to_value(), true);
+    script.get_forger().send_false_vote(A, candidate.proposal.to_value(), true);
     script.run_for(2 * SECOND_US);
     script.check_progress();
 }
 
 #[test]
-fn fresh_read_skips_a_cheat_that_claims_a_pending_round_forever() {
-    let mut script = Script::start_with_cheat();
+fn fresh_read_skips_an_adversary_that_claims_a_pending_round_forever() {
+    let mut script = Script::start_with_adversary();
     script.save_entry_at(A);
     let entry = script.create_entry();
-    let mut pending = script.get_cheat().create_candidate(vec![entry]);
+    let mut pending = script.get_forger().create_candidate(vec![entry]);
     pending.proposal.round += 1;
     for recipient in [A, B] {
-        script.get_cheat().send_offer(recipient, &pending, SupportKind::Vote);
+        script.get_forger().send_offer(recipient, &pending, SupportKind::Vote);
         let value = RoundValue { round: 2, ..pending.proposal.to_value() };
-        script.get_cheat().send_support(recipient, value, SupportKind::Vote);
+        script.get_forger().send_support(recipient, value, SupportKind::Vote);
     }
     script.run_for(EXCHANGE_US);
     let bucket = script.bucket;
@@ -212,9 +218,9 @@ fn offers_for_later_rounds_are_held_only_up_to_the_byte_limit() {
         let mut script = Script::start_with_config(ShardConfig { max_queued_bytes: 2000, ..ShardConfig::default() });
         script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Adversary::default() });
         let entries = (0..entry_count).map(|_| script.create_entry()).collect();
-        let mut early = script.get_cheat().create_candidate(entries);
+        let mut early = script.get_forger().create_candidate(entries);
         early.proposal.round += 1;
-        script.get_cheat().send_offer(A, &early, SupportKind::Vote);
+        script.get_forger().send_offer(A, &early, SupportKind::Vote);
         script.run_for(EXCHANGE_US);
         // A held offer makes the primary look for the rounds before it.
         let statistics = script.providers[A].process.as_ref().unwrap().shard.get_statistics();
@@ -222,7 +228,8 @@ fn offers_for_later_rounds_are_held_only_up_to_the_byte_limit() {
     }
 }
 
-/// Saves a second entry whose checkpoint `B` lacks, and reads from `B` and a cheat that replays the first checkpoint.
+/// Saves a second entry whose checkpoint `B` lacks, and reads from `B` and an adversary that replays the first
+/// checkpoint.
 fn read_with_replayed_answer(has_voted: bool) {
     let mut script = Script::start_honest();
     script.adversary = Some(Adversary { index: X, censored_client: Some(1), ..Adversary::default() });
@@ -246,7 +253,7 @@ fn read_with_replayed_answer(has_voted: bool) {
 
     let read_index = script.start_read(1, bucket, true);
     let reply = Packet::ReadReply { request_id: read_index as u64, result: Ok(Some(old_checkpoint)) };
-    script.get_cheat().send_packet(Node::Client(1), reply);
+    script.get_forger().send_packet(Node::Client(1), reply);
     script.run_for(SECOND_US / 2);
     assert_eq!(script.get_outcome(read_index), None);
     script.heal_network();

@@ -17,7 +17,7 @@ use bucketlog_sim::topology::Topology;
 use bucketlog_sim::transcript::Candidate;
 use bucketlog_sim::{Cluster, PROGRESS_TIMEOUT_US};
 
-/// The cheating primary, in tests that have one.
+/// The Byzantine primary, in tests that have one.
 pub const X: usize = 0;
 pub const A: usize = 1;
 pub const B: usize = 2;
@@ -63,13 +63,13 @@ impl Script {
     }
 
     /// `X` stays connected and posts heartbeats, but sends only what the test forges.
-    pub fn start_with_cheat() -> Self {
+    pub fn start_with_adversary() -> Self {
         let mut script = Self::start_honest();
         script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Adversary::default() });
         script
     }
 
-    pub fn get_cheat(&mut self) -> Forger<'_> {
+    pub fn get_forger(&mut self) -> Forger<'_> {
         self.cluster.get_forger(self.bucket)
     }
 
@@ -134,30 +134,30 @@ impl Script {
         candidates.iter().rfind(|candidate| candidate.proposal.proposer == proposer).expect("it has proposed").clone()
     }
 
-    /// Has the cheat offer a new proposal of its own for `round` to `recipients`.
-    pub fn offer_rival(&mut self, round: u64, recipients: &[usize]) -> Candidate {
+    /// Has the adversary offer a new proposal of its own for `round` to `recipients`.
+    pub fn offer_competing_proposal(&mut self, round: u64, recipients: &[usize]) -> Candidate {
         let entry = self.create_entry();
-        let candidate = self.get_cheat().create_candidate_for_round(round, vec![entry]);
-        recipients.iter().for_each(|index| self.get_cheat().send_offer(*index, &candidate, SupportKind::Vote));
+        let candidate = self.get_forger().create_candidate_for_round(round, vec![entry]);
+        recipients.iter().for_each(|index| self.get_forger().send_offer(*index, &candidate, SupportKind::Vote));
         self.run_for(EXCHANGE_US);
         candidate
     }
 
-    /// Has the cheat submit `candidate` with every statement that exists for it. Returns true if it is decided.
-    pub fn submit_as_cheat(&mut self, candidate: &Candidate) -> bool {
+    /// Has the adversary submit `candidate` with every statement that exists for it. Returns true if it is decided.
+    pub fn submit_as_adversary(&mut self, candidate: &Candidate) -> bool {
         let value = candidate.proposal.to_value();
-        self.get_cheat().submit_value(value);
+        self.get_forger().submit_value(value);
         self.run_for(EXCHANGE_US);
         self.get_decision() == Some(value)
     }
 
-    /// Has `proposer` decide a new entry directly with the cheat's vote, while the other honest primary gets only
+    /// Has `proposer` decide a new entry directly with the adversary's vote, while the other honest primary gets only
     /// the proposal. Packets between the two, and their submissions, are dropped afterwards.
     pub fn decide_directly_at(&mut self, proposer: usize) -> Candidate {
         self.drop_packets(is_honest_submission);
         let candidate = self.propose_at(proposer);
         self.drop_packets(|envelope| is_honest_submission(envelope) || is_between_honest(envelope));
-        self.get_cheat().send_support(proposer, candidate.proposal.to_value(), SupportKind::Vote);
+        self.get_forger().send_support(proposer, candidate.proposal.to_value(), SupportKind::Vote);
         self.run_for(EXCHANGE_US);
         assert!(self.find_candidate(&candidate).is_some(), "provider {proposer} has not co-signed");
         candidate
@@ -174,7 +174,7 @@ impl Script {
         self.power_on(provider);
     }
 
-    /// Returns true once `provider` votes again, or false after 5 s. The cheat reports that it knows nothing.
+    /// Returns true once `provider` votes again, or false after 5 s. The adversary reports that it knows nothing.
     pub fn run_recovery(&mut self, provider: usize) -> bool {
         let bucket = self.bucket;
         let incarnation = self.ledger.get_incarnation(&self.env.topology.get_provider_id(provider));
@@ -182,7 +182,7 @@ impl Script {
             if self.adversary.is_some() {
                 let report =
                     Report { bucket, epoch: 0, incarnation, checkpoint: None, vote: None, is_recovering: false };
-                self.get_cheat().send_message(provider, Message::Report(report));
+                self.get_forger().send_message(provider, Message::Report(report));
             }
             self.run_for(EXCHANGE_US);
             let disk = self.providers[provider].disk.0.borrow();

@@ -57,7 +57,7 @@ fn full_audit_makes_a_primary_repair_a_damaged_blob() {
 }
 
 #[test]
-fn audit_of_a_killed_primary_yields_evidence_that_a_stranger_verifies() {
+fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
     let cluster = TestCluster::start_minimal();
     let Owner { user, primaries, .. } = cluster.create_owner();
     user.append_blob(b"note");
@@ -73,8 +73,8 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_stranger_verifies() {
 
     cluster.kill_all();
     let [path] = &list_files(&directory)[..] else { panic!("expected one evidence file") };
-    let stranger = cluster.create_user();
-    let text = String::from_utf8(stranger.get_stdout(&["verify", path.to_str().unwrap()], b"")).unwrap();
+    let third_party = cluster.create_user();
+    let text = String::from_utf8(third_party.get_stdout(&["verify", path.to_str().unwrap()], b"")).unwrap();
     assert!(text.contains(&format!("Provider {} failed a storage challenge", primaries[1])), "{text}");
     assert!(text.contains("was offline") && text.contains("charged the provider nothing"), "{text}");
 }

@@ -131,7 +131,7 @@ impl Fixture {
 }
 
 #[test]
-fn lapsed_receipt_becomes_evidence_that_a_stranger_verifies_offline() {
+fn lapsed_receipt_becomes_evidence_that_a_third_party_verifies_offline() {
     let cluster = start_cluster(3);
     let user = cluster.create_user();
     let created = user.get_json(&["init"]);
@@ -151,11 +151,16 @@ fn lapsed_receipt_becomes_evidence_that_a_stranger_verifies_offline() {
     assert_eq!(user.get_json(&["receipts"])["receipts"], serde_json::json!([]));
     cluster.kill_all();
     let text = std::fs::read_to_string(user.get_path(evidence["file"].as_str().unwrap())).unwrap();
-    let stranger = cluster.create_user();
-    let summary = String::from_utf8(stranger.get_stdout(&["verify", "-"], text.as_bytes())).unwrap();
+    let third_party = cluster.create_user();
+    let summary = String::from_utf8(third_party.get_stdout(&["verify", "-"], text.as_bytes())).unwrap();
     assert!(summary.contains(&format!("Provider {} did not honor a receipt", primaries[0])), "{summary}");
     assert!(summary.contains("was offline") && summary.contains("charged the provider nothing"), "{summary}");
-    stranger.assert_failure(&["verify", "-"], text.replace("\"peer_offline\"", "null").as_bytes(), 3, "root mismatch");
+    third_party.assert_failure(
+        &["verify", "-"],
+        text.replace("\"peer_offline\"", "null").as_bytes(),
+        3,
+        "root mismatch",
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::state::{ApplyError, Audience, Ledger, Store};
 const ROLLBACKS: Table<(ProviderId, [u32; 2]), ()> = Table::new(TableId::Rollbacks);
 
 impl<S: Store> Ledger<S> {
-    /// The whole stake is burned. A reward would let a cheat recover part of it by reporting itself.
+    /// The whole stake is burned. A reward would let an adversary recover part of it by reporting itself.
     pub(super) fn convict_equivocation(&mut self, statements: &Equivocation) -> Result<(), ApplyError> {
         let provider = statements.provider();
         let case = Equivocation::get_case_id(&provider);

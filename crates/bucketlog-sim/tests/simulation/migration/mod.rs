@@ -1,6 +1,6 @@
 //! Migrations and repairs, and the steps that their tests share.
 
-mod cheats;
+mod byzantine;
 mod failures;
 mod requests;
 

@@ -1,4 +1,4 @@
-//! Migrations with a cheating provider, and the schedules that broke earlier designs.
+//! Migrations with a Byzantine provider, and the schedules that broke earlier designs.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use bucketlog_sim::packet::Node;
 use super::*;
 
 /// `X` stays connected and posts heartbeats, but sends only what the test forges.
-fn start_with_silent_cheat() -> Script {
+fn start_with_silent_adversary() -> Script {
     let mut script = Script::start_for_migration();
     script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Adversary::default() });
     script
@@ -31,51 +31,51 @@ fn source_that_serves_wrong_bytes_is_replaced_by_another() {
 
 #[test]
 fn old_primary_that_refuses_to_seal_cannot_keep_the_bucket() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     script.migrate_to([C, D, E]);
     script.check_writes();
 }
 
 #[test]
 fn old_primary_that_proposes_continuously_cannot_keep_the_bucket() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     script.start_migration([C, D, E]);
     let end_us = script.env.now_us + PROGRESS_TIMEOUT_US;
     while script.list_members() != [C, D, E] {
         assert!(script.env.now_us < end_us, "the bucket has not moved");
         let round = script.get_history().checkpoints.len() as u64 + 1;
-        let candidate = script.offer_rival(round, &[A, B]);
-        script.submit_as_cheat(&candidate);
+        let candidate = script.offer_competing_proposal(round, &[A, B]);
+        script.submit_as_adversary(&candidate);
     }
     script.check_progress();
 }
 
 #[test]
 fn seal_without_a_migration_gets_no_vote() {
-    let mut script = start_with_silent_cheat();
-    let candidate = script.get_cheat().create_candidate(Vec::new());
-    [A, B].into_iter().for_each(|peer| script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote));
+    let mut script = start_with_silent_adversary();
+    let candidate = script.get_forger().create_candidate(Vec::new());
+    [A, B].into_iter().for_each(|peer| script.get_forger().send_offer(peer, &candidate, SupportKind::Vote));
     script.run_for(EXCHANGE_US);
-    assert!(!script.submit_as_cheat(&candidate));
+    assert!(!script.submit_as_adversary(&candidate));
     script.check_writes();
 }
 
 #[test]
 fn old_primary_that_seals_during_the_copy_cannot_abort_the_migration() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     script.drop_packets(|envelope| {
         envelope.recipient >= Node::Provider(C) && matches!(envelope.packet, Packet::FetchReply { .. })
     });
     let (bucket, epoch) = (script.bucket, script.start_migration([C, D, E]));
     for _ in 0..10 {
         script.run_for(SECOND_US / 2);
-        let candidate = script.get_cheat().create_candidate(Vec::new());
+        let candidate = script.get_forger().create_candidate(Vec::new());
         for peer in [A, B] {
-            script.get_cheat().send_message(peer, Message::Ready { bucket, epoch });
-            script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote);
+            script.get_forger().send_message(peer, Message::Ready { bucket, epoch });
+            script.get_forger().send_offer(peer, &candidate, SupportKind::Vote);
         }
         script.run_for(EXCHANGE_US);
-        assert!(!script.submit_as_cheat(&candidate));
+        assert!(!script.submit_as_adversary(&candidate));
         script.run_with_writes(SECOND_US / 2);
     }
     script.heal_network();
@@ -86,11 +86,11 @@ fn old_primary_that_seals_during_the_copy_cannot_abort_the_migration() {
 
 #[test]
 fn destination_that_tells_only_one_primary_that_it_is_ready_causes_no_seal() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     script.migrate_to([A, B, C]);
     let (bucket, epoch) = (script.bucket, script.start_migration([X, A, B]));
     for _ in 0..10 {
-        script.get_cheat().send_message(A, Message::Ready { bucket, epoch });
+        script.get_forger().send_message(A, Message::Ready { bucket, epoch });
         script.run_with_writes(SECOND_US);
     }
     let candidates = &script.env.transcript.get_traffic(&bucket).candidates;
@@ -100,17 +100,17 @@ fn destination_that_tells_only_one_primary_that_it_is_ready_causes_no_seal() {
 
 #[test]
 fn destination_that_claims_to_be_ready_and_never_signs_costs_one_timeout() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     script.migrate_to([A, B, C]);
     script.cut_power(D);
     let (bucket, epoch) = (script.bucket, script.start_migration([X, D, A]));
-    [A, B, C].into_iter().for_each(|peer| script.get_cheat().send_message(peer, Message::Ready { bucket, epoch }));
+    [A, B, C].into_iter().for_each(|peer| script.get_forger().send_message(peer, Message::Ready { bucket, epoch }));
     script.run_with_writes(SECOND_US);
     assert!(script.clients.requests.last().unwrap().outcome.is_some(), "one destination alone caused a seal");
     script.power_on(D);
     script.run_until_sent(|envelope| matches!(&envelope.packet, Packet::Peer(Message::Ready { .. })));
     script.cut_power(D);
-    [A, B, C].into_iter().for_each(|peer| script.get_cheat().send_message(peer, Message::Ready { bucket, epoch }));
+    [A, B, C].into_iter().for_each(|peer| script.get_forger().send_message(peer, Message::Ready { bucket, epoch }));
     script.run_with_writes(5 * SECOND_US);
     script.check_writes();
     assert_eq!((script.list_members(), script.get_abort_reason()), ([A, B, C], Some(AbortReason::SealTimeout)));
@@ -146,11 +146,11 @@ fn repair_replaces_a_destination_that_never_confirms_its_copy() {
 
 /// Schedule 4.
 #[test]
-fn submissions_of_an_earlier_epoch_do_not_let_a_rival_win_the_current_round() {
-    let mut script = start_with_silent_cheat();
+fn submissions_of_an_earlier_epoch_do_not_let_a_competing_proposal_win_the_current_round() {
+    let mut script = start_with_silent_adversary();
     let round = script.get_history().checkpoints.len() as u64 + 1;
-    let old = script.offer_rival(round, &[A]);
-    assert!(script.submit_as_cheat(&old));
+    let old = script.offer_competing_proposal(round, &[A]);
+    assert!(script.submit_as_adversary(&old));
     script.migrate_to([X, A, C]);
     script.check_progress();
     script.run_for(2 * SECOND_US);
@@ -158,21 +158,21 @@ fn submissions_of_an_earlier_epoch_do_not_let_a_rival_win_the_current_round() {
     let decision = script.get_decision();
     script.drop_packets(is_honest_submission);
     let current = script.propose_at(A);
-    script.get_cheat().send_support(A, current.proposal.to_value(), SupportKind::Vote);
+    script.get_forger().send_support(A, current.proposal.to_value(), SupportKind::Vote);
     script.run_for(EXCHANGE_US);
     assert!(script.find_candidate(&current).is_some());
     let bucket = script.bucket;
     for candidate in script.env.transcript.get_traffic(&bucket).candidates.clone() {
         if candidate.proposal.epoch == 0 {
-            assert!(!script.submit_as_cheat(&candidate));
+            assert!(!script.submit_as_adversary(&candidate));
         }
     }
-    let mut rival = script.offer_rival(current.proposal.round, &[A, B, C]);
-    assert!(!script.submit_as_cheat(&rival));
-    rival.proposal.epoch = 0;
-    [A, B, C].into_iter().for_each(|peer| script.get_cheat().send_offer(peer, &rival, SupportKind::Vote));
+    let mut competing = script.offer_competing_proposal(current.proposal.round, &[A, B, C]);
+    assert!(!script.submit_as_adversary(&competing));
+    competing.proposal.epoch = 0;
+    [A, B, C].into_iter().for_each(|peer| script.get_forger().send_offer(peer, &competing, SupportKind::Vote));
     script.run_for(EXCHANGE_US);
-    assert!(!script.submit_as_cheat(&rival));
+    assert!(!script.submit_as_adversary(&competing));
     assert_eq!(script.get_decision(), decision);
     script.check_progress();
 }
@@ -195,9 +195,9 @@ fn activation_just_after_the_timeout_is_refused() {
     }
     script.adversary = Some(Adversary { index: X, ..Adversary::default() });
     let activation = held.take().expect("the new set has co-signed");
-    script.get_cheat().send_packet(Node::Ledger, activation.clone());
+    script.get_forger().send_packet(Node::Ledger, activation.clone());
     script.run_with_writes(SECOND_US);
-    script.get_cheat().send_packet(Node::Ledger, activation);
+    script.get_forger().send_packet(Node::Ledger, activation);
     script.adversary = None;
     script.check_final_state();
     assert_eq!((script.list_members(), script.get_abort_reason()), ([X, A, B], Some(AbortReason::SealTimeout)));
@@ -207,7 +207,7 @@ fn activation_just_after_the_timeout_is_refused() {
 /// Schedule 6.
 #[test]
 fn empty_proposal_is_a_seal_for_every_primary() {
-    let mut script = start_with_silent_cheat();
+    let mut script = start_with_silent_adversary();
     // `A` and `B` hear that the copies are ready, but not from each other, so neither proposes a seal itself.
     let ready_nodes = Rc::new(RefCell::new(BTreeSet::new()));
     let filter_nodes = ready_nodes.clone();
@@ -218,13 +218,13 @@ fn empty_proposal_is_a_seal_for_every_primary() {
     });
     script.start_migration([C, D, E]);
     assert!(script.run_until(PROGRESS_TIMEOUT_US, |_| ready_nodes.borrow().len() == 2));
-    let candidate = script.get_cheat().create_candidate(Vec::new());
-    [A, B].into_iter().for_each(|peer| script.get_cheat().send_offer(peer, &candidate, SupportKind::Vote));
+    let candidate = script.get_forger().create_candidate(Vec::new());
+    [A, B].into_iter().for_each(|peer| script.get_forger().send_offer(peer, &candidate, SupportKind::Vote));
     script.run_for(EXCHANGE_US);
-    let seal = script.get_cheat().compute_checkpoint(&candidate);
+    let seal = script.get_forger().compute_checkpoint(&candidate);
     let unsealed = bucketlog_proof::Checkpoint { is_sealed: false, ..seal };
-    script.get_cheat().send_commit(A, &candidate);
-    script.get_cheat().send_cosignature(B, unsealed);
+    script.get_forger().send_commit(A, &candidate);
+    script.get_forger().send_cosignature(B, unsealed);
     script.run_with_writes(5 * SECOND_US);
     assert!(script.has_signed(A, Statement::Checkpoint(seal)));
     assert!([A, B].iter().all(|provider| !script.has_signed(*provider, Statement::Checkpoint(unsealed))));
