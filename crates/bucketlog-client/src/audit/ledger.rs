@@ -7,8 +7,7 @@ use bucketlog_proof::audit::{
 };
 use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
 use bucketlog_proof::verdict::Fault;
-use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint, Transaction};
-use bucketlog_rpc::ledger::Outcome;
+use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint};
 use tokio::time::{Instant, sleep};
 
 use crate::{Bucket, Client, Error};
@@ -30,11 +29,8 @@ impl Client {
         let bucket_record = self.ledger().prove_record(index).await?;
         let bucket_record =
             bucket_record.ok_or_else(|| Error::Verification { reason: format!("the ledger lacks record {index}") })?;
-        let evidence =
-            Evidence::FailedChallenge(Box::new(FailedChallengeEvidence { provider, bucket_record, verdict }));
-        let file = EvidenceFile::new(*self.network_id(), evidence);
-        file.verify(self.genesis()).map_err(Error::from_ledger_proof)?;
-        Ok(file)
+        let evidence = FailedChallengeEvidence { provider, bucket_record, verdict };
+        self.verify_evidence(Evidence::FailedChallenge(Box::new(evidence)))
     }
 }
 
@@ -68,11 +64,7 @@ impl Bucket {
         let requests: Vec<_> = requests.collect();
         let cases: Vec<_> = requests.iter().map(|request| request.get_case(&self.key.public_key())).collect();
         let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
-        let transaction = Transaction::sign(operation, &self.key, self.client.network_id());
-        let Outcome::Items(results) = self.client.ledger().submit(&transaction).await? else {
-            return Err(Error::Verification { reason: "the ledger answered challenges with no results".to_owned() });
-        };
-        results.into_iter().collect::<Result<(), _>>().map_err(Error::LedgerRejected)?;
+        self.client.submit_item_operation(operation, ranges.len(), &self.key).await?;
         let deadline = Instant::now() + VERDICT_TIMEOUT;
         for case in cases {
             if let Some(verdict) = self.wait_for_verdict(case, deadline).await? {

@@ -34,11 +34,11 @@ impl<S: Store> Ledger<S> {
         let bucket = checkpoint.bucket;
         let (active, _) = self.view().find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
         let record = self.view().find_epoch(&bucket, checkpoint.epoch)?.map_or(active, |(record, _)| record);
-        check_field("epoch", record.epoch, checkpoint.epoch).map_err(Rejection::from)?;
-        record.primaries.check_majority(signers.each_ref()).map_err(Rejection::from)?;
+        check_field("epoch", record.epoch, checkpoint.epoch)?;
+        record.primaries.check_majority(signers.each_ref())?;
         let key = (bucket, (!checkpoint.round).to_be_bytes(), checkpoint.epoch);
         if let Some((posted, _)) = CHECKPOINTS.get(&self.store, &key)? {
-            check_field("checkpoint of this round", &posted, checkpoint).map_err(Rejection::from)?;
+            check_field("checkpoint of this round", &posted, checkpoint)?;
             return Ok(Outcome::Applied);
         }
         self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);

@@ -23,7 +23,7 @@ mod verdicts;
 use std::collections::BTreeMap;
 
 use bucketlog_proof::record::LedgerHead;
-use bucketlog_proof::{Frontier, ProviderId};
+use bucketlog_proof::{Frontier, ProviderId, VerifyError};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
 pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
@@ -94,6 +94,12 @@ enum ApplyError {
     Rejected(#[from] Rejection),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl From<VerifyError> for ApplyError {
+    fn from(error: VerifyError) -> Self {
+        Self::Rejected(error.into())
+    }
 }
 
 impl<S: Store> Ledger<S> {

@@ -116,8 +116,7 @@ impl<S: Store> View<'_, S> {
         )?)
     }
 
-    fn load_verdicts(&self, mut indexes: Vec<u64>) -> Result<Vec<FeedRecord>, StoreError> {
-        indexes.retain(|index| *index < self.summary.frontier.size());
+    fn load_verdicts(&self, indexes: Vec<u64>) -> Result<Vec<FeedRecord>, StoreError> {
         indexes.into_iter().map(|index| get_record(self.store, index)).collect()
     }
 }

@@ -12,7 +12,7 @@ use super::queue::{MAX_RUNNING_CHALLENGES, QueuedChallenge, get_deposit};
 use super::{ProviderAudits, STARTED};
 use crate::state::deadlines::Deadline;
 use crate::state::verdicts::{Penalty, Ruling};
-use crate::state::{ApplyError, Audience, Clock, Ledger, Rejection, Store, StoreError};
+use crate::state::{ApplyError, Audience, Clock, Ledger, Store, StoreError};
 
 const SWEEP_INTERVAL_MS: u64 = 500;
 /// The slash is this fraction of the minimum stake, and the challenger's reward this fraction of the slash.
@@ -157,7 +157,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Option<usize>, ApplyError> {
         let Some(index) = audits.row.running.iter().position(|running| running.case == *case) else { return Ok(None) };
         let expected_digest = STARTED.get_required(&self.store, case)?.digest();
-        check_field("digest of the answered challenge", &expected_digest, challenge_digest).map_err(Rejection::from)?;
+        check_field("digest of the answered challenge", &expected_digest, challenge_digest)?;
         Ok(Some(index))
     }
 

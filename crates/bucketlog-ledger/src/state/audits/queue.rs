@@ -93,9 +93,9 @@ impl<S: Store> Ledger<S> {
         if CASES.get(&self.store, &case)?.is_some() {
             return Ok(());
         }
-        request.check_limits().map_err(Rejection::from)?;
+        request.check_limits()?;
         let record = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
-        check_field("epoch", record.epoch, request.checkpoint.checkpoint.epoch).map_err(Rejection::from)?;
+        check_field("epoch", record.epoch, request.checkpoint.checkpoint.epoch)?;
         let signers = request.checkpoint.signatures.each_ref().map(|signature| &signature.signer);
         let signature_check = is_signed.then_some(()).ok_or(VerifyError::InvalidSignature { signer: *signers[0] });
         if let Err(error) = signature_check.and(record.primaries.check_majority(signers)) {
@@ -109,7 +109,7 @@ impl<S: Store> Ledger<S> {
         }
         self.update_audits(&provider, |ledger, audits| {
             let queued_count = audits.row.count_queued() as usize;
-            check_limit("queued challenge count", queued_count + 1, MAX_QUEUED_CHALLENGES).map_err(Rejection::from)?;
+            check_limit("queued challenge count", queued_count + 1, MAX_QUEUED_CHALLENGES)?;
             ledger.hold_credits(challenger, get_deposit(request.sample_count))?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
             ledger.enqueue_challenge(audits, &queued);

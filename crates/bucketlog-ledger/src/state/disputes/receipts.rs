@@ -60,7 +60,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn open_dispute(&mut self, disputer: &PublicKey, promise: &Promise) -> Result<(), ApplyError> {
         let (case, proposal, clock) = (promise.id(), &promise.proposal, self.summary.clock);
         let provider = proposal.proposer;
-        self.get_epoch_primaries(&proposal.bucket, proposal.epoch)?.get_index(&provider).map_err(Rejection::from)?;
+        self.get_epoch_primaries(&proposal.bucket, proposal.epoch)?.get_index(&provider)?;
         let start_time_ms = proposal.time_ms.min(clock.time_ms);
         let age_ms = clock.time_ms - start_time_ms;
         if age_ms > DISPUTE_WINDOW_MS {
@@ -107,7 +107,7 @@ impl<S: Store> Ledger<S> {
             return Ok(());
         }
         let primaries = self.get_epoch_primaries(&row.value.bucket, answer.epoch)?;
-        primaries.check_majority(answer.signers.each_ref()).map_err(Rejection::from)?;
+        primaries.check_majority(answer.signers.each_ref())?;
         let anchor_root = match answer.finding {
             Finding::Saved { anchor_root } => anchor_root,
             Finding::Usage { live_byte_count, byte_count }
@@ -138,7 +138,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn record_testimony(&mut self, sender: &ProviderId, testimony: &Testimony) -> Result<(), ApplyError> {
         let Testimony { case, is_withheld } = *testimony;
         let mut row = DISPUTES.get(&self.store, &case)?.ok_or(DisputeRejection::UnknownCase { case })?;
-        let recorded = &mut row.testimonies[row.primaries.get_index(sender).map_err(Rejection::from)?];
+        let recorded = &mut row.testimonies[row.primaries.get_index(sender)?];
         if !row.is_closed && *recorded < Some(is_withheld) {
             *recorded = Some(is_withheld);
             DISPUTES.put(&mut self.store, &case, &row);

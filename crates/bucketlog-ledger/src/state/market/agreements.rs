@@ -249,7 +249,7 @@ impl<S: Store> View<'_, S> {
 
     /// Returns the changes and the cost of `purchase`.
     pub(super) fn prepare_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<EscrowBatch, ApplyError> {
-        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION).map_err(Rejection::from)?;
+        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
         let mut batch = EscrowBatch::default();
         for bucket in purchase.buckets.iter().collect::<BTreeSet<_>>() {
             self.extend_agreement(&mut batch, sender, *bucket, purchase)?;
@@ -276,7 +276,7 @@ impl<S: Store> View<'_, S> {
             quota_bytes: row.plan.quota_bytes.max(purchase.min_plan.quota_bytes),
             monthly_write_bytes: row.plan.monthly_write_bytes.max(purchase.min_plan.monthly_write_bytes),
         };
-        plan.check_limits().map_err(Rejection::from)?;
+        plan.check_limits()?;
         let end_period = row.end_period.max(count_periods(config, purchase.min_paid_until_ms));
         let period_count = end_period.saturating_sub(self.summary.get_billing_period());
         if period_count > count_periods(config, MAX_TERM_MS) {

@@ -13,7 +13,7 @@ use bucketlog_proof::{Credits, ProviderId, PublicKey};
 use super::MarketRejection;
 use crate::state::providers::{ProviderRow, load_providers};
 use crate::state::store::{OrderedIndex, Table, TableId};
-use crate::state::{ApplyError, Ledger, Rejection, Store, StoreError, View, split_error};
+use crate::state::{ApplyError, Ledger, Store, StoreError, View, split_error};
 
 pub(super) const LISTINGS: Table<ProviderId, ListingRow> = Table::new(TableId::Listings);
 /// The load that ends when a billing period starts. The value repeats that period's number.
@@ -146,7 +146,7 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn publish_offer(&mut self, provider: &ProviderId, offer: &Offer) -> Result<(), ApplyError> {
-        check_limit("region length", offer.region.len(), MAX_REGION_BYTES).map_err(Rejection::from)?;
+        check_limit("region length", offer.region.len(), MAX_REGION_BYTES)?;
         let (price, max_price) =
             (offer.prices.storage_price.max(offer.prices.write_price), self.summary.market.config.max_price);
         if price > max_price {

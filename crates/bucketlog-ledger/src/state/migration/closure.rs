@@ -8,7 +8,7 @@ use bucketlog_proof::market::ExpiredBuckets;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, Record};
 
 use crate::state::history::get_record;
-use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError, View};
+use crate::state::{ApplyError, Audience, Ledger, Store, StoreError, View};
 
 impl<S: Store> Ledger<S> {
     /// Closes each of `buckets` that `provider` may close, and skips the others, which may just have been renewed.
@@ -17,7 +17,7 @@ impl<S: Store> Ledger<S> {
         provider: &ProviderId,
         buckets: &[BucketId],
     ) -> Result<(), ApplyError> {
-        check_limit("bucket count", buckets.len(), MAX_BUCKETS_PER_TRANSACTION).map_err(Rejection::from)?;
+        check_limit("bucket count", buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
         for &bucket in buckets {
             let Some(BucketRecord { primaries, .. }) = self.view().find_closable(provider, &bucket)? else { continue };
             self.close_agreement(&bucket)?;

@@ -194,13 +194,6 @@ impl<S: Store> View<'_, S> {
         }
     }
 
-    /// Returns true if `provider` is a primary of `bucket`, or a former one that has not been released.
-    pub fn has_custody(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
-        Ok(self.load_migration(bucket)?.is_some_and(|migration| {
-            migration.active.primaries.0.contains(provider) || migration.row.retained.contains(provider)
-        }))
-    }
-
     /// Returns true if `provider` is copying `bucket` for a migration, before or after its activation.
     pub(super) fn is_joining(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
         Ok(self.load_migration(bucket)?.is_some_and(|migration| {

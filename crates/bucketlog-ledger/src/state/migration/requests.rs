@@ -55,7 +55,7 @@ impl<S: Store> Ledger<S> {
         request: &VerifiedMigrationRequest,
     ) -> Result<BucketRecord, ApplyError> {
         let &VerifiedMigrationRequest { owner, epoch, primaries, .. } = request;
-        check_field("owner", migration.active.owner, owner).map_err(Rejection::from)?;
+        check_field("owner", migration.active.owner, owner)?;
         let Some(primaries) = primaries else { return Ok(self.cancel_migration(migration, epoch)?) };
         let target = BucketRecord { epoch, primaries, ..migration.active };
         if target == migration.active || Some(target) == migration.get_target() {
