@@ -15,6 +15,8 @@ table has a test that failed before its fix.
 | A bucket's waiting reads were refused newest first. | 1,024 reads of a distant round, which need no grant, made every fresh read of that bucket fail. | The most distant round is refused. | `reads_that_wait_for_a_distant_round_do_not_block_a_fresh_read` |
 | `revoke` took the policy from the file metadata, which writers control. | A writer that deleted a key entry could not be revoked from a recovered profile. | `GetPolicy`, with equal answers from two primaries. | `writer_that_makes_the_files_unreadable_can_still_be_revoked` |
 | The file key was replaced only if a known holder had left the policy. | A writer that hid its grant behind a forged link could decrypt files written after its revocation. | Every policy entry leads to a new key. | `revocation_replaces_the_key_even_if_the_grant_is_hidden` |
+| Registering a provider was free, and the registry never shrinks. | Keys without credits could take all 4,096 entries for good. | A fee from the 257th provider on. Before that an operator can still start without credits. | `keys_without_credits_cannot_fill_the_provider_registry` |
+| The command line accepted 15 ledger nodes, and a node 7. | `ledger genesis` wrote a file that no node could run. | One constant. | `a_network_with_more_ledger_nodes_than_can_run_is_not_created` |
 
 Found by reading, and fixed without a test that failed first: two connections could take all 8,192 ledger feeds, and two
 hosts could keep a node from accepting any connection, including its peers'. A key share of about 31,000 keys panicked.

@@ -19,6 +19,10 @@ use super::{
 pub const HEARTBEAT_TIMEOUT_MS: u64 = 5_000;
 /// The most registered providers.
 pub const MAX_PROVIDER_COUNT: usize = 4096;
+/// The registry never shrinks, so each further provider costs its operator a fee.
+const FREE_PROVIDER_COUNT: usize = 256;
+/// The registration fee is the minimum stake divided by this.
+const REGISTRATION_FEE_DIVISOR: u64 = 10;
 
 const PROVIDERS: Table<ProviderId, ProviderRow> = Table::new(TableId::Providers);
 
@@ -89,12 +93,12 @@ impl<S: Store> Ledger<S> {
         let &VerifiedRegistration { provider, operator, incarnation, previous_record_index, .. } = registration;
         let previous = self.providers.get(&provider);
         if let Some(ProviderRow { record, .. }) = previous {
-            check_field("operator", record.operator, operator).map_err(Rejection::from)?;
+            check_field("operator", record.operator, operator)?;
             if record.incarnation == incarnation && record.address == registration.address {
                 return Ok(Outcome::Applied);
             }
         } else {
-            check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT).map_err(Rejection::from)?;
+            check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT)?;
         }
         let expected = previous.map(|row| row.record_index);
         if previous_record_index != expected {
@@ -104,10 +108,16 @@ impl<S: Store> Ledger<S> {
         if !(current.max(1)..=current.saturating_add(1)).contains(&incarnation) {
             return Err(Rejection::WrongIncarnation { current, actual: incarnation }.into());
         }
+        let previous = previous.cloned();
+        if previous.is_none() && self.providers.len() >= FREE_PROVIDER_COUNT {
+            let fee = self.summary.market.config.min_stake / REGISTRATION_FEE_DIVISOR;
+            self.hold_credits(&operator, fee)?;
+            self.burn_credits(fee)?;
+        }
         let address = registration.address.clone();
         let record = ProviderRecord { provider, operator, address, incarnation, status: ProviderStatus::Active };
         let mut row = match previous {
-            Some(row) => ProviderRow { record, ..row.clone() },
+            Some(row) => ProviderRow { record, ..row },
             None => ProviderRow::new(record),
         };
         row.mark_online(&self.summary.clock);

@@ -1,6 +1,6 @@
 //! Transfers, replay protection, stakes and offers.
 
-use bucketlog_ledger::state::{Command, Ledger, MarketRejection, Rejection};
+use bucketlog_ledger::state::{Command, Ledger, MarketRejection, Rejection, VerifiedRegistration};
 use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Offer};
 use bucketlog_proof::{Credits, ProviderStatus, PublicKey};
 
@@ -95,4 +95,30 @@ fn a_stake_returns_after_the_exit_and_the_unbonding_period() {
     unstake(&mut harness, 0).unwrap();
     assert_eq!(harness.get_balance(get_operator(0)), INITIAL_BALANCE);
     assert_eq!(unstake(&mut harness, 1), Err(MarketRejection::StillHoldsBuckets));
+}
+
+#[test]
+fn keys_without_credits_cannot_fill_the_provider_registry() {
+    let mut harness = Harness::new();
+    let mut register = |index: usize, operator: PublicKey, address: &str| {
+        let provider =
+            PublicKey(std::array::from_fn(|position| (index >> (8 * (position % 2))) as u8 ^ position as u8));
+        let previous_record_index = harness.view().get_provider(&provider).unwrap().map(|entry| entry.record_index);
+        let address = address.into();
+        let registration = VerifiedRegistration { provider, operator, address, incarnation: 1, previous_record_index };
+        harness.apply_command(&Command::RegisterProvider(registration)).map(drop)
+    };
+    let empty_account = PublicKey([200; 32]);
+    let free_count = (0..300).take_while(|index| register(*index, empty_account, "localhost:1").is_ok()).count();
+    assert_eq!(free_count + usize::from(PROVIDER_COUNT), 256);
+    let required = MIN_STAKE / 10;
+    let rejection = MarketRejection::InsufficientBalance { account: empty_account, balance: Credits::ZERO, required };
+    assert_eq!(register(300, empty_account, "localhost:1"), Err(rejection.into()));
+
+    // A retry and a new address are free.
+    for address in ["localhost:1", "localhost:1", "localhost:2"] {
+        register(300, PAYER, address).unwrap();
+    }
+    register(0, empty_account, "localhost:2").unwrap();
+    assert_eq!(harness.get_balance(PAYER), INITIAL_BALANCE - required);
 }
