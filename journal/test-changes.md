@@ -51,3 +51,21 @@ one to be dated within the term.
 failed once [packs](packs.md) kept only the last one in each anchor. That is the intended change. The model now records
 where anchors end. For a deleted blob or a delete entry it accepts any checkpoint from the first to the end of that one's
 anchor, which answers a dispute equally. For every other entry the rule, the seeds and the workload are unchanged.
+
+## Penalties need proof of fault
+
+These tests required penalties that also hit an honest provider whose two peers collude. [false-blame.md](false-blame.md) gives the
+new rules. Each test keeps its seed and workload.
+
+| Test | Change |
+|---|---|
+| Ledger `schedule_13_*`, `schedule_14_challenged_primary_*`, `disk_loss_is_not_slashed_*` | Still require the slash. The challenge now carries the cheat's vote, or a co-signature of its current incarnation. The process test of schedule 13 is unchanged. |
+| `lag_delays_only_a_non_signer_*` | Replaced by `declared_lag_delays_no_challenge`. A non-signer gets a verdict after 30 s without a slash, in place of a slash after an hour. |
+| `unanswered_dispute_*`, now `corroborated_dispute_*` | Still requires the fine and the suspension, after testimony of both peers and a majority of operators. |
+| `lapse_with_an_exemption_*` | It now has that testimony, so only the exemption prevents the penalty. |
+| Other receipt tests | The harness has the accused respond to a dispute, which otherwise waits for lagging feeds. |
+| Market conservation | Waits 500 s for the last deadlines in place of 200 s, because a dispute can be postponed by 300 s. |
+| Tests of absence and of votes around a rollback | Expect `Deprioritized` in place of `Suspended`. |
+| Simulator's false-blame check | Stricter: an honest provider's verdict may carry no suspension either. |
+| Load generator, `suspended_after_ms` | Also counts `Deprioritized`, which is the status that absence used to report as `Suspended`. |
+| Provider `schedule_14_cheat_that_fetches_on_demand_*` | **Changed after a failure.** Only one peer audited, and it holds no signature of the cheat if the other peer leads every round. Both now audit, as they do by default, and the test waits for the first verdict with a penalty. |

@@ -5,10 +5,11 @@ use bucketlog_protocol::Message;
 use bucketlog_store::Store;
 
 use crate::metadata;
+use crate::peer::audits::{AUDIT_FRAME_TAG, AuditFrame};
 use crate::peer::last_batch::LastBatch;
 use crate::peer::link::Hello;
 
-/// Decodes `bytes` as a link's handshake and as a message from `peer`. No batch in them may verify as `peer`'s.
+/// Decodes `bytes` as a link's handshake, an audit and a message from `peer`. No batch in them may verify as `peer`'s.
 pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
     let mut last_batch = LastBatch::new(None);
     if let Ok(hello @ Hello::V1 { last_batch: batch, .. }) = decode(bytes) {
@@ -16,7 +17,11 @@ pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
         last_batch = LastBatch::new(batch);
     }
     if let Ok(message) = decode::<Message>(bytes) {
+        assert_ne!(bytes[0], AUDIT_FRAME_TAG);
         last_batch.observe_message(&peer, &message);
+    }
+    if let Ok(frame) = decode::<AuditFrame>(bytes) {
+        assert_eq!(encode(&frame), bytes);
     }
     if let Some(batch) = last_batch.get_batch() {
         assert!(DirectVerifier.verify_signature(&batch.to_signed_digest(network, peer)).is_err());

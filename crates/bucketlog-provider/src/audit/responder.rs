@@ -12,9 +12,10 @@ use bucketlog_protocol::storage::BucketState;
 
 use super::answer::read_entry;
 use super::read_at_round;
+use crate::reader::ReadError;
 use crate::session::Session;
 
-/// The payload of an `Audit` call. The response has one [`PeerAudit::hash_blob`] for each sequence number.
+/// The response has one [`PeerAudit::hash_blob`] for each sequence number.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PeerAudit {
     pub bucket: BucketId,
@@ -40,22 +41,24 @@ pub(crate) async fn answer_peer_audit(
 ) -> Result<Vec<Digest>, Refusal> {
     check_limit("sequence count", audit.sequences.len(), MAX_SAMPLE_COUNT.into())
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
-    let (bucket, threads) = (audit.bucket, &session.reader.peer_threads);
-    let state = threads.read_bucket(session, bucket, |_, state| Ok(state)).await?;
-    if !state.info.record.primaries.0.contains(&caller) {
-        return Err(Refusal::Unauthorized);
-    }
-    // A primary that is behind answers for the entries that it has, without catching up first.
-    let is_stored = audit.sequences.iter().all(|sequence| *sequence < state.checkpoint.size);
-    let min_round = if is_stored { 0 } else { audit.min_round };
-    let read = move |session: &Session, BucketState { checkpoint, .. }| {
+    let (bucket, min_round, threads) = (audit.bucket, audit.min_round, &session.reader.peer_threads);
+    let read = move |session: &Session, BucketState { info, checkpoint, .. }| {
+        if !info.record.primaries.0.contains(&caller) {
+            return Err(Refusal::Unauthorized.into());
+        }
         let hash_entry = |&sequence: &u64| {
             if sequence >= checkpoint.size {
-                return Err(Refusal::Invalid(format!("sequence {sequence} exceeds size {}", checkpoint.size)).into());
+                return Err(Refusal::CatchingUp.into());
             }
             Ok(audit.hash_blob(&session.id(), &read_entry(session, &checkpoint, sequence)?.entry.blob))
         };
         audit.sequences.iter().map(hash_entry).collect()
     };
-    Ok(read_at_round(session, threads, (bucket, min_round), read).await?)
+    // A primary that is behind answers for the entries that it has, without catching up first.
+    match threads.read_with_repair(session, bucket, read.clone()).await {
+        Err(ReadError::Refused(Refusal::CatchingUp)) => {
+            Ok(read_at_round(session, threads, (bucket, min_round), read).await?)
+        }
+        result => Ok(result?),
+    }
 }

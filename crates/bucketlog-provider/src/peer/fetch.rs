@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest, Entry, ProviderId, decode};
+use bucketlog_proof::{BucketId, Entry, ProviderId, decode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES};
 use bucketlog_rpc::proto::Payload;
@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Peer;
-use crate::audit::{self, PeerAudit};
+use crate::audit;
 use crate::session::Session;
 
 /// A fetch takes one slot for each this many expected bytes.
@@ -92,14 +92,6 @@ pub(crate) async fn fetch_entry(
     let peer = session.peers.get_peer(peer)?;
     let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
     timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.into_iter().next()
-}
-
-/// Returns the peer's unverified answer to `audit`.
-pub(crate) async fn call_audit(session: &Session, peer: &ProviderId, audit: &PeerAudit) -> Option<Vec<Digest>> {
-    let peer = session.peers.get_peer(peer)?;
-    let result = get_bulk_client(session, &peer).audit(Payload { data: encode_bytes(audit) }).await;
-    let log_failure = |status: &_| tracing::debug!(peer = ?peer.id, error = describe_status(status), "an audit failed");
-    decode(&result.inspect_err(log_failure).ok()?.get_ref().data).ok()
 }
 
 async fn call_peer(session: &Session, peer: &Peer, call: FetchCall) -> Option<FetchResponse> {

@@ -14,6 +14,7 @@ use bucketlog_rpc::{FrameReader, FrameWriter, LinkStream};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::audits::{self, AUDIT_FRAME_TAG};
 use super::outbox::MAX_FRAME_MESSAGES;
 use super::{Outbox, Peer};
 use crate::error::SessionError;
@@ -170,7 +171,7 @@ async fn send_frames(mut writer: FrameWriter, outbox: Arc<Outbox>) -> io::Result
 }
 
 async fn receive_frames(
-    session: &Session,
+    session: &Arc<Session>,
     peer: &Peer,
     mut reader: FrameReader,
     silent_tick_count: &AtomicU32,
@@ -178,6 +179,10 @@ async fn receive_frames(
     loop {
         let frame = reader.read_frame().await?;
         silent_tick_count.store(0, Ordering::Relaxed);
+        if let Some((&AUDIT_FRAME_TAG, bytes)) = frame.split_first() {
+            audits::handle_frame(session, peer, bytes)?;
+            continue;
+        }
         let (inputs, byte_count) = (decode_frame(peer, &frame)?, frame.len());
         drop(frame);
         peer.vote_sample.lock().observe_inputs(&inputs, session.peers.vote_capacity.load(Ordering::Relaxed));

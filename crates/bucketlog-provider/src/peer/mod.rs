@@ -1,5 +1,6 @@
-//! Other providers: one link to each for protocol messages, and a separate connection for bulk copies.
+//! Other providers: one link to each for protocol messages and audits, and a separate connection for bulk copies.
 
+pub(crate) mod audits;
 mod fetch;
 pub(crate) mod last_batch;
 pub(crate) mod link;
@@ -21,8 +22,10 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
 
+use self::audits::PeerAudits;
+pub(crate) use self::audits::call_audit;
 use self::fetch::{FetchSlots, PeerFetches};
-pub(crate) use self::fetch::{call_audit, fetch_entry, start_fetch};
+pub(crate) use self::fetch::{fetch_entry, start_fetch};
 use self::last_batch::LastBatch;
 use self::link::Link;
 pub(crate) use self::link::accept_link;
@@ -56,6 +59,7 @@ struct Peer {
     /// True once a handshake has passed the rollback check in this session.
     is_witness: AtomicBool,
     fetches: PeerFetches,
+    audits: PeerAudits,
     vote_sample: Mutex<VoteSample>,
 }
 
@@ -81,6 +85,7 @@ pub(crate) fn register_peer(
             last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
             is_witness: AtomicBool::new(false),
             fetches: PeerFetches::default(),
+            audits: PeerAudits::default(),
             vote_sample: Mutex::default(),
         });
         table.peers.write().insert(peer.id, peer.clone());

@@ -88,6 +88,21 @@ impl Outbox {
         }
     }
 
+    /// Flushes, with `frame` after the queued messages. It is dropped if the outbox is full.
+    pub fn send_frame(&self, frame: Vec<u8>) {
+        {
+            let state = &mut *self.0.lock();
+            if state.is_closed || state.byte_count >= MAX_QUEUED_BYTES {
+                return;
+            }
+            state.byte_count += frame.len();
+            state.frames.push_back(frame);
+            // No message may be added to it.
+            state.last_frame_message_count = MAX_FRAME_MESSAGES;
+        }
+        self.flush();
+    }
+
     pub fn flush(&self) {
         self.wake_stream(|state| {
             state.schedule = Schedule::Sending;
@@ -177,6 +192,16 @@ mod tests {
         assert_eq!(frames.next().now_or_never().unwrap().unwrap(), encode(&[1, 2, 3].map(build_message)));
         assert_eq!(frames.next().now_or_never(), None);
         assert_eq!(outbox.queue_message(&build_message(4), false), QueueResult::NeedsLazyFlush { flush_count: 1 });
+    }
+
+    #[test]
+    fn separate_frame_takes_no_message() {
+        let outbox = Arc::new(Outbox::default());
+        outbox.queue_message(&build_message(1), false);
+        outbox.send_frame(vec![7]);
+        outbox.queue_message(&build_message(2), false);
+        let frames: Vec<_> = outbox.stream_frames().take(3).collect().now_or_never().unwrap();
+        assert_eq!(frames, [encode(&build_message(1)), vec![7], encode(&build_message(2))]);
     }
 
     #[test]

@@ -6,15 +6,15 @@ use bucketlog_proof::{PublicKey, decode};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
-use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, encode_bytes, get_caller};
+use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, get_caller};
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use super::PeerTable;
 use super::fetch::FetchCall;
+use crate::reader;
 use crate::session::Session;
-use crate::{audit, reader};
 
 pub(crate) fn create_server(session: &Arc<Session>) -> InterceptedService<ReplicationServer<PeerService>, PeerService> {
     let service = PeerService(session.clone());
@@ -45,12 +45,6 @@ impl Interceptor for PeerService {
 
 #[tonic::async_trait]
 impl Replication for PeerService {
-    async fn audit(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
-        let audit = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let hashes = audit::answer_peer_audit(&self.0, get_caller(&request)?, audit).await.map_err(encode_refusal)?;
-        Ok(Response::new(Payload { data: encode_bytes(&hashes) }))
-    }
-
     async fn fetch(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let call = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
         let (fetch, max_count, may_repair) = match call {

@@ -58,7 +58,7 @@ async fn start_with_adversary(repair_mode: RepairMode, audit_rate: u32) -> (Clus
     let adversary = Arc::new(Adversary { repair_mode, is_armed: false.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
         cluster.configs[0].blob_hook = Some(adversary.clone());
-        cluster.configs[1].audit_samples_per_second = audit_rate;
+        cluster.configs[1..].iter_mut().for_each(|config| config.audit_samples_per_second = audit_rate);
     });
     let cluster = cluster.await;
     let bucket = Bucket::create(&cluster).await;
@@ -98,10 +98,15 @@ async fn wait_until_passed(cluster: &Cluster, case: Digest) {
     wait_until("the challenge has passed", is_passed).await;
 }
 
-/// Returns how provider 0 failed its first challenge, after checking that it was slashed and evicted.
-async fn wait_for_eviction(cluster: &Cluster) -> ChallengeFailure {
-    let get_verdict = async || cluster.ledger.list_verdicts(0).await.unwrap().into_iter().next();
-    let Record::Verdict(verdict) = wait_until("there is a verdict", get_verdict).await.record else { unreachable!() };
+/// Returns how provider 0 failed the challenge that penalized it, after checking that it was slashed and evicted.
+pub async fn wait_for_eviction(cluster: &Cluster) -> ChallengeFailure {
+    let get_penalty = async || {
+        cluster.ledger.list_verdicts(0).await.unwrap().into_iter().find_map(|item| match item.record {
+            Record::Verdict(verdict) if verdict.is_penalty() => Some(verdict),
+            _ => None,
+        })
+    };
+    let verdict = wait_until("a verdict has a penalty", get_penalty).await;
     let Verdict { provider, fault: Fault::FailedChallenge(failed), amount, sanction, .. } = *verdict else {
         panic!("{verdict:?}")
     };

@@ -15,7 +15,7 @@ use bucketlog_provider::{RepairMode, ShardHook};
 use bucketlog_rpc::provider::AppendRequest;
 use futures::{TryStreamExt, stream};
 
-use crate::audits::{Adversary, EmptyFetches, build_request, open_challenges, start_without_audits};
+use crate::audits::{Adversary, EmptyFetches, build_request, open_challenges, start_without_audits, wait_for_eviction};
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
 
@@ -144,13 +144,5 @@ async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_v
         };
         wait_until("the entry is saved", append).await;
     }
-    let find_slash = async || {
-        cluster.ledger.list_verdicts(0).await.unwrap().into_iter().find_map(|item| match item.record {
-            Record::Verdict(verdict) if verdict.is_penalty() => Some(verdict),
-            _ => None,
-        })
-    };
-    let verdict = wait_until("the adversary is slashed", find_slash).await;
-    assert_eq!(verdict.provider, cluster.keys[0].public_key());
-    assert!(matches!(&verdict.fault, Fault::FailedChallenge(_)), "{verdict:?}");
+    assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);
 }
