@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{ProviderId, PublicKey};
 
 use super::deadlines::Deadline;
+use super::providers::ProviderRow;
 use super::{Ledger, Store};
 
 /// The length of a first demotion of either kind. Each further one is twice as long.
@@ -170,11 +171,9 @@ impl<S: Store> Ledger<S> {
         let operator = reporter_row.record.operator;
         absence.round_count = absence.round_count.saturating_add(1);
         absence.has_second_reporter |= *absence.first_reporter.get_or_insert(operator) != operator;
-        // General overload makes many providers late, and skipping all of them would leave no leaders.
         let should_deprioritize = absence.is_absent()
             && absence.previous_interval_count + 1 >= MIN_ABSENT_INTERVAL_COUNT
-            && (row.standing.is_demoted(Demotion::Deprioritization)
-                || 3 * (self.count_deprioritized_providers() + 1) <= self.providers.len());
+            && self.can_demote(provider, Demotion::Deprioritization);
         self.update_provider_row(provider, |row| row.standing.absence = absence);
         if should_deprioritize {
             self.demote_provider(provider, Demotion::Deprioritization);
@@ -191,7 +190,11 @@ impl<S: Store> Ledger<S> {
         counts.get(counts.len() / 2).copied().unwrap_or(0)
     }
 
-    fn count_deprioritized_providers(&self) -> usize {
-        self.providers.values().filter(|row| row.standing.is_demoted(Demotion::Deprioritization)).count()
+    /// Returns false if `demotion` would then apply to more than a third of the providers. In a general overload it
+    /// would otherwise leave none to lead or to take buckets.
+    pub(super) fn can_demote(&self, provider: &ProviderId, demotion: Demotion) -> bool {
+        let is_demoted = |row: &&ProviderRow| row.standing.is_demoted(demotion);
+        self.providers.get(provider).filter(is_demoted).is_some()
+            || 3 * (self.providers.values().filter(is_demoted).count() + 1) <= self.providers.len()
     }
 }

@@ -3,7 +3,7 @@
 use bucketlog_ledger::state::Rejection;
 use bucketlog_proof::audit::*;
 use bucketlog_proof::dispute::{ANSWER_TIMEOUT_MS, DisputeOperation};
-use bucketlog_proof::equivocation::{ConflictingCheckpoints, Equivocation};
+use bucketlog_proof::equivocation::{ConflictingCheckpoints, ConflictingVotes, Equivocation};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::*;
@@ -246,4 +246,15 @@ fn dispute_waits_for_lagging_feeds_for_five_minutes() {
         assert_eq!(harness.get_dismissal(&dispute).is_some(), is_dismissed);
         assert_unpenalized(&harness, ACCUSED);
     }
+}
+
+#[test]
+fn witness_that_the_ledger_skips_as_a_leader_does_not_corroborate() {
+    let mut harness = Harness::new();
+    harness.add_witnesses();
+    let values = [(); 2].map(|()| harness.parties.build_value(1, 1));
+    let signatures = values.map(|value| harness.parties.sign_statements(1, 1, &[Statement::Vote(value)]).remove(0));
+    let statements = Box::new(Equivocation::Votes(ConflictingVotes { values, signatures }));
+    harness.execute_operation(&harness.disputer.clone(), DisputeOperation::ReportEquivocation(statements));
+    assert_eq!(harness.lapse_with_accusation(0).1.exemption, Some(Exemption::Uncorroborated));
 }

@@ -14,6 +14,7 @@ use super::DisputeRejection;
 use super::command::VerifiedAnswer;
 use crate::state::deadlines::Deadline;
 use crate::state::history::get_record;
+use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::{Penalty, Ruling};
 use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError};
@@ -177,7 +178,11 @@ impl<S: Store> Ledger<S> {
             fault: Fault::LapsedReceipt(lapse),
             penalty: if is_payable { Penalty::Fine(LAPSE_CREDIT) } else { Penalty::None },
             reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, LAPSE_CREDIT)),
-            sanction: if is_payable { Sanction::Suspension } else { Sanction::None },
+            sanction: if is_payable && self.can_demote(&row.provider, Demotion::Suspension) {
+                Sanction::Suspension
+            } else {
+                Sanction::None
+            },
             audience: Audience::Primaries(row.primaries),
         })?;
         Ok(())
@@ -195,7 +200,9 @@ impl<S: Store> Ledger<S> {
     fn judge_testimony(&mut self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
         let testimonies = row.primaries.0.into_iter().zip(row.testimonies);
         let accusations = testimonies.filter(|(peer, is_withheld)| *peer != row.provider && *is_withheld == Some(true));
-        let witnesses: Vec<_> = accusations.map(|(peer, _)| peer).collect();
+        let is_credible =
+            |peer: &ProviderId| self.get_provider_row(peer).is_ok_and(|row| row.record.status.is_serving());
+        let witnesses: Vec<_> = accusations.map(|(peer, _)| peer).filter(is_credible).collect();
         // An overloaded ledger can delay a round or an anchor past the deadline.
         if witnesses.len() < 2 || row.is_saved_late {
             return Ok(Some(Exemption::Uncorroborated));
