@@ -66,7 +66,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", help="comma-separated node names or roles to which the action is limited")
     parser.add_argument("--executable", default="bucketlog")
     parser.add_argument("--bench-executable", default="bucketlog-bench")
-    parser.add_argument("--fault-dir", type=Path, help="lets this host's providers inject faults, and receives their state")
+    parser.add_argument("--fault-dir", type=Path, help="enables faults in this host's providers, and gets their state")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--window", default="60s", help="the length of a leader's window")
     for role in ["provider", "ledger"]:
