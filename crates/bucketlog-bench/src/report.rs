@@ -62,6 +62,8 @@ pub struct Latencies {
     pub submit_p99_ms: f64,
     pub receipt_count: usize,
     pub receipt_p99_ms: f64,
+    /// The most writes that had a receipt and no result at the same time.
+    pub max_unbacked_receipt_count: usize,
     pub read_count: usize,
     pub failed_read_count: usize,
     pub read_p50_ms: f64,
@@ -104,12 +106,14 @@ pub struct TimelineEntry {
 impl Latencies {
     pub fn from_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
         let [mut saved, mut submits, mut receipts, mut reads] = [const { Vec::new() }; 4];
-        let (mut unsaved_count, mut failed_read_count) = (0, 0);
+        let (mut unsaved_count, mut failed_read_count, mut unbacked_periods) = (0, 0, Vec::new());
         for operation in
             operations.filter(|operation| !matches!(operation.kind, OperationKind::Migrate | OperationKind::Audit))
         {
             submits.extend(operation.is_append().then_some(u64::from(operation.submit_latency_us)));
             receipts.extend(operation.receipt_latency_us.map(u64::from));
+            let receipt_us = operation.receipt_latency_us.map(|latency_us| operation.start_us + u64::from(latency_us));
+            unbacked_periods.extend(receipt_us.map(|receipt_us| (receipt_us, operation.end_us)));
             match (operation.is_append(), operation.has_checkpoint()) {
                 (true, true) => saved.push(operation.get_latency_us()),
                 (true, false) => unsaved_count += 1,
@@ -127,12 +131,23 @@ impl Latencies {
             submit_p99_ms: get_percentile_ms(&mut submits, 990),
             receipt_count: receipts.len(),
             receipt_p99_ms: get_percentile_ms(&mut receipts, 990),
+            max_unbacked_receipt_count: count_max_overlap(unbacked_periods),
             read_count: reads.len(),
             failed_read_count,
             read_p50_ms: get_percentile_ms(&mut reads, 500),
             read_p99_ms: get_percentile_ms(&mut reads, 990),
         }
     }
+}
+
+/// Returns the most `periods`, each a start and an exclusive end, that contain one instant.
+fn count_max_overlap(periods: Vec<(u64, u64)>) -> usize {
+    let (mut starts, mut ends): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
+    starts.sort_unstable();
+    ends.sort_unstable();
+    let count_open =
+        |(index, start): (usize, &u64)| (index + 1).saturating_sub(ends.partition_point(|end| end <= start));
+    starts.iter().enumerate().map(count_open).max().unwrap_or(0)
 }
 
 /// Returns the nearest-rank percentile `per_mille` / 10.
@@ -264,5 +279,13 @@ mod tests {
         let timeline = build_timeline(&operations, &[first, last, Sample { time_us: 300_000, ..last }]);
         let counts: Vec<_> = timeline.iter().map(|entry| (entry.saved_count, entry.unsaved_count)).collect();
         assert_eq!(counts, [(100, 0), (100, 3)]);
+    }
+
+    #[test]
+    fn overlap_counts_only_periods_that_share_an_instant() {
+        assert_eq!(
+            [vec![], vec![(0, 5), (5, 9)], vec![(0, 9), (1, 3), (2, 4), (3, 3)]].map(count_max_overlap),
+            [0, 1, 3]
+        );
     }
 }
