@@ -7,8 +7,8 @@ use crate::context::Context;
 use crate::round::Round;
 use crate::{Output, Storage};
 
-/// Retries of a stalled round slow down to this multiple of the retry interval.
-const MAX_BACKOFF_FACTOR: u64 = 4;
+/// Retries of a stalled round or migration slow down to this multiple of the retry interval.
+pub(super) const MAX_BACKOFF_FACTOR: u64 = 4;
 
 impl Bucket {
     pub(super) fn advance_completion(&mut self, context: &mut Context<impl Storage>) {

@@ -11,13 +11,12 @@ use bucketlog_proof::{
 };
 
 use super::Bucket;
+use super::completion::MAX_BACKOFF_FACTOR;
 use crate::context::{Context, HandlerError};
 use crate::message::Offer;
 use crate::storage::Role;
 use crate::{Message, Output, Storage, StorageError};
 
-/// Retries slow down to this multiple of the retry interval, so that they do not swamp a slow ledger.
-const MAX_BACKOFF_FACTOR: u64 = 4;
 /// The pause between a complete copy's comparisons with its sources doubles up to this many times while nothing changes.
 const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
 

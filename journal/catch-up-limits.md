@@ -1,0 +1,37 @@
+# Limits on catching up
+
+## Problem
+
+At full size, a provider with an emptied disk never recovered. It fetched 22,000 of its 151,000 buckets in 40 s, and then about
+none, while its memory grew to 3.7 GB. The same happened after a 20 s partition. The ledger had to decide every round of those
+buckets, which overloaded it. Smaller tests had passed, because their fetches kept up with the writes.
+
+Two causes combined:
+
+- Only background attempts were limited. Any bucket with a waiting offer, write or read started one at once, at 2,000 per second.
+- A fetch waited for one of 32 slots in arrival order, and one 10 s timeout covered the wait and the call. Once the queue was 10 s
+  long, each call was cancelled just after it began, so the rate of completed fetches fell to zero and stayed there.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One limit for all attempts | Not built. Whichever class is refilled first starves the other. |
+| Start only background attempts | Not built. A bucket whose other primary is down needs this one now, not after 150,000 others. |
+| **128 background and 256 urgent attempts per shard** | Chosen. A bucket that finds no slot joins the background order, and tries again with its next message. |
+| Also queue every lagging bucket that is not idle | Failed a test: a migration that could not be sealed polled 3,736 times instead of under 200. Those keep their own timer. |
+| **Separate timeouts for the slot (1.5 s) and the call (10 s)** | Chosen. |
+| **Slots by expected bytes** | Chosen. 128 small fetches fit where 32 did, and large ones take the same memory as before. |
+
+## Measurements
+
+`bucketlog-bench run --providers 6 --buckets 300000 --rate 4000 --blob-size 64..1024`, with one provider's disk emptied after 40 s
+and its output delayed. It has 150,000 buckets. Single runs on a busy 32-vCPU machine, with all changes together.
+
+| Delay | Before | After |
+|---|---|---|
+| None | Recovered in about 20 s | Not run |
+| 15 ms | 1,600 fetches/s; 29,000 buckets left after 40 s | 4,400 fetches/s; recovered in about 25 s |
+| 50 ms | **Stopped** at 8,000 fetches; 156,000 buckets lagging after 80 s | A steady 850 fetches/s; 100,000 left after 80 s |
+
+With 2,000 buckets of about 490 entries under 14,000 writes/s, a provider recovered its 1,000 in under 10 s.
