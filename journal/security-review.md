@@ -48,6 +48,8 @@ applied, so a short query overlaps no command. The query had to be slow enough t
 | rustls 0.23.49 | Both sides check the handshake signature against the first certificate, whose key is the peer's identity. | `server/tls13.rs`, `client/tls13.rs`, `webpki/verify.rs` |
 | | A client must present a certificate, early data is off, and a handshake message takes at most 64 KiB. The servers issue no tickets, so no session resumes without a signature. | `verify.rs`, `server/builder.rs`, `msgs/deframer` |
 | lsm-tree 3.1.14 | A flush syncs its table, the manifest, the `current` file and their directories. | `table/writer/mod.rs`, `version/persist.rs`, `file.rs` |
+| | A moved run comes before the older runs of its level, and merging runs keeps that order. | `version/mod.rs`, `version/optimize.rs` |
+| commonware-cryptography-curve25519 2026.10.0 | A batch uses fresh 128-bit coefficients and the cofactored equation, and rejects a non-canonical `s`. The field arithmetic was not read. | `signing/core.rs` |
 | Linux | A failed `fsync` may drop the dirty pages, so a retry proves nothing. Both journals stop at the first failure. After a restart the page cache may show bytes that are not on disk: the provider evicts its tail, and the ledger writes its tail again. Both sync the directory after they create or rename a file. | Our code only. No test on a failing device belongs to this review. |
 
 ## Limits that remain

@@ -47,7 +47,8 @@ static TEMPLATES: LazyLock<Vec<(usize, Operation, Command)>> = LazyLock::new(|| 
     let signatures = sign_twice(Statement::Checkpoint(checkpoint));
     let provider = RECORD.primaries.0[0];
     let (signed, bytes) = (SignedCheckpoint { checkpoint, signatures }, ByteRange::from_checkpoint(&checkpoint));
-    let challenge = ChallengeRequest { provider, checkpoint: signed.clone(), bytes, sample_count: 1, nonce: 0, vote: None };
+    let challenge =
+        ChallengeRequest { provider, checkpoint: signed.clone(), bytes, sample_count: 1, nonce: 0, vote: None };
     let (dispute, answer, equivocation) = build_dispute_operations();
     let build_market = |action| (0, Operation::Market(MarketOperation { nonce: 0, request_id: 0, action }));
     let (buckets, amount) = (vec![RECORD.bucket], Credits::from_whole(1000));

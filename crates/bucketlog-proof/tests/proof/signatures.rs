@@ -139,6 +139,22 @@ fn flipped_bit_is_rejected_at_each_batch_index() {
     }
 }
 
+/// Both batch verifiers merge the terms of one signer.
+#[test]
+fn swapped_signatures_of_one_signer_are_rejected() {
+    let key = SigningKey::from_seed(&[1; 32]);
+    let sign_digest = |digest| SignedDigest { signer: key.public_key(), digest, signature: key.sign_digest(&digest) };
+    for length in 2..=33 {
+        let valid: Vec<SignedDigest> = (0..length).map(|index| sign_digest(Digest([index; 32]))).collect();
+        assert!(is_batch_valid(&valid));
+        for index in 1..valid.len() {
+            let mut batch = valid.clone();
+            (batch[0].signature, batch[index].signature) = (valid[index].signature, valid[0].signature);
+            assert!(!is_batch_valid(&batch), "index {index} of {length}");
+        }
+    }
+}
+
 #[test]
 fn cached_signature_does_not_validate_another_digest_or_signer() {
     let (verifier, signed) = (CachingVerifier::new(1024), sign_valid(1));
