@@ -9,18 +9,21 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use anyhow::{Context, bail};
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::SigningKey;
 use bytes::Bytes;
 use futures::TryStreamExt;
 
 #[tokio::main]
-async fn main() -> Result<(), Box<dyn std::error::Error>> {
+async fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [network_file, proof_file] = &arguments[..] else {
-        return Err("usage: append_and_prove NETWORK_FILE PROOF_FILE".into());
+        bail!("usage: append_and_prove NETWORK_FILE PROOF_FILE");
     };
-    let genesis = serde_json::from_slice(&std::fs::read(network_file)?)?;
+    let genesis_json =
+        std::fs::read(network_file).context("cannot read NETWORK_FILE; `bucketlog cluster up` writes one")?;
+    let genesis = serde_json::from_slice(&genesis_json).context("NETWORK_FILE is not a genesis file")?;
     // An application keeps its key, and uses a `DiskStore` so that it detects a rollback after a restart.
     let client = Client::new(genesis, ClientConfig::default(), Arc::new(MemoryStore::default()))?;
     let bucket = client.create_bucket(&SigningKey::from_seed(&rand::random()), 0, None).await?;

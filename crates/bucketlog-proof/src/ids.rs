@@ -10,11 +10,11 @@ use crate::encoding::hash_tagged;
 
 /// A string that is not the hex form of an identifier.
 #[derive(Debug, thiserror::Error)]
-#[error("invalid {type_name}: expected {digit_count} hex digits: {source}")]
+#[error("invalid {type_name}: expected {digit_count} hex digits: {reason}")]
 pub struct ParseIdError {
     type_name: &'static str,
     digit_count: usize,
-    source: hex::FromHexError,
+    reason: hex::FromHexError,
 }
 
 macro_rules! define_id {
@@ -41,10 +41,10 @@ macro_rules! define_id {
             type Err = ParseIdError;
 
             fn from_str(text: &str) -> Result<Self, ParseIdError> {
-                hex::FromHex::from_hex(text.trim()).map(Self).map_err(|source| ParseIdError {
+                hex::FromHex::from_hex(text.trim()).map(Self).map_err(|reason| ParseIdError {
                     type_name: stringify!($name),
                     digit_count: 2 * $length,
-                    source,
+                    reason,
                 })
             }
         }

@@ -8,20 +8,21 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::{Context, bail};
 use bucketlog_client::{Client, ClientConfig, DiskStore, ErrorKind};
+use bucketlog_proof::Genesis;
 use bucketlog_vault::files::{FileError, Vault, VaultOptions, VaultPath};
 use bucketlog_vault::{Keys, Profile};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 #[tokio::main]
-async fn main() -> Result<(), Box<dyn Error>> {
+async fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [network_file, profile_directory, phrase @ ..] = &arguments[..] else {
-        return Err("usage: notes NETWORK_FILE PROFILE_DIRECTORY [PHRASE]".into());
+        bail!("usage: notes NETWORK_FILE PROFILE_DIRECTORY [PHRASE]");
     };
     let profile = Profile::new(profile_directory.into());
     if !phrase.is_empty() {
@@ -44,8 +45,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
 }
 
 /// Creates the profile's keys and bucket, unless they exist.
-async fn open_vault(network_file: &Path, profile: &Profile) -> Result<Vault, Box<dyn Error>> {
-    let genesis: bucketlog_proof::Genesis = serde_json::from_slice(&std::fs::read(network_file)?)?;
+async fn open_vault(network_file: &Path, profile: &Profile) -> anyhow::Result<Vault> {
+    let genesis_json =
+        std::fs::read(network_file).context("cannot read NETWORK_FILE; `bucketlog cluster up` writes one")?;
+    let genesis: Genesis = serde_json::from_slice(&genesis_json).context("NETWORK_FILE is not a genesis file")?;
     let phrase = profile.load_or_create_phrase()?;
     println!("Recovery phrase: {}", phrase.expose_words());
     let keys = Keys::derive(&phrase);
