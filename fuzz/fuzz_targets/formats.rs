@@ -70,6 +70,13 @@ fn verify_format(selector: u8, bytes: &[u8]) -> Option<()> {
         }
         12 => decode_canonical::<dispute::DisputeAnswer>(bytes)?.verify(&NETWORK, &AcceptingVerifier).ok().map(drop),
         13 => decode_canonical::<equivocation::Equivocation>(bytes)?.verify(&NETWORK, &AcceptingVerifier).ok(),
+        14 => {
+            let (checkpoint, packed): (Checkpoint, PackedRange) = decode_canonical(bytes)?;
+            let (range, verified) = (packed.unpack(checkpoint.bucket).ok()?, accept_checkpoint(checkpoint));
+            let size = range.start.frontier.size();
+            assert_eq!(range.verify(&verified, size), LogRange::verify(&range, &verified, size));
+            Some(())
+        }
         _ => None,
     }
 }

@@ -68,7 +68,9 @@ impl<S: Storage> Replicas<S> {
         let sender = RECORD.primaries.0[sender];
         let input = match payload {
             Payload::Message(message) => Input::Message { sender, message: *message },
-            Payload::Fetched(request, response) => Input::Fetched { peer: sender, request, response },
+            Payload::Fetched(request, response) => {
+                Input::Fetched { peer: sender, request, response: response.map(|item| item.convert_range().into()) }
+            }
             Payload::Decision(value) => Input::Decision(value),
         };
         self.step_shard(recipient, vec![input])

@@ -39,7 +39,7 @@ pub use migration::{MigrationOperation, MigrationRecord, MigrationRequest, Migra
 pub use mmr::{Frontier, InclusionPath, MerkleTree, NodeId};
 pub use policy::{Policy, ReadGrant};
 pub use proposal::{Proposal, Receipt, RoundValue, Support, SupportKind};
-pub use range::{EntryProof, LogPosition, LogRange};
+pub use range::{EntryProof, HashedRange, LogPosition, LogRange, PackedRange};
 pub use record::{AnchorRecord, BucketRecord, Primaries, ProviderRecord, ProviderStatus, Record, RecordProof};
 pub use statement::{BatchPosition, SignedBatch, Statement, StatementSignature};
 pub use transaction::{BucketRequest, Operation, Submission, Transaction};

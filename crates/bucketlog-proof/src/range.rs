@@ -1,7 +1,12 @@
 //! Proofs that a checkpoint contains one entry or a run of consecutive entries.
 
+mod packed;
+
+use std::ops::Deref;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::packed::PackedRange;
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_RANGE_DELETIONS;
 use crate::{
@@ -57,8 +62,38 @@ impl LogRange {
     ///
     /// Returns the position after them. Only a range that starts at the end of the log may be empty.
     pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
-        check_field("first sequence", first_sequence, self.start.frontier.size())?;
+        let end = self.hash_entries(Entry::verify_blob)?;
+        self.verify_end(checkpoint, first_sequence, &end).map(|()| end)
+    }
+
+    /// Returns the position after the entries. `verify_blob` checks each one that `deletions` do not release.
+    fn hash_entries(
+        &self,
+        verify_blob: impl Fn(&Entry) -> Result<(), VerifyError>,
+    ) -> Result<LogPosition, VerifyError> {
         self.start.frontier.check_peak_count()?;
+        let available_count = u64::MAX - self.start.frontier.size();
+        check_limit("entry count", self.entries.len(), available_count.try_into().unwrap_or(usize::MAX))?;
+        check_limit("deletion count", self.deletions.len(), MAX_RANGE_DELETIONS)?;
+        let mut end = self.start.clone();
+        for (entry @ Entry { header, blob }, deleted_by) in self.entries.iter().zip(self.list_deleting_sequences()) {
+            match deleted_by {
+                Some(_) => check_field("blob length of a deleted entry", 0, blob.len())?,
+                None => verify_blob(entry)?,
+            }
+            end.append_entry(header.bucket, header.id(), header.blob_length, |_, _| ());
+        }
+        Ok(end)
+    }
+
+    /// Checks all that `hash_entries`, whose result is `end`, does not.
+    fn verify_end(
+        &self,
+        checkpoint: &VerifiedCheckpoint,
+        first_sequence: u64,
+        end: &LogPosition,
+    ) -> Result<(), VerifyError> {
+        check_field("first sequence", first_sequence, self.start.frontier.size())?;
         let available_count = checkpoint.checkpoint().size.saturating_sub(first_sequence);
         check_limit("entry count", self.entries.len(), available_count.try_into().unwrap_or(usize::MAX))?;
         // Leaves authenticate `start.byte_count`. Without a leaf, only the checkpoint can.
@@ -66,20 +101,10 @@ impl LogRange {
             check_field("first sequence of an empty range", checkpoint.checkpoint().size, first_sequence)?;
             check_field("byte count", checkpoint.checkpoint().byte_count, self.start.byte_count)?;
         }
-        let bucket = checkpoint.checkpoint().bucket;
-        let mut end = self.start.clone();
-        check_limit("deletion count", self.deletions.len(), MAX_RANGE_DELETIONS)?;
         self.deletions.iter().try_for_each(|deletion| deletion.verify(checkpoint).map(drop))?;
-        for (entry, deleted_by) in self.entries.iter().zip(self.list_deleting_sequences()) {
-            check_field("bucket", &bucket, &entry.header.bucket)?;
-            match deleted_by {
-                Some(_) => check_field("blob length of a deleted entry", 0, entry.blob.len())?,
-                None => entry.verify_blob()?,
-            }
-            end.append_entry(bucket, entry.header.id(), entry.header.blob_length, |_, _| ());
-        }
-        checkpoint.verify_extension(end.frontier.size(), &end.frontier.root(), &self.path)?;
-        Ok(end)
+        let bucket = &checkpoint.checkpoint().bucket;
+        self.entries.iter().try_for_each(|entry| check_field("bucket", bucket, &entry.header.bucket))?;
+        checkpoint.verify_extension(end.frontier.size(), &end.frontier.root(), &self.path)
     }
 
     /// Returns, for each entry, the lowest sequence number among the `deletions` that release it. The result is
@@ -99,6 +124,40 @@ impl LogRange {
             }
         }
         sequences
+    }
+}
+
+/// An unverified range whose entries are hashed. That is nearly all the work of verifying it, and needs no checkpoint, so
+/// several threads can do it for one log.
+#[derive(Clone, Debug)]
+pub struct HashedRange {
+    range: LogRange,
+    end: Result<LogPosition, VerifyError>,
+}
+
+impl HashedRange {
+    fn new(range: LogRange, verify_blob: impl Fn(&Entry) -> Result<(), VerifyError>) -> Self {
+        Self { end: range.hash_entries(verify_blob), range }
+    }
+
+    /// Has the result of [`LogRange::verify`].
+    pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
+        let end = self.end.clone()?;
+        self.range.verify_end(checkpoint, first_sequence, &end).map(|()| end)
+    }
+}
+
+impl From<LogRange> for HashedRange {
+    fn from(range: LogRange) -> Self {
+        Self::new(range, Entry::verify_blob)
+    }
+}
+
+impl Deref for HashedRange {
+    type Target = LogRange;
+
+    fn deref(&self) -> &LogRange {
+        &self.range
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::limits::MAX_RANGE_DELETIONS;
+pub use bucketlog_proof::limits::MAX_RANGE_ENTRIES;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
 use bucketlog_proof::{
@@ -15,8 +16,6 @@ use crate::{LogReader, StorageError};
 
 /// The most blob bytes in one range, apart from its last entry.
 pub const MAX_RANGE_BYTES: usize = 2 << 20;
-/// The most entries in one range.
-pub const MAX_RANGE_ENTRIES: u64 = 4096;
 
 /// An append gets any number of receipts, and then one final reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,12 +58,19 @@ pub struct FetchRequest {
 
 /// A provider's latest checkpoint and a range of the entries below it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct FetchResponse {
+pub struct FetchResponse<R = LogRange> {
     /// `None` before the bucket's first round.
     pub checkpoint: Option<SignedCheckpoint>,
     /// `None` if the checkpoint has no entry at `first_sequence`, or if the provider is catching up and cannot yet
     /// prove that entry's deletion.
-    pub range: Option<LogRange>,
+    pub range: Option<R>,
+}
+
+impl FetchResponse {
+    /// Converts the range for the wire, or for [`crate::Input::Fetched`].
+    pub fn convert_range<R: From<LogRange>>(self) -> FetchResponse<R> {
+        FetchResponse { checkpoint: self.checkpoint, range: self.range.map(R::from) }
+    }
 }
 
 /// Reads the latest checkpoint and up to `max_count` entries from `first_sequence` on.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bucketlog_proof::{BucketId, Entry, ProviderId};
+use bucketlog_proof::{BucketId, Entry, HashedRange, ProviderId};
 
 use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
 use crate::storage::JournalSequence;
@@ -34,7 +34,7 @@ pub(crate) struct Fetch {
     pub peer: ProviderId,
     pub request: FetchRequest,
     /// `None` while the fetch is in flight.
-    pub response: Option<Box<FetchResponse>>,
+    pub response: Option<Box<FetchResponse<HashedRange>>>,
     start_us: u64,
 }
 

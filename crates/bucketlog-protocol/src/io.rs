@@ -2,8 +2,8 @@
 
 use bucketlog_proof::market::AgreementRecord;
 use bucketlog_proof::{
-    BucketId, BucketRecord, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue, SignedEntry,
-    Submission,
+    BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue,
+    SignedEntry, Submission,
 };
 
 use crate::Message;
@@ -37,7 +37,7 @@ pub enum Input {
     /// A message from the authenticated provider `sender`.
     Message { sender: ProviderId, message: Message },
     /// The result of [`Output::Fetch`]: `None` if it failed.
-    Fetched { peer: ProviderId, request: FetchRequest, response: Option<Box<FetchResponse>> },
+    Fetched { peer: ProviderId, request: FetchRequest, response: Option<Box<FetchResponse<HashedRange>>> },
     /// Whether the link to `peer` is up. Links are initially down.
     PeerLink { peer: ProviderId, is_connected: bool },
     /// A secret that only this provider and `peer` know. It replaces the previous one.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_proof::audit::MAX_SAMPLE_COUNT;
-use bucketlog_proof::{BucketId, ProviderId};
+use bucketlog_proof::{BucketId, PackedRange, ProviderId};
 use bucketlog_protocol::api::{FetchRequest, Refusal, read_range};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
@@ -138,7 +138,7 @@ impl ReadThreads {
     }
 }
 
-/// Returns an encoded `FetchResponse` for `caller`, which must be a primary of the bucket or be joining it.
+/// Returns an encoded `FetchResponse<PackedRange>` for `caller`, which must be a primary of the bucket or be joining it.
 pub(crate) async fn read_for_peer(
     session: &Arc<Session>,
     caller: ProviderId,
@@ -152,7 +152,11 @@ pub(crate) async fn read_for_peer(
             return Err(Refusal::Unauthorized.into());
         }
         let max_count = audit::limit_read(session, &state.checkpoint, request.first_sequence, max_count)?;
-        Ok(encode_bytes(&read_range(&session.store, &request.bucket, request.first_sequence, max_count)?))
+        let mut response = read_range(&session.store, &request.bucket, request.first_sequence, max_count)?;
+        if let Some((hook, range)) = session.node.config.blob_hook.as_ref().zip(response.range.as_mut()) {
+            hook.intercept_range(range);
+        }
+        Ok(encode_bytes(&response.convert_range::<PackedRange>()))
     };
     let threads = &session.reader.peer_threads;
     Ok(if may_repair {

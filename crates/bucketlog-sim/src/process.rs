@@ -214,7 +214,7 @@ impl Process {
             }
             (_, Packet::FetchReply { request_id, response }) => {
                 let Fetch { peer, request, .. } = self.fetches.remove(&request_id)?;
-                Input::Fetched { peer, request, response: Some(response) }
+                Input::Fetched { peer, request, response: Some(Box::new(response.convert_range())) }
             }
             (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
                 Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry, is_takeover }

@@ -84,6 +84,11 @@ fn migrations_complete_when_a_provider_is_partitioned_at_each_step() {
 }
 
 #[test]
+fn source_that_serves_wrong_bytes_does_not_stop_a_migration() {
+    assert_all_complete("3;4;5", "0,corrupt_copies,provider-0");
+}
+
+#[test]
 fn scenario_migration_passes() {
     let report = Fixture::new().run_bench("scenario migration --scale 0.004");
     assert_eq!([&report["migration"]["completed_count"], &report["unsaved_count"]], [1, 0]);

@@ -85,3 +85,22 @@ fn split_ranges_cover_exactly_their_input() {
         assert_eq!(actual, Vec::from_iter(expected));
     }
 }
+
+#[test]
+fn packed_range_is_restored_exactly_and_no_flipped_bit_changes_what_verifies() {
+    let fixture = build_log();
+    let checkpoint = fixture.verify_checkpoint(fixture.get_signed_checkpoint()).unwrap();
+    let unpack_bytes = |bytes: &[u8]| {
+        let range = decode::<PackedRange>(bytes)?.unpack(checkpoint.checkpoint().bucket)?;
+        range.verify(&checkpoint, 0).map(|end| (LogRange::clone(&range), end))
+    };
+    let range = build_range(&fixture, &[1, 3]);
+    let bytes = encode(&PackedRange::from(range.clone()));
+    assert_eq!(unpack_bytes(&bytes), Ok((range.clone(), range.verify(&checkpoint, 0).unwrap())));
+    for bit_index in 0..8 * bytes.len() {
+        let mut altered = bytes.clone();
+        altered[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert!(unpack_bytes(&altered).is_err(), "bit {bit_index}");
+    }
+    assert!(unpack_bytes(&encode(&PackedRange::from(build_range(&fixture, &[1, 3, 4])))).is_err());
+}

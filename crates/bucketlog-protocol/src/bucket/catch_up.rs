@@ -1,6 +1,6 @@
 //! Copies missed rounds from peers, verifying each range against a checkpoint.
 
-use bucketlog_proof::{Entry, MigrationStep, ProviderId, RoundValue, SignedCheckpoint};
+use bucketlog_proof::{Entry, HashedRange, MigrationStep, ProviderId, RoundValue, SignedCheckpoint};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
@@ -186,7 +186,7 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         peer: &ProviderId,
         request: &FetchRequest,
-        response: Option<Box<FetchResponse>>,
+        response: Option<Box<FetchResponse<HashedRange>>>,
     ) -> Result<(), StorageError> {
         let prompt_start_us = context.now_us().saturating_sub(context.get_retry_interval_us() / 2);
         let window = self.catch_up.as_mut().map(|catch_up| &mut catch_up.window);
@@ -315,7 +315,7 @@ impl Bucket {
     fn apply_fetched(
         &mut self,
         context: &mut Context<impl Storage>,
-        response: FetchResponse,
+        response: FetchResponse<HashedRange>,
     ) -> Result<(), HandlerError> {
         let Some(signed) = response.checkpoint.filter(|signed| self.is_later_checkpoint(signed)) else {
             return Ok(());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, RecoveryKind};
-use bucketlog_proof::{BucketId, DirectVerifier, SignedCheckpoint};
+use bucketlog_proof::{BucketId, DirectVerifier, HashedRange, SignedCheckpoint};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::Recovery;
@@ -53,7 +53,7 @@ impl RecoveryState {
 }
 
 /// Notes `response` if it withholds entries that its checkpoint contains.
-pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, response: &FetchResponse) {
+pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, response: &FetchResponse<HashedRange>) {
     let Some(signed) = response.checkpoint.as_ref().filter(|_| response.range.is_none()) else { return };
     let mut refusals = session.audits.recovery.refusals.lock();
     if request.first_sequence >= signed.checkpoint.size {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Entry, ProviderId, decode};
+use bucketlog_proof::{BucketId, Entry, HashedRange, PackedRange, ProviderId, VerifyError, decode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES};
 use bucketlog_rpc::proto::Payload;
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::Peer;
 use crate::audit;
+use crate::node::run_blocking;
 use crate::session::Session;
 
 /// A fetch takes one slot for each this many expected bytes.
@@ -27,8 +28,10 @@ const MAX_SLOTS_PER_PEER: usize = 32;
 const SLOT_TIMEOUT: Duration = Duration::from_millis(1500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+/// A longer response is hashed on a thread of its own, so that the ranges of one copy use several cores.
+const MAX_INLINE_RESPONSE_BYTES: usize = 32 << 10;
 
-/// The payload of a `Fetch` call. The response is a [`FetchResponse`].
+/// The payload of a `Fetch` call. The response is a [`FetchResponse`] with a [`PackedRange`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum FetchCall {
     /// As many of the requested entries as fit a range.
@@ -91,18 +94,28 @@ pub(crate) async fn fetch_entry(
 ) -> Option<Entry> {
     let peer = session.peers.get_peer(peer)?;
     let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
-    timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.into_iter().next()
+    timeout(REPAIR_TIMEOUT, call_peer(session, &peer, call)).await.ok()??.range?.entries.first().cloned()
 }
 
-async fn call_peer(session: &Session, peer: &Peer, call: FetchCall) -> Option<FetchResponse> {
-    let result = get_bulk_client(session, peer).fetch(Payload { data: encode_bytes(&call) }).await;
-    let response = result
-        .map_err(|status| describe_status(&status))
-        .and_then(|response| decode(&response.get_ref().data).map_err(|error| error.to_string()))
-        .inspect_err(|error| tracing::debug!(peer = ?peer.id, error, "a fetch failed"))
-        .ok()?;
+async fn call_peer(session: &Session, peer: &Peer, call: FetchCall) -> Option<FetchResponse<HashedRange>> {
+    let (FetchCall::Range(FetchRequest { bucket, .. }) | FetchCall::Repair(FetchRequest { bucket, .. })) = call;
+    let result = match get_bulk_client(session, peer).fetch(Payload { data: encode_bytes(&call) }).await {
+        Ok(response) => {
+            let data = response.into_inner().data;
+            let is_short = data.len() <= MAX_INLINE_RESPONSE_BYTES;
+            let unpack = move || unpack_response(&data, bucket).map_err(|error| error.to_string());
+            if is_short { unpack() } else { run_blocking(unpack).await }
+        }
+        Err(status) => Err(describe_status(&status)),
+    };
+    let response = result.inspect_err(|error| tracing::debug!(peer = ?peer.id, error, "a fetch failed")).ok()?;
     session.counters.fetches.add(1);
     Some(response)
+}
+
+fn unpack_response(bytes: &[u8], bucket: BucketId) -> Result<FetchResponse<HashedRange>, VerifyError> {
+    let FetchResponse::<PackedRange> { checkpoint, range } = decode(bytes)?;
+    Ok(FetchResponse { checkpoint, range: range.map(|range| range.unpack(bucket)).transpose()? })
 }
 
 fn get_bulk_client(session: &Session, peer: &Peer) -> ReplicationClient<Channel> {

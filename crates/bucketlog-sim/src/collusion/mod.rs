@@ -169,7 +169,11 @@ impl Run<'_> {
     fn answer_fetch(&mut self) {
         let Some((index, request)) = self.fetches.pop() else { return self.run_inputs(Vec::new()) };
         let (peer, response) = (self.colluders.topology.get_provider_id(index), self.colluders.serve_fetch(&request));
-        self.run_inputs(vec![Input::Fetched { peer, request, response: response.map(Box::new) }]);
+        self.run_inputs(vec![Input::Fetched {
+            peer,
+            request,
+            response: response.map(|response| Box::new(response.convert_range())),
+        }]);
     }
 
     fn propose_round(&mut self) {
