@@ -49,9 +49,14 @@ impl LinkStream {
 impl FrameReader {
     /// Returns the next frame. The link is unusable after an error or a cancellation.
     pub async fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+        self.read_limited_frame(MAX_MESSAGE_BYTES).await
+    }
+
+    /// Like [`Self::read_frame`], but refuses a frame of more than `max_bytes` before it allocates.
+    pub async fn read_limited_frame(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
         let length = self.0.read_u32_le().await? as usize;
-        if length > MAX_MESSAGE_BYTES {
-            let reason = format!("the frame has {length} bytes, expected at most {MAX_MESSAGE_BYTES}");
+        if length > max_bytes {
+            let reason = format!("the frame has {length} bytes, expected at most {max_bytes}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         read_bytes(&mut self.0, length).await

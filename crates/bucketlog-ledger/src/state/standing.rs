@@ -181,7 +181,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Returns the median over the online providers of the checkpoints that they anchored in the previous interval.
-    /// A cheat can inflate its own count, but not the median.
+    /// An adversary can inflate its own count, but not the median.
     fn get_median_round_count(&self, interval_index: u64) -> u32 {
         let rows = self.providers.values().filter(|row| !row.is_offline);
         let mut counts: Vec<_> =

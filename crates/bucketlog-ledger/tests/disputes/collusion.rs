@@ -9,6 +9,7 @@ use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::*;
 
 use crate::audit_harness::*;
+use crate::fixtures::Parties;
 use crate::harness::{ACCUSED, Harness};
 
 const UNCOMMITTED: (ChallengeFailure, bool) = (ChallengeFailure::Uncommitted, false);
@@ -257,4 +258,14 @@ fn witness_that_the_ledger_skips_as_a_leader_does_not_corroborate() {
     let statements = Box::new(Equivocation::Votes(ConflictingVotes { values, signatures }));
     harness.execute_operation(&harness.disputer.clone(), DisputeOperation::ReportEquivocation(statements));
     assert_eq!(harness.lapse_with_accusation(0).1.exemption, Some(Exemption::Uncorroborated));
+}
+
+#[test]
+fn operators_without_a_bucket_do_not_raise_the_required_majority() {
+    let mut harness = Harness::new();
+    let registrants = Parties::new(harness.parties.network, 20);
+    (0..20).for_each(|index| _ = harness.execute_transaction(&registrants.sign_registration(index)));
+    assert!(harness.ledger.view().list_providers().unwrap().len() >= 20);
+    harness.add_witnesses();
+    assert_eq!(harness.lapse_with_accusation(0).0.sanction, Sanction::Suspension);
 }

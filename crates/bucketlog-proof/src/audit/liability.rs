@@ -10,8 +10,8 @@ use super::sample::{to_malformed, verify_samples};
 use super::{Challenge, ChallengeRequest, Sample};
 use crate::error::check_field;
 use crate::{
-    Checkpoint, NetworkId, RoundValue, SignatureVerifier, SignedCheckpoint, Statement, StatementSignature,
-    VerifiedCheckpoint, VerifyError,
+    BatchPosition, Checkpoint, NetworkId, RoundValue, SignatureVerifier, SignedCheckpoint, Statement,
+    StatementSignature, VerifiedCheckpoint, VerifyError,
 };
 
 /// A primary's first vote. It casts one only while it durably holds the log up to the previous round.
@@ -32,7 +32,7 @@ impl SignedVote {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commitment {
     pub round: u64,
-    pub incarnation: u32,
+    pub position: BatchPosition,
 }
 
 impl ChallengeRequest {
@@ -45,7 +45,7 @@ impl ChallengeRequest {
                 (checkpoint.round, signatures.iter().find(|signature| signature.signer == self.provider)?)
             }
         };
-        Some(Commitment { round, incarnation: signature.position.incarnation })
+        Some(Commitment { round, position: signature.position })
     }
 
     /// Checks that `vote`, if there is one, is the provider's, in the bucket and epoch of `checkpoint`.

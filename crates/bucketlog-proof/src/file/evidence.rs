@@ -148,7 +148,7 @@ impl EquivocationEvidence {
         if !statements.is_attributable() {
             description.push(
                 "It restarted or the bucket migrated between the two, so it may have lost the first and been misled by \
-                 the other primaries. This does not show that it cheated."
+                 the other primaries. This does not show that it is to blame."
                     .into(),
             );
         }

@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::Digest;
-use bucketlog_proof::audit::{AuditOperation, Challenge};
+use bucketlog_proof::audit::{AuditOperation, Challenge, Commitment};
+use bucketlog_proof::{Digest, DirectVerifier};
+use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 
 use super::answer::build_exoneration;
 use super::{build_answer, read_at_round, submit_audit};
+use crate::reader::ReadError;
 use crate::session::Session;
 
 /// Several times the challenges that the ledger runs at once.
@@ -48,19 +50,34 @@ async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Chall
         return Ok(());
     }
     // The exoneration comes before the catch-up, which the other primaries can stall.
-    if challenge.request.get_commitment().is_some()
-        && let Err(error) = submit_exoneration(session, case, challenge.clone()).await
+    if let Some(commitment) = challenge.request.get_commitment()
+        && let Err(error) = submit_exoneration(session, case, challenge.clone(), commitment).await
     {
         tracing::debug!(%case, error, "cannot send an exoneration");
     }
     submit_answer(session, case, challenge, checkpoint.round).await
 }
 
-async fn submit_exoneration(session: &Arc<Session>, case: Digest, challenge: Box<Challenge>) -> Result<(), String> {
+async fn submit_exoneration(
+    session: &Arc<Session>,
+    case: Digest,
+    challenge: Box<Challenge>,
+    commitment: Commitment,
+) -> Result<(), String> {
     let (bucket, terms) = (challenge.request.bucket(), challenge.clone());
-    let read = move |session: &Session, _| build_exoneration(session, &terms);
-    let exoneration = session.reader.challenge_threads.read_with_repair(session, bucket, read).await;
-    let exoneration = Box::new(exoneration.map_err(|error| error.to_string())?);
+    let read = move |session: &Session, _| {
+        let exoneration = build_exoneration(session, &terms)?;
+        let result = exoneration.verify(&terms, &session.identity.network, &DirectVerifier);
+        Ok(result.map(|()| Box::new(exoneration)).map_err(|error| Refusal::Invalid(error.to_string()))?)
+    };
+    let result = session.reader.challenge_threads.read_with_repair(session, bucket, read).await;
+    // The log is shorter than a verified signature says. Only the challenger may have seen that before a rollback.
+    if matches!(result, Err(ReadError::Refused(_)))
+        && let Err(error) = session.check_position(&commitment.position, &format!("challenge {case}"))
+    {
+        session.report_error(error);
+    }
+    let exoneration = result.map_err(|error| error.to_string())?;
     let operation = AuditOperation::Exonerate { case, challenge, exoneration };
     submit_audit(session, operation).await.map(drop).map_err(|error| error.to_string())
 }

@@ -10,7 +10,7 @@ use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::Outcome;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::auditor::{AuditFailure, PreparedAudit};
 use super::commitment::{find_cosigned_checkpoint, find_failure_under_vote};
@@ -31,21 +31,29 @@ const MAX_POLL_COUNT: usize = 60;
 const VOTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after a challenge that the peer passed. It doubles, because each one costs this provider its deposit.
 const MIN_BACKOFF: Duration = Duration::from_secs(5);
-const MAX_BACKOFF: Duration = Duration::from_secs(600);
+const MAX_BACKOFF: Duration = Duration::from_secs(3600);
+/// After this long without a challenge, the next pause is the shortest again.
+const BACKOFF_MEMORY: Duration = Duration::from_secs(24 * 3600);
 
-/// Each peer's next backoff. Its lock is held during an investigation, so a peer has one at a time.
+/// Each peer's lock is held during an investigation, so a peer has one at a time.
 #[derive(Default)]
-pub(super) struct Escalations(Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Duration>>>>);
+pub(super) struct Escalations(Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<Backoff>>>>>);
+
+/// The latest pause, if the peer has failed no challenge since.
+struct Backoff {
+    start_time: Instant,
+    duration: Duration,
+}
 
 pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Escalations, failure: AuditFailure) {
     let state = escalations.0.lock().entry(failure.peer).or_default().clone();
     let Ok(mut backoff) = state.try_lock() else { return };
     let Some(failure) = confirm_failure(session, failure).await else { return };
-    if challenge_peer(session, failure).await == Some(true) {
-        *backoff = Duration::ZERO;
-    } else {
-        *backoff = (2 * *backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
-        sleep(*backoff).await;
+    let previous = backoff.take().filter(|previous| previous.start_time.elapsed() < BACKOFF_MEMORY);
+    if challenge_peer(session, failure).await != Some(true) {
+        let duration = previous.map_or(MIN_BACKOFF, |previous| MAX_BACKOFF.min(2 * previous.duration));
+        *backoff = Some(Backoff { start_time: Instant::now(), duration });
+        sleep(duration).await;
     }
 }
 

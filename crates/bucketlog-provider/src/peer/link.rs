@@ -21,8 +21,9 @@ use crate::error::SessionError;
 use crate::session::{Session, StartupCheck};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
-/// The limit per peer. The listener's limits do not count a link, and each handshake can buffer a whole frame.
+/// The limit per peer. The listener's limits do not count a link.
 pub(super) const MAX_INBOUND_HANDSHAKES: usize = 4;
+const MAX_HELLO_BYTES: usize = 1024;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A link closes after this many intervals without a frame.
 const MAX_SILENT_TICKS: u32 = 5;
@@ -109,7 +110,8 @@ async fn start_link(
 ) -> io::Result<()> {
     let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.last_batch.lock().get_batch() };
     stream.writer.write_frame(&encode(&hello)).await?;
-    let Hello::V1 { boot_id, last_batch } = borsh::from_slice(&stream.reader.read_frame().await?)?;
+    let Hello::V1 { boot_id, last_batch } =
+        borsh::from_slice(&stream.reader.read_limited_frame(MAX_HELLO_BYTES).await?)?;
     if let Some(batch) = last_batch
         && let Err(error) = session.check_position(&batch.position, &format!("provider {}", peer.id))
         && DirectVerifier.verify_signature(&batch.to_signed_digest(&session.identity.network, session.id())).is_ok()

@@ -19,8 +19,19 @@ use crate::audits::{Adversary, EmptyFetches, build_request, open_challenges, sta
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
 
+/// A start that no provider's disk knows.
+const UNKNOWN_POSITION: BatchPosition = BatchPosition { incarnation: 1, boot_id: 0, journal_sequence: 0 };
+
 fn sign_statement(cluster: &Cluster, index: usize, statement: Statement) -> StatementSignature {
-    let position = BatchPosition { incarnation: 1, boot_id: 0, journal_sequence: 0 };
+    sign_at_position(cluster, index, statement, UNKNOWN_POSITION)
+}
+
+fn sign_at_position(
+    cluster: &Cluster,
+    index: usize,
+    statement: Statement,
+    position: BatchPosition,
+) -> StatementSignature {
     let network = cluster.identity.network();
     StatementSignature::sign_statements([statement].iter(), &cluster.keys[index], &network, position).remove(0)
 }
@@ -44,7 +55,9 @@ async fn challenges_on_withheld_entries_and_on_a_fork_cost_the_third_primary_not
     let template = build_request(&cluster, &bucket, 0).await;
     let saved = template.checkpoint.checkpoint;
     let value = RoundValue { bucket: bucket.id, epoch: 0, round: saved.round, proposal: Digest([1; 32]) };
-    let vote = SignedVote { value, signature: sign_statement(&cluster, 0, Statement::Vote(value)) };
+    let get_position = async || cluster.ledger.get_provider(template.provider).await.unwrap()?.position;
+    let position = wait_until("provider 0 has sent a heartbeat", get_position).await;
+    let vote = SignedVote { value, signature: sign_at_position(&cluster, 0, Statement::Vote(value), position) };
     let fork = Checkpoint { root: Digest([2; 32]), ..saved };
     let withheld =
         Checkpoint { round: saved.round + 1, size: saved.size + 1, byte_count: 2 * saved.byte_count, ..fork };
@@ -60,6 +73,21 @@ async fn challenges_on_withheld_entries_and_on_a_fork_cost_the_third_primary_not
         assert!(matches!(&verdict.fault, Fault::FailedChallenge(failed) if is_uncommitted(failed)), "{verdict:?}");
         assert!(!verdict.is_penalty());
     }
+}
+
+#[tokio::test]
+async fn challenge_under_a_signature_that_an_undetected_rollback_erased_is_a_disk_loss() {
+    let cluster = start_without_audits(|_| ()).await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "saved").await;
+    let template = build_request(&cluster, &bucket, 0).await;
+    let erased = Checkpoint { round: 5, size: 5, root: Digest([2; 32]), ..template.checkpoint.checkpoint };
+    let signatures = [0, 1].map(|index| sign_statement(&cluster, index, Statement::Checkpoint(erased)));
+    let request = ChallengeRequest { checkpoint: SignedCheckpoint { checkpoint: erased, signatures }, ..template };
+    let verdict = wait_for_verdict(&cluster, open_challenges(&cluster, vec![request]).await[0]).await;
+    let is_disk_loss = |failed: &FailedChallenge| failed.failure == ChallengeFailure::DiskLoss;
+    assert!(matches!(&verdict.fault, Fault::FailedChallenge(failed) if is_disk_loss(failed)), "{verdict:?}");
+    assert!(!verdict.is_penalty());
 }
 
 #[tokio::test]

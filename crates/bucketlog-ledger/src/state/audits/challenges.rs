@@ -53,7 +53,9 @@ impl RunningChallenge {
             is_reported: false,
             challenger: *challenger,
             sample_count: request.sample_count,
-            is_binding: request.get_commitment().is_some_and(|commitment| commitment.incarnation >= min_incarnation),
+            is_binding: request
+                .get_commitment()
+                .is_some_and(|commitment| commitment.position.incarnation >= min_incarnation),
             start_uptime_ms: clock.uptime_ms,
             start_time_ms: clock.time_ms,
         }

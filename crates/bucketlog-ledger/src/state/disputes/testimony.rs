@@ -33,8 +33,13 @@ impl<S: Store> Ledger<S> {
         let rows = witnesses.iter().filter_map(|witness| self.providers.get(witness));
         times.extend(rows.map(|row| (row.record.operator, uptime_ms)));
         WITNESSES.put(&mut self.store, provider, &times);
-        let rows = self.providers.values().filter(|row| !row.standing.is_evicted);
-        let operators: BTreeSet<_> = rows.map(|row| row.record.operator).collect();
+        // A registration costs nothing, so only operators that hold a bucket count.
+        let mut operators = BTreeSet::new();
+        for row in self.providers.values().filter(|row| !row.standing.is_evicted) {
+            if self.view().get_custody(&row.record.provider)?.primary_count > 0 {
+                operators.insert(row.record.operator);
+            }
+        }
         let majority_count = operators.len().saturating_sub(1) / 2 + 1;
         Ok((times.len() < majority_count.max(MIN_WITNESS_COUNT)).then_some(Exemption::FewWitnesses))
     }
