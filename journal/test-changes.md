@@ -69,3 +69,6 @@ new rules. Each test keeps its seed and workload.
 | Simulator's false-blame check | Stricter: an honest provider's verdict may carry no suspension either. |
 | Load generator, `suspended_after_ms` | Also counts `Deprioritized`, which is the status that absence used to report as `Suspended`. |
 | Provider `schedule_14_cheat_that_fetches_on_demand_*` | **Changed after a failure.** Only one peer audited, and it holds no signature of the cheat if the other peer leads every round. Both now audit, as they do by default, and the test waits for the first verdict with a penalty. |
+
+That last change is less strict: one auditing peer no longer suffices for the slash.
+`auditor_without_a_signature_of_its_peer_still_gets_a_verdict` covers that case.

@@ -22,6 +22,13 @@ impl Bucket {
             && checkpoint.count_dead_bytes() >= known.count_dead_bytes()
     }
 
+    /// Returns true if the stored checkpoint is of the active epoch, ends the log, and contains what this primary co-signed.
+    pub(super) fn is_log_provable(&self) -> bool {
+        self.checkpoint.epoch == self.info.record.epoch
+            && self.checkpoint.size == self.end.frontier.size()
+            && self.abandoned_checkpoint.is_none()
+    }
+
     /// Decides what to store of copied `entries`, which lead to `end`, and counts their unproven deletions. Returns
     /// `None` to store nothing, and otherwise whether `checkpoint` may be stored with them.
     ///

@@ -205,7 +205,7 @@ impl Bucket {
             && !self.checkpoint.is_sealed
             && !self.is_recovering(context)
             && self.target.is_none()
-            && self.abandoned_checkpoint.is_none()
+            && self.is_log_provable()
             && self.decision.is_none_or(|value| value.round == self.get_next_round())
     }
 

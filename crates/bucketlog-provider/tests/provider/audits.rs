@@ -54,11 +54,11 @@ pub async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Clust
 }
 
 /// Returns a cluster in which provider 0 lacks an entry that is too old to be fetched freely.
-async fn start_with_adversary(repair_mode: RepairMode, audit_rate: u32) -> (Cluster, Bucket, Arc<Adversary>) {
+async fn start_with_adversary(repair_mode: RepairMode, audit_rates: [u32; 2]) -> (Cluster, Bucket, Arc<Adversary>) {
     let adversary = Arc::new(Adversary { repair_mode, is_armed: false.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
         cluster.configs[0].blob_hook = Some(adversary.clone());
-        cluster.configs[1..].iter_mut().for_each(|config| config.audit_samples_per_second = audit_rate);
+        [cluster.configs[1].audit_samples_per_second, cluster.configs[2].audit_samples_per_second] = audit_rates;
     });
     let cluster = cluster.await;
     let bucket = Bucket::create(&cluster).await;
@@ -192,7 +192,7 @@ async fn scrub_declares_and_repairs_old_damage_before_a_challenge() {
 
 #[tokio::test]
 async fn damage_is_repaired_while_the_ledger_is_down() {
-    let (mut cluster, bucket, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, 0).await;
+    let (mut cluster, bucket, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, [0, 0]).await;
     cluster.stop_ledger();
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 4).await[0], vec![0; 3000]);
     assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 1);
@@ -200,7 +200,7 @@ async fn damage_is_repaired_while_the_ledger_is_down() {
 
 #[tokio::test]
 async fn peer_audit_makes_an_honest_primary_repair_and_is_not_escalated() {
-    let (cluster, _, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, 20).await;
+    let (cluster, _, adversary) = start_with_adversary(RepairMode::DeclareAndFetch, [20, 0]).await;
     wait_until("the entry is repaired", async || (adversary.repair_count.load(Ordering::Relaxed) > 0).then_some(()))
         .await;
     let count_samples = async || cluster.get_metric(1, "audit_passed_samples_total").await;
@@ -234,7 +234,7 @@ async fn schedule_12_primary_answers_100_000_open_challenges_while_it_saves_writ
 
 #[tokio::test]
 async fn schedule_14_adversary_that_fetches_on_demand_is_refused_and_evicted_by_its_peers() {
-    let (cluster, _, adversary) = start_with_adversary(RepairMode::FetchOnly, 4).await;
+    let (cluster, _, adversary) = start_with_adversary(RepairMode::FetchOnly, [4, 4]).await;
     assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);
     assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 0);
     for index in [1, 2] {
@@ -244,7 +244,7 @@ async fn schedule_14_adversary_that_fetches_on_demand_is_refused_and_evicted_by_
 
 #[tokio::test]
 async fn schedule_14_adversary_that_declares_a_challenged_loss_is_evicted() {
-    let (cluster, bucket, _) = start_with_adversary(RepairMode::DeclareAndFetch, 0).await;
+    let (cluster, bucket, _) = start_with_adversary(RepairMode::DeclareAndFetch, [0, 0]).await;
     let request =
         ChallengeRequest { bytes: ByteRange { start: 0, end: 3000 }, ..build_request(&cluster, &bucket, 0).await };
     open_challenges(&cluster, vec![request]).await;

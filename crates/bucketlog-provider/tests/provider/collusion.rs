@@ -151,8 +151,8 @@ impl ShardHook for CosignatureWithholder {
     }
 }
 
-#[tokio::test]
-async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_vote() {
+/// Provider 0 lacks an entry and never co-signs, and only provider 1 audits. Only the proposer receives votes.
+async fn start_without_cosignatures(proposer_index: usize) -> Cluster {
     let adversary =
         Arc::new(Adversary { repair_mode: RepairMode::None, is_armed: true.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
@@ -161,8 +161,7 @@ async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_v
         cluster.configs[1].audit_samples_per_second = 4;
     })
     .await;
-    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(1));
-    // Provider 1 keeps only the votes for its own proposals.
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(proposer_index));
     for length in [100_000, 1, 1] {
         let request = AppendRequest { request_id: 1, entry: bucket.sign_blob(vec![1; length]), is_takeover: true };
         let append = async || {
@@ -172,5 +171,19 @@ async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_v
         };
         wait_until("the entry is saved", append).await;
     }
-    assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::Unanswered);
+    cluster
+}
+
+#[tokio::test]
+async fn schedule_13_primary_that_votes_and_never_cosigns_is_slashed_under_its_vote() {
+    assert_eq!(wait_for_eviction(&start_without_cosignatures(1).await).await, ChallengeFailure::Unanswered);
+}
+
+#[tokio::test]
+async fn auditor_without_a_signature_of_its_peer_still_gets_a_verdict() {
+    let cluster = start_without_cosignatures(2).await;
+    let get_verdict = async || cluster.ledger.list_verdicts(0).await.unwrap().into_iter().next();
+    let Record::Verdict(verdict) = wait_until("there is a verdict", get_verdict).await.record else { unreachable!() };
+    assert_eq!(verdict.provider, cluster.keys[0].public_key());
+    assert!(matches!(verdict.fault, Fault::FailedChallenge(_)), "{verdict:?}");
 }
