@@ -154,3 +154,16 @@ fn skipped_sync_is_reported_as_a_violation() {
         &(list_role_rows(0, "skip_sync", "provider", "") + &list_role_rows(4000, "power_loss", "provider", "")),
     );
 }
+
+#[test]
+fn writes_are_saved_after_every_primary_is_evicted() {
+    let fixture = Fixture::new();
+    let equivocations = (0..3).map(|index| {
+        format!("{},equivocate,provider-{index}\n{},behave,provider-{index}\n", 4000 * index, 4000 * index + 3000)
+    });
+    let schedule = format!("{}14000,pause,provider-0\n17000,resume,provider-0\n", equivocations.collect::<String>());
+    fixture.write_file("faults.csv", &schedule);
+    let report = fixture
+        .run_bench("run --providers 3 --ledger-nodes 1 --buckets 40 --rate 300 --duration 18s --faults faults.csv");
+    assert_eq!([get_count(&report, "slashed_provider_count"), get_count(&report, "unsaved_count")], [3, 0], "{report}");
+}
