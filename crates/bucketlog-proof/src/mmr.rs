@@ -1,7 +1,9 @@
 //! A Merkle Mountain Range whose peaks are folded from the right, so roots and proofs equal RFC 6962's.
 
 use std::convert::Infallible;
+use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -82,13 +84,25 @@ impl Frontier {
 pub struct InclusionPath {
     pub index: u32,
     pub size: u32,
-    pub path: Vec<Digest>,
+    /// Shared, because a round copies each signature several times.
+    #[borsh(deserialize_with = "decode_path")]
+    pub path: Arc<[Digest]>,
 }
 
 impl InclusionPath {
     pub fn compute_root(&self, leaf_hash: Digest) -> Result<Digest, VerifyError> {
         compute_root(leaf_hash, self.index.into(), self.size.into(), &self.path)
     }
+}
+
+/// Decodes a path with one allocation. A tree of at most `u32::MAX` leaves has no path of more than 32 hashes.
+fn decode_path(reader: &mut impl io::Read) -> io::Result<Arc<[Digest]>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    let mut buffer = [[0; 32]; u32::BITS as usize];
+    let hashes =
+        buffer.get_mut(..length).ok_or_else(|| io::Error::other(VerifyError::PathLength { actual: length }))?;
+    reader.read_exact(hashes.as_flattened_mut())?;
+    Ok(if length == 0 { Arc::default() } else { hashes.iter().copied().map(Digest).collect() })
 }
 
 /// A tree held in memory, such as one signature batch or one round's entry list.
@@ -117,8 +131,10 @@ impl MerkleTree {
 
     pub fn prove_inclusion(&self, index: usize) -> InclusionPath {
         let siblings = self.levels.iter().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
-        let mut path = Vec::with_capacity(self.levels.len() - 1);
-        path.extend(siblings);
+        let mut buffer = [Digest([0; 32]); u32::BITS as usize];
+        let length = buffer.iter_mut().zip(siblings).map(|(slot, sibling)| *slot = *sibling).count();
+        let path = if length == 0 { Arc::default() } else { buffer[..length].into() };
+
         InclusionPath { index: index as u32, size: self.size(), path }
     }
 

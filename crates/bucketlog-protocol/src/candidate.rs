@@ -104,6 +104,8 @@ pub(crate) struct Candidate {
     pub staged: StagedId,
     /// The checkpoint that results if this candidate is decided.
     pub checkpoint: Checkpoint,
+    /// The end of the log at `checkpoint`.
+    pub end: LogPosition,
     /// The statement that this primary has committed to. Its signature enters `supports` once that is durable.
     pub own_kind: Option<SupportKind>,
     pub supports: Supports,
@@ -132,7 +134,7 @@ impl Candidate {
             is_sealed: proposal.is_seal(),
         };
         let (value, supports) = (proposal.to_value(), Supports::default());
-        Self { proposal, value, proposer_index, sender_index, list, staged, checkpoint, own_kind: None, supports }
+        Self { proposal, value, proposer_index, sender_index, list, staged, checkpoint, end, own_kind: None, supports }
     }
 
     pub fn to_tally(&self, own_index: usize, incarnations: [u32; 3]) -> Tally<Digest> {

@@ -203,7 +203,7 @@ fn write_history(store: &mut Store, buckets: &[BucketId], entry_count: usize) {
 
 /// Returns a checkpoint `entry_count` entries after `parent`. Its signatures have the size of one from a batch of 16.
 fn sign_checkpoint(parent: &Checkpoint, entry_count: usize) -> SignedCheckpoint {
-    let inclusion = InclusionPath { index: 0, size: 16, path: vec![Digest([7; 32]); 4] };
+    let inclusion = InclusionPath { index: 0, size: 16, path: [Digest([7; 32]); 4].into() };
     let position = BatchPosition { incarnation: 1, boot_id: 1, journal_sequence: 1 };
     let signature = StatementSignature { signer: OWNER, position, inclusion, signature: Signature([5; 64]) };
     let checkpoint = Checkpoint { round: parent.round + 1, size: parent.size + entry_count as u64, ..*parent };

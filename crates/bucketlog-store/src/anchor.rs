@@ -85,10 +85,12 @@ impl Store {
         };
         let leaf = hash_checkpoint(&checkpoint.signed);
         let Some(leaf_index) = leaves.iter().position(|other| *other == leaf) else { return Ok(None) };
-        let mut path = MerkleTree::new(leaves).prove_inclusion(leaf_index).path;
-        path.extend(build_chunk_tree(&anchor.chunks, &anchor.last_leaves).prove_inclusion(chunk_index).path);
+        let mut path = MerkleTree::new(leaves).prove_inclusion(leaf_index).path.to_vec();
+        path.extend_from_slice(
+            &build_chunk_tree(&anchor.chunks, &anchor.last_leaves).prove_inclusion(chunk_index).path,
+        );
         let index = (chunk_index * CHUNK_LEAF_COUNT + leaf_index) as u32;
-        let inclusion = InclusionPath { index, size: count_leaves(&anchor), path };
+        let inclusion = InclusionPath { index, size: count_leaves(&anchor), path: path.into() };
         let is_confirmed = self.list_unconfirmed_anchors().iter().all(|other| other.root != anchor.root);
         Ok(Some(AnchorProof { root: anchor.root, inclusion, is_confirmed }))
     }

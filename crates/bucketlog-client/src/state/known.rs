@@ -113,7 +113,7 @@ mod tests {
     fn entry_proof_yields_the_root_before_the_entry() {
         for size in 1..=40 {
             for sequence in 0..size {
-                let path = build_tree(size).prove_inclusion(sequence as usize).path;
+                let path = build_tree(size).prove_inclusion(sequence as usize).path.to_vec();
                 let prefix = Prefix::from_entry_proof(&EntryProof { sequence, byte_offset: 0, path }, size);
                 assert_eq!(prefix, (sequence > 0).then(|| build_prefix(sequence)), "entry {sequence} of {size}");
             }

@@ -162,7 +162,7 @@ impl Harness {
         let proof = EntryProof {
             sequence: size - 1,
             byte_offset: byte_count - u64::from(entry.header.blob_length),
-            path: MerkleTree::new(leaves).prove_inclusion(self.log.len() - 1).path,
+            path: MerkleTree::new(leaves).prove_inclusion(self.log.len() - 1).path.to_vec(),
         };
         SavedRound { checkpoint: self.sign_checkpoint(checkpoint, [1, 2]), proof }
     }

@@ -97,12 +97,12 @@ impl Fixture {
         let head = LedgerHead { size: tree.size().into(), root: tree.root() };
         let signature = derive_key(3).sign_digest(&head.signing_digest(&self.network));
         let path = tree.prove_inclusion(2).path;
-        RecordProof { record, time_ms: TIME_MS, index: 2, path, head, node_index: 3, signature }
+        RecordProof { record, time_ms: TIME_MS, index: 2, path: path.to_vec(), head, node_index: 3, signature }
     }
 
     pub fn prove_entry(&self, index: usize) -> EntryProof {
         let byte_offset = self.positions[index].byte_count;
-        EntryProof { sequence: index as u64, byte_offset, path: self.tree.prove_inclusion(index).path }
+        EntryProof { sequence: index as u64, byte_offset, path: self.tree.prove_inclusion(index).path.to_vec() }
     }
 
     pub fn prove_range(&self, start: usize, end: usize) -> LogRange {

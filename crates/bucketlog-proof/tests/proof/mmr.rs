@@ -38,7 +38,7 @@ fn compare_with_oracle(size: usize, indices: impl Iterator<Item = usize>, rng: &
     for index in indices {
         let path = prove_inclusion(index as u64, size, get_node).unwrap();
         assert_eq!(concatenate(&path), oracle.prove_inclusion(index).as_bytes(), "index {index}, size {size}");
-        assert_eq!(tree.prove_inclusion(index).path, path);
+        assert_eq!(*tree.prove_inclusion(index).path, path);
         assert_eq!(verify_inclusion(leaf_hashes[index], index as u64, size, &path, &root), Ok(()));
 
         let old_size = index as u64 + 1;
@@ -189,4 +189,14 @@ fn empty_tree_has_one_root_and_is_a_prefix_of_every_tree() {
     assert!(verify_prefix((0, &other), (1, &other), &[]).is_err());
     assert!(verify_prefix((0, &empty), (1, &other), &[other]).is_err());
     assert!(verify_inclusion(empty, 0, 0, &[], &empty).is_err());
+}
+
+#[test]
+fn inclusion_path_of_more_than_32_hashes_does_not_decode() {
+    use bucketlog_proof::{InclusionPath, decode, encode};
+    let build_path = |length| InclusionPath { index: 0, size: u32::MAX, path: vec![Digest([7; 32]); length].into() };
+    for length in [0, 1, 32] {
+        assert_eq!(decode(&encode(&build_path(length))), Ok(build_path(length)));
+    }
+    assert!(decode::<InclusionPath>(&encode(&build_path(33))).is_err());
 }

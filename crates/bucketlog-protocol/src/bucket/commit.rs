@@ -116,7 +116,7 @@ impl Bucket {
         let list = &candidate.list;
         let mut nodes = BTreeMap::new();
         let end = if self.queue.is_empty() {
-            list.extend_log(self.id(), &self.end, |_, _| ())
+            candidate.end.clone()
         } else {
             nodes.extend(self.end.frontier.list_peaks());
             list.extend_log(self.id(), &self.end, |node, hash| _ = nodes.insert(node, hash))

@@ -147,6 +147,7 @@ impl Bucket {
         };
         if let Some(round) = &self.round {
             pending.ballot = round.ballot.clone();
+            pending.candidates.reserve_exact(round.candidates.len());
             for candidate in &round.candidates {
                 // A proposer collects its votes again after a restart.
                 let voters = self.list_peer_indexes().into_iter().filter(|_| candidate.sender_index != self.own_index);

@@ -15,7 +15,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// A frame takes no further message once it has this many bytes or `MAX_FRAME_MESSAGES` messages.
 const FULL_FRAME_BYTES: usize = 256 << 10;
 pub(super) const MAX_FRAME_MESSAGES: usize = 1024;
-const INITIAL_FRAME_BYTES: usize = 4 << 10;
+/// Enough for the statements of any message.
+const STATEMENT_BYTES: usize = 2 << 10;
 
 /// What the caller of [`Outbox::queue_message`] must do for the message to be sent.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,6 +38,8 @@ pub(crate) struct Outbox(Mutex<State>);
 struct State {
     frames: VecDeque<Vec<u8>>,
     last_frame_message_count: usize,
+    /// The length of the frame that was sent last, from which the next one's is estimated.
+    sent_frame_bytes: usize,
     byte_count: usize,
     schedule: Schedule,
     flush_count: u64,
@@ -63,14 +66,16 @@ impl Outbox {
         }
         let is_frame_open = state.frames.back().is_some_and(|frame| frame.len() < FULL_FRAME_BYTES);
         if !is_frame_open || state.last_frame_message_count == MAX_FRAME_MESSAGES {
-            state.frames.push_back(Vec::with_capacity(INITIAL_FRAME_BYTES));
+            state
+                .frames
+                .push_back(Vec::with_capacity(state.sent_frame_bytes.min(FULL_FRAME_BYTES) * 3 / 2 + STATEMENT_BYTES));
             state.last_frame_message_count = 0;
         }
         let frame = state.frames.back_mut().expect("a frame is open");
         let previous_length = frame.len();
         if let Message::Propose(offer) = message {
-            // Growing by doubling would copy a large round twice. The rest of the reservation covers the statements.
-            frame.reserve(offer.count_bytes() + INITIAL_FRAME_BYTES / 2);
+            // Growing by doubling would copy a large round twice.
+            frame.reserve(offer.count_bytes() + STATEMENT_BYTES);
         }
         message.serialize(frame).expect("writing to a Vec cannot fail");
         state.byte_count += frame.len() - previous_length;
@@ -149,6 +154,7 @@ impl Outbox {
         if state.schedule == Schedule::Sending {
             if let Some(frame) = state.frames.pop_front() {
                 state.byte_count -= frame.len();
+                state.sent_frame_bytes = frame.len();
                 return Poll::Ready(Some(frame));
             }
             state.schedule = Schedule::None;

@@ -8,8 +8,6 @@ use bucketlog_protocol::{Input, Message};
 
 /// The most votes that are kept, of all peers together. A provider's peers therefore keep about as many of its own.
 pub(super) const MAX_SAMPLED_VOTES: usize = 8192;
-/// No batch of statements has a longer path.
-const MAX_PATH_LENGTH: usize = 32;
 
 /// The signatures are not verified.
 #[derive(Default)]
@@ -26,7 +24,7 @@ impl VoteSample {
             let Input::Message { message: Message::Support { value, support, .. }, .. } = input else { continue };
             // No entry precedes round 1.
             let is_useful = support.kind == SupportKind::Vote && value.round > 1;
-            if !is_useful || support.signature.inclusion.path.len() > MAX_PATH_LENGTH {
+            if !is_useful {
                 continue;
             }
             self.seen_count += 1;

@@ -282,5 +282,5 @@ fn build_signed_checkpoint(checkpoint: Checkpoint) -> SignedCheckpoint {
 }
 
 fn build_path(length: u32) -> InclusionPath {
-    InclusionPath { index: 0, size: 1 << length, path: vec![Digest([7; 32]); length as usize] }
+    InclusionPath { index: 0, size: 1 << length, path: vec![Digest([7; 32]); length as usize].into() }
 }

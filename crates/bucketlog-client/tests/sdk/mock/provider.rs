@@ -156,7 +156,7 @@ impl proto::provider_server::Provider for MockProvider {
         }
         let log = self.world.log.lock();
         let (checkpoint, proof) = log.prove_entry(sequence, sequence + 1);
-        let inclusion = InclusionPath { index: 0, size: 1, path: Vec::new() };
+        let inclusion = InclusionPath { index: 0, size: 1, path: [].into() };
         let anchor = Some(AnchorPath { root: hash_leaf(&checkpoint.digest().0), inclusion });
         let header = log.entries[sequence as usize].header.clone();
         Ok(Response::new(ProveResponse { header, proof, checkpoint, anchor }.into_proto()))
