@@ -104,7 +104,7 @@ impl<S: Storage> Replicas<S> {
                 let payload = Payload::Message(message.into());
                 self.packets.extend(get_index(peer).map(|recipient| Packet { sender: index, recipient, payload }));
             }
-            Output::Fetch { peer, request } => {
+            Output::Fetch { peer, request, .. } => {
                 let Some(sender) = get_index(peer) else { return Ok(()) };
                 let storage = self.shards[sender].storage();
                 let response = read_range(storage, &request.bucket, request.first_sequence, request.max_count)?;

@@ -144,7 +144,7 @@ fn read_benchmark_reports_every_phase_and_removes_its_cluster() {
     let output = fixture.build_command("reads --scale 0.01 --ledger-nodes 1").output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let phases: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(phases.len(), 10);
+    assert_eq!(phases.len(), 14);
     assert!(phases[0]["small_write_p99_ms"].as_f64() > Some(0.0));
     assert!(phases[1..].iter().all(|phase| phase["entries_per_second"].as_f64() > Some(0.0)), "{phases:?}");
     assert_eq!(fixture.count_cluster_directories(), 0);
