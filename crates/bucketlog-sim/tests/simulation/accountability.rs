@@ -95,6 +95,8 @@ fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
 #[test]
 fn two_colluding_primaries_and_the_owner_cannot_frame_the_third() {
     run_collusion_seeds(0..1000);
+    // The colluders activate an epoch whose first checkpoint the primary refuses.
+    run_collusion_seed(3928, &mut CollusionSummary::default());
 }
 
 #[test]
