@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{Checkpoint, LogPosition};
+use bucketlog_proof::{BucketId, Checkpoint, LogPosition};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
+use foldhash::HashMap;
 
 use crate::StoreConfig;
 use crate::directory::{Directory, DiskIdentity, Marker};
@@ -28,6 +29,8 @@ pub(crate) struct Recovery<'a> {
     pub end: u64,
     hasher: KeyHasher,
     seed: u64,
+    /// For each bucket, the positions of the references whose pack is missing.
+    broken_references: HashMap<BucketId, Vec<u64>>,
     segments: &'a Segments,
 }
 
@@ -88,6 +91,7 @@ fn replay_journal<'a>(
         end: start,
         hasher,
         seed,
+        broken_references: HashMap::default(),
         segments,
     };
     recovery.end = scan_journal(segments, seed, start, |item| {
@@ -99,6 +103,10 @@ fn replay_journal<'a>(
         }
         Ok(())
     })?;
+    if start > 0 && segments.has_compacted() && !recovery.state.global.get_mut().summary.unreported_gaps.is_empty() {
+        // If the lost record is a pack, the flushed rows point to records that compaction has removed since.
+        return Err(StorageError::Damaged("a record after the index's end is lost".into()));
+    }
     let row_bytes = recovery.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum();
     *recovery.state.unflushed_bytes.get_mut() = row_bytes;
     Ok(recovery)
@@ -143,7 +151,7 @@ impl Recovery<'_> {
                 );
             }
             RecordKind::Pack => self.replay_pack(&decode_body!(), location)?,
-            RecordKind::PackReference => self.replay_pack_reference(decode_body!())?,
+            RecordKind::PackReference => self.replay_pack_reference(decode_body!(), location.position)?,
             RecordKind::Repair => self.replay_repair(decode_body!())?,
             RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
             RecordKind::Boot => self.state.global.get_mut().apply_boot(&decode_body!()),
@@ -180,6 +188,12 @@ impl Recovery<'_> {
         if !is_next && !record.is_log_deleted {
             return Ok(false);
         }
+        if record.is_log_deleted
+            && let Some(positions) = self.broken_references.remove(&record.bucket)
+        {
+            // Compaction removes a deleted log's packs and references in any order.
+            self.state.global.write().summary.unreported_gaps.retain(|gap| !positions.contains(&gap.start));
+        }
         if record.is_pending_only() {
             stripe.write().apply_pending(record.bucket, record.pending);
             return Ok(true);
@@ -204,20 +218,23 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    /// Appends the rest of a pack, if `reference` continues the bucket's state. A missing pack is not reported here: it
-    /// belongs to a deleted log, or the scan finds the damage when it reaches the pack's position.
-    fn replay_pack_reference(&mut self, reference: PackReference) -> Result<(), StorageError> {
+    /// Appends the rest of a pack, if `reference`, which is at `position`, continues the bucket's state.
+    fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
         let bucket_key = self.hasher.hash_bucket(&bucket);
-        if let Some(head) = self.state.load_head(&self.tree, bucket_key, bucket)?
-            && (head.end.frontier.size(), head.checkpoint.round) == (previous_size.0, previous_round.0)
-            && let Some(record) = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?
+        let is_next =
+            |head: &Head| (head.end.frontier.size(), head.checkpoint.round) == (previous_size.0, previous_round.0);
+        let Some(head) = self.state.load_head(&self.tree, bucket_key, bucket)?.filter(is_next) else { return Ok(()) };
+        if let Some(record) = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?
             && (record.bucket, record.log_start) == (bucket, head.prefix.log_start)
             && record.get_sequences().contains(&previous_size.0)
             && let Some(pack) = record.unpack(location)
         {
-            self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location)?;
+            return self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location);
         }
+        // The gap is one byte long and is not merged with another, so that it can be withdrawn.
+        self.state.global.get_mut().summary.unreported_gaps.push(position..position + 1);
+        self.broken_references.entry(bucket).or_default().push(position);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use crate::index::{IndexedEntry, Varint};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::pack::{PackRecord, PackReference};
-use crate::record::UpdateRecord;
+use crate::record::{MetadataRecord, UpdateRecord};
 use crate::store::Shared;
 
 /// What takes a record's position. It is never longer than the record.
@@ -62,6 +62,13 @@ impl<'a> Retention<'a> {
                 self.referenced_packs.insert(pack.position);
                 let is_current = self.shared.find_pack(&bucket, previous_size.0)? == Some(pack);
                 whole_record.filter(|_| is_current)
+            }
+            RecordKind::Metadata => {
+                let record: MetadataRecord = decode_body!();
+                let current = &self.shared.state.global.read().summary.metadata;
+                // The deletion of a key stays, because an earlier segment may still set that key.
+                let is_needed = record.iter().any(|(key, value)| value.is_none() || value.as_ref() == current.get(key));
+                whole_record.filter(|_| is_needed)
             }
             RecordKind::IndexSnapshot => {
                 self.handle_replay_start();

@@ -78,6 +78,10 @@ impl Segments {
         self.segments.read().keys().copied().collect()
     }
 
+    pub fn has_compacted(&self) -> bool {
+        self.segments.read().values().any(|segment| segment.compacted_bytes.is_some())
+    }
+
     /// Lists each segment's positions and the bytes that its file takes. The last segment ends at `end`.
     pub fn list_sizes(&self, end: u64) -> Vec<(Range<u64>, u64)> {
         let segments = self.segments.read();

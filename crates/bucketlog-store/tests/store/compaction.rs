@@ -70,6 +70,20 @@ fn deleted_log_is_reclaimed_in_the_background_and_can_be_copied_again() {
 }
 
 #[test]
+fn superseded_metadata_is_reclaimed() {
+    let mut disk = TestDisk::new();
+    disk.config.min_garbage_bytes = 256 << 10;
+    let store = disk.open_store();
+    store.write_metadata(&[("kept", Some(b"value")), ("deleted", Some(b"value"))]).unwrap();
+    (0..200).for_each(|index| _ = store.write_metadata(&[("cursor", Some(&[index; 10_000]))]).unwrap());
+    store.write_metadata(&[("deleted", None)]).unwrap();
+    store.compact_journal().unwrap();
+    assert!(store.get_statistics().journal_file_bytes < 1 << 20);
+    let expected = [("cursor".to_owned(), vec![199; 10_000]), ("kept".to_owned(), b"value".to_vec())];
+    assert_eq!(disk.reopen_without_index(store).list_metadata(""), expected);
+}
+
+#[test]
 fn power_loss_at_each_sync_of_a_compaction_loses_nothing() {
     for sync_count in 0.. {
         let disk = TestDisk::with_eager_compaction();

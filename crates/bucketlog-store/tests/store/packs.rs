@@ -123,9 +123,51 @@ fn changes_of_info_between_packed_rounds_survive_a_rebuild() {
 
 #[test]
 fn damaged_pack_is_lost_state_and_its_entries_can_be_copied_again() {
+    // The index is flushed after the packs were written, or only before.
+    [8 << 10, 1 << 30].into_iter().for_each(recover_from_damaged_pack);
+}
+
+#[test]
+fn journal_that_ends_before_a_pack_is_lost_state_at_the_rebuild() {
     let mut bucket = ModelBucket::new(0);
     let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
     drop(open_compacted(&disk));
+    let paths = disk.list_segments().into_iter().filter(|path| path.extension().unwrap() == "segment");
+    paths.for_each(|path| fs::remove_file(path).unwrap());
+    fs::remove_dir_all(disk.get_path("index")).unwrap();
+    let store = disk.open_store();
+    assert!(store.has_lost_state());
+    store.acknowledge_lost_state().unwrap();
+    assert!(!disk.reopen_without_index(store).has_lost_state());
+}
+
+#[test]
+fn deleted_log_whose_packs_are_removed_before_their_references_is_not_lost_state() {
+    let mut bucket = ModelBucket::new(0);
+    let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    let mut store = open_compacted(&disk);
+    let first_path = disk.list_segments().remove(0);
+    let references = fs::read(&first_path).unwrap();
+    let packed_hash = bucket.entries[100].header.blob_hash;
+    // These blobs share the packs' segment, and make it worth compacting.
+    bucket.save(&mut store, &[BLOB_BYTES; 100]);
+    store.sync_journal().unwrap();
+    bucket.delete_log(&mut store).unwrap();
+    wait_until(|| store.get_statistics().journal_file_bytes < 100 * BLOB_BYTES as u64);
+    drop(store);
+    assert!(!disk.contains_pattern(&packed_hash.0));
+    fs::write(first_path, references).unwrap();
+    let store = disk.reopen_without_index(disk.open_store());
+    assert!(!store.has_lost_state());
+    bucket.verify(&store).unwrap();
+}
+
+fn recover_from_damaged_pack(memtable_bytes: usize) {
+    let mut bucket = ModelBucket::new(0);
+    let mut disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    let default_bytes = std::mem::replace(&mut disk.config.memtable_bytes, memtable_bytes);
+    drop(open_compacted(&disk));
+    disk.config.memtable_bytes = default_bytes;
     disk.damage_pattern(&bucket.entries[400].header.blob_hash.0);
     let store = disk.open_store();
     assert!(store.has_lost_state() || matches!(bucket.verify(&store), Err(StorageError::Damaged(_))));
