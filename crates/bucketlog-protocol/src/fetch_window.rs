@@ -8,7 +8,7 @@ use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES
 use crate::storage::JournalSequence;
 
 /// The most ranges of one bucket that are in flight or wait for an earlier one.
-const MAX_WINDOW_LENGTH: usize = 8;
+const MAX_WINDOW_LENGTH: usize = 16;
 /// A shard stops reading ahead while this many bytes that it copied are not durable, since votes wait behind them.
 const MAX_UNSYNCED_COPY_BYTES: u64 = 16 << 20;
 /// Smaller ranges are left to the next sync.

@@ -15,7 +15,7 @@ const FETCH_INTERVAL_COUNT: u64 = 4;
 /// A shard runs this many times its limit of background attempts for buckets that have waiting work.
 const URGENT_ATTEMPT_FACTOR: usize = 2;
 /// The most ranges that a shard reads ahead, for all of its buckets.
-const MAX_READ_AHEAD_COUNT: usize = 16;
+const MAX_READ_AHEAD_COUNT: usize = 24;
 /// How long a copy pauses when the disk or the index is behind.
 const SYNC_WAIT_US: u64 = 2_000;
 /// The interval at which a migration's copy proves the log's size to the ledger, whose timeout depends on it.

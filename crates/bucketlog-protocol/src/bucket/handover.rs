@@ -5,7 +5,6 @@
 //! 3. The next epoch's primaries copy the tail and co-sign the seal's successor.
 //! 4. The ledger activates the epoch on two of those signatures, or opens a later one on the old primaries.
 
-use bucketlog_proof::error::check_field;
 use bucketlog_proof::{
     BucketRecord, Checkpoint, MigrationStep, ProviderId, SignedCheckpoint, Statement, StatementSignature,
 };
@@ -19,6 +18,9 @@ use crate::{Message, Output, Storage, StorageError};
 
 /// The pause between a complete copy's comparisons with its sources doubles up to this many times while nothing changes.
 const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
+/// A log that grew by this much since the last comparison is followed closely, because writes will wait for its tail.
+const BUSY_LOG_GROWTH_BYTES: u64 = 64 << 10;
+const BUSY_LOG_PAUSE_US: u64 = 5_000;
 
 /// Progress toward the open migration's activation. Repeated messages rebuild it after a restart.
 #[derive(Default)]
@@ -32,11 +34,13 @@ pub(super) struct Handover {
     /// The time of the next retry, once the epoch is sealed.
     retry_us: Option<u64>,
     attempt_count: u64,
-    /// The next primaries' co-signatures of the seal's successor.
-    cosignatures: [Option<StatementSignature>; 3],
+    /// The next primaries' latest co-signatures in their epoch. One may arrive before this primary has the seal.
+    cosignatures: [Option<(Checkpoint, StatementSignature)>; 3],
     is_submitted: bool,
-    /// How often this joining primary has found its copy complete and unchanged, and the log's size at the last time.
-    idle_copy: (u32, u64),
+    /// How often in a row this joining primary has found its copy complete and unchanged.
+    idle_count: u32,
+    /// The log's bytes when the copy was last complete.
+    copied_byte_count: u64,
     /// When this joining primary next compares its copy with the sources.
     next_copy_us: Option<u64>,
 }
@@ -55,11 +59,14 @@ impl Bucket {
     /// Reports a complete copy, and schedules the next attempt, which follows the tail and repeats the report.
     pub(super) fn finish_copy(&mut self, context: &mut Context<impl Storage>) {
         self.send_ready(context);
-        let (handover, size) = (self.handover.get_or_insert_default(), self.end.frontier.size());
-        let (count, previous_size) = handover.idle_copy;
-        let count = if size == previous_size { count } else { 0 };
-        handover.idle_copy = (MAX_COPY_PAUSE_DOUBLINGS.min(count + 1), size);
-        handover.next_copy_us = Some(context.now_us() + (context.get_vote_timeout_us() << count));
+        let (handover, byte_count) = (self.handover.get_or_insert_default(), self.end.byte_count);
+        let growth_bytes = byte_count.saturating_sub(std::mem::replace(&mut handover.copied_byte_count, byte_count));
+        handover.idle_count = if growth_bytes == 0 { MAX_COPY_PAUSE_DOUBLINGS.min(handover.idle_count + 1) } else { 0 };
+        let pause_us = match growth_bytes >= BUSY_LOG_GROWTH_BYTES {
+            true => BUSY_LOG_PAUSE_US,
+            false => context.get_vote_timeout_us() << handover.idle_count,
+        };
+        handover.next_copy_us = Some(context.now_us() + pause_us);
     }
 
     pub(super) fn handle_ready(
@@ -185,10 +192,10 @@ impl Bucket {
         checkpoint: Checkpoint,
         cosignature: StatementSignature,
     ) -> Result<(), HandlerError> {
-        let Some((expected, successor)) = self.get_first_checkpoint().zip(self.info.get_successor().copied()) else {
+        let Some(&successor) = self.info.get_successor().filter(|next| next.epoch == checkpoint.epoch) else {
             return Ok(());
         };
-        check_field("first checkpoint", expected, checkpoint)?;
+        let expected = self.get_first_checkpoint();
         let signer_index = successor.primaries.get_index(&cosignature.signer)?;
         if cosignature.signer == context.identity.key.public_key() {
             for peer in successor.primaries.0.into_iter().filter(|peer| *peer != cosignature.signer) {
@@ -201,14 +208,15 @@ impl Bucket {
         }
         context.verify_statement(&Statement::Checkpoint(checkpoint), &cosignature)?;
         let handover = self.handover.get_or_insert_default();
-        handover.cosignatures[signer_index] = Some(cosignature);
+        handover.cosignatures[signer_index] = Some((checkpoint, cosignature));
         // The ledger refuses a signature of any incarnation but the current one.
         let is_current =
             |item: &&StatementSignature| item.position.incarnation == context.peers.get(&item.signer).incarnation;
-        let mut cosignatures = handover.cosignatures.iter().flatten().filter(is_current).cloned();
+        let matching = handover.cosignatures.iter().flatten().filter(|(signed, _)| Some(*signed) == expected);
+        let mut cosignatures = matching.map(|(_, cosignature)| cosignature).filter(is_current).cloned();
         let (own_id, is_retry) = (context.identity.key.public_key(), handover.attempt_count > 1);
         // At first only the signer with the lowest index submits, so the ledger usually gets one activation.
-        if let Some(signatures) = cosignatures.next().zip(cosignatures.next())
+        if let Some((checkpoint, signatures)) = expected.zip(cosignatures.next().zip(cosignatures.next()))
             && (is_retry || signatures.0.signer == own_id)
             && !std::mem::replace(&mut handover.is_submitted, true)
             && let Some(seal) = context.storage.get_checkpoint(&checkpoint.bucket)?

@@ -149,7 +149,7 @@ impl Bucket {
 
     /// Returns true if a migration's own timer starts the bucket's attempts to catch up.
     pub fn is_handing_over(&self) -> bool {
-        self.handover.is_some()
+        self.get_handover_deadline_us().is_some()
     }
 
     pub fn has_unproposed_work(&self) -> bool {

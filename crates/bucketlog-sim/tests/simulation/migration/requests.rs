@@ -25,6 +25,26 @@ fn bucket_moves_to_overlapping_sets() {
     }
 }
 
+/// A co-signature of the first checkpoint arrives while its recipient still copies the tail.
+#[test]
+fn activation_needs_no_retry_in_whichever_order_the_new_primaries_sign() {
+    for order in [[C, D, E], [C, E, D], [D, C, E], [D, E, C], [E, C, D], [E, D, C]] {
+        let mut script = Script::start_for_migration();
+        script.env.is_tracing = false;
+        script.env.network.inbound_delays_us = order.map(Node::Provider).into_iter().zip([0, 20_000, 40_000]).collect();
+        script.start_migration([C, D, E]);
+        let mut sealed_us = 0;
+        while script.list_members() != [C, D, E] {
+            let entry = script.create_entry();
+            script.start_write(entry, WriteOptions::default());
+            script.run_for(10_000);
+            sealed_us += 10_000 * u64::from(script.get_history().checkpoints.values().any(|item| item.is_sealed));
+            assert!(sealed_us < 250_000 && script.clients.requests.len() < 500, "{order:?}");
+        }
+        script.check_final_state();
+    }
+}
+
 #[test]
 fn bucket_without_a_round_moves() {
     let mut script = Script::start_with_providers(6, ShardConfig::default());
@@ -157,7 +177,7 @@ fn long_log_is_copied_from_all_sources_at_once() {
     let ((entry_counts, _, max_fetch_count), size) = (counts.get(), script.get_history().entries.len());
     assert_eq!(entry_counts.iter().sum::<usize>(), size, "no entry is fetched twice");
     assert!(entry_counts.iter().all(|count| *count >= size / 5), "{entry_counts:?}");
-    assert!((3..=9).contains(&max_fetch_count), "{max_fetch_count} fetches were in flight");
+    assert!((3..=17).contains(&max_fetch_count), "{max_fetch_count} fetches were in flight");
     script.check_final_state();
 }
 
