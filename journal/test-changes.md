@@ -72,3 +72,9 @@ new rules. Each test keeps its seed and workload.
 
 That last change is less strict: one auditing peer no longer suffices for the slash.
 `auditor_without_a_signature_of_its_peer_still_gets_a_verdict` covers that case.
+
+## The bound on a copy's fetches
+
+`long_log_is_copied_from_all_sources_at_once` requires at most the window's length plus one fetches in flight. The window grew
+from 8 to 16 ranges ([migration.md](migration.md)), so the bound went from 9 to 17. The test now sees 11, which the old bound
+refuses. It injects no fault.

@@ -1,5 +1,6 @@
 //! Migrations and repairs, and the steps that their tests share.
 
+mod activation;
 mod byzantine;
 mod failures;
 mod requests;
