@@ -5,9 +5,12 @@ mod testimony;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::dispute::{DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION, Promise};
+use bucketlog_proof::dispute::{
+    ANSWER_TIMEOUT_MS, Defense, DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION, Promise,
+};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, decode, encode};
@@ -32,6 +35,8 @@ const MAX_OPEN_DISPUTES: usize = 1 << 18;
 const PEER_DELAY: Duration = Duration::from_secs(2);
 /// The interval at which an answer is rebuilt, because the entry or its anchor may have arrived.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval once the ledger's verdict is overdue, which means that the ledger or the feed is behind.
+const OVERDUE_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The most transactions of answers that are built or submitted at once.
 const CONCURRENT_BATCH_COUNT: usize = 4;
@@ -57,6 +62,8 @@ struct OpenDispute {
     promise: Promise,
     /// The hash of the answers that the ledger has judged, which are not sent again.
     answers_digest: Mutex<Option<Digest>>,
+    /// True once the ledger has judged an answer with its anchor. No better one can be built.
+    is_answer_final: AtomicBool,
     /// When the receipt's deadline has passed.
     lapse_time: Instant,
     /// The `is_withheld` of the testimony that the ledger has recorded.
@@ -78,6 +85,7 @@ impl OpenDisputes {
                         let dispute = OpenDispute {
                             promise: Promise::clone(promise),
                             answers_digest: Mutex::default(),
+                            is_answer_final: AtomicBool::new(false),
                             lapse_time: Instant::now()
                                 + Duration::from_millis(RECEIPT_DEADLINE_MS.saturating_sub(age_ms)),
                             testimony: Mutex::default(),
@@ -102,9 +110,13 @@ impl OpenDisputes {
     fn take_due_disputes(&self) -> Option<Vec<Arc<OpenDispute>>> {
         let (table, now) = (&mut *self.table.lock(), Instant::now());
         let is_empty = table.disputes.is_empty();
-        let due = table.disputes.values_mut().filter(|(_, due_time)| *due_time <= now);
+        let due = table
+            .disputes
+            .values_mut()
+            .filter(|(dispute, due_time)| *due_time <= now && !dispute.is_answer_final.load(Ordering::Relaxed));
         let postpone = |(dispute, due_time): &mut (Arc<OpenDispute>, Instant)| {
-            *due_time = now + RETRY_INTERVAL;
+            let is_overdue = now > dispute.lapse_time + Duration::from_millis(ANSWER_TIMEOUT_MS);
+            *due_time = now + if is_overdue { OVERDUE_RETRY_INTERVAL } else { RETRY_INTERVAL };
             dispute.clone()
         };
         (!is_empty).then(|| due.take(16 * MAX_DISPUTES_PER_TRANSACTION).map(postpone).collect())
@@ -163,7 +175,8 @@ async fn post_answers(session: &Session, disputes: Vec<Arc<OpenDispute>>) {
         let answers = build_answers(&store, &dispute.promise).inspect_err(report_error).ok()?;
         let digest = Some(hash_tagged("bucketlog/dispute-answers/1", &answers));
         let is_new = !answers.is_empty() && digest != *dispute.answers_digest.lock();
-        is_new.then_some(((dispute, digest), answers))
+        let is_final = answers.iter().any(|answer| matches!(answer.defense, Defense::Saved { anchor: Some(_), .. }));
+        is_new.then_some(((dispute, digest, is_final), answers))
     };
     let (disputes, answers): (Vec<_>, Vec<_>) =
         run_blocking(move || disputes.into_iter().filter_map(build_new_answers).unzip()).await;
@@ -173,7 +186,10 @@ async fn post_answers(session: &Session, disputes: Vec<Arc<OpenDispute>>) {
     }
     session.counters.dispute_answers.add(answers.len());
     match submit_operation(&session.node, Operation::Dispute(DisputeOperation::Answer(answers))).await {
-        Ok(_) => disputes.into_iter().for_each(|(dispute, digest)| *dispute.answers_digest.lock() = digest),
+        Ok(_) => disputes.into_iter().for_each(|(dispute, digest, is_final)| {
+            *dispute.answers_digest.lock() = digest;
+            dispute.is_answer_final.store(is_final, Ordering::Relaxed);
+        }),
         Err(error) => tracing::warn!(%error, "cannot answer disputes"),
     }
 }
