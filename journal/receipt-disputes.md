@@ -46,6 +46,8 @@ Slashing for every such pair would slash it. The two votes have different boot I
 forge boot IDs and get the same. That was accepted, because a double vote cannot fork a bucket, and conflicting co-signatures are
 always slashed.
 
+[false-blame.md](false-blame.md) later removed the suspension, and extended the exception to co-signatures.
+
 ## Suspending a leader whose receipts never lapse
 
 Clients retry within 200 ms, so a withholding leader's receipts are honored by the other primaries and yield no verdict. Reports of

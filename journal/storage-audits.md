@@ -72,7 +72,16 @@ extra blocking threads and the index's block cache are the likely causes; neithe
 Extrapolating from 12 providers predicted 0.5 cores for 60. The measurement was 1.46 with audits (load average 130) and 0.33
 without (load average 69), and 52 MB more per provider. That misses the goal of 3% of a 32-core machine. The rate of audits
 per provider is the same, so the excess probably belongs to the 3,540 gRPC connections that audits keep open, each pinged
-every 5 s. The next step is to send audits over the peer links, which exist anyway.
+every 5 s. Audits now travel on the peer links, which exist anyway. With 60 providers at 200
+writes/s on an otherwise idle 8-vCPU VM, in two runs each:
+
+| Audits and scrubbing | Cores of all providers | Resident memory per provider |
+|---|---|---|
+| Off | 1.58, 1.58 | 42 MB |
+| Over gRPC (80a4077) | 2.07, 2.25 | 55 MB |
+| Over the links, with one blocking read per answer in place of two | 1.93, 1.90 | 46 MB |
+
+So the connections were about 40% of the cost, and not all of the excess. The earlier 1.1 cores were measured under a load average of 130.
 
 ## Challenges by a cheating primary
 
@@ -83,5 +92,4 @@ One cheat could have an honest primary slashed while the third was down. Tests r
 | Withhold the co-signature, and challenge the other signer on that checkpoint. It has no lag allowance, and could not finish the round. | A provider applies the challenge's checkpoint before it answers. |
 | Challenge a lagging primary, and refuse its fetches. After 3 s it declared the range lost, which fails the challenge. | It declares no refused range while a challenge on the bucket runs. A challenge that starts between that check and the declaration still fails. Excusing it on the ledger would let a primary that never co-signs fetch on demand. |
 
-Two colluding primaries can still have the third one slashed. Preventing that needs custody to follow a statement that the
-challenged primary signed, or a challenger that must publish the entries.
+Two colluding primaries could still have the third one slashed. [false-blame.md](false-blame.md) closes that, and the race.
