@@ -15,6 +15,9 @@ const HASH_BYTES: usize = 12;
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Table {
+    /// One row: the [`crate::state::Snapshot`]. It can take megabytes, and a scan reads the block that follows its
+    /// range, so it is the first.
+    Snapshot,
     /// Bucket to its ID and `info.incarnation`.
     Buckets,
     /// Bucket to [`super::Head`].
@@ -27,12 +30,10 @@ pub(crate) enum Table {
     CatchUpCheckpoints,
     /// Journal position to the anchor record's [`Location`].
     Anchors,
-    /// One row: the [`crate::state::Snapshot`].
-    Snapshot,
 }
 
 impl Table {
-    pub const COUNT: usize = Self::Snapshot as usize + 1;
+    pub const COUNT: usize = Self::Anchors as usize + 1;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
