@@ -43,13 +43,13 @@ included, on a machine at a load average of 35 to 60.
 
 Without compaction these runs would have taken over 3,000 MiB.
 
-## What does not level off
+## What did not level off
 
-Disk use still rises by about 2.5 KB for each deleted blob on each primary: two headers, two signed checkpoints, index
+Disk use still rose by about 2.5 KB for each deleted blob on each primary: two headers, two signed checkpoints, index
 rows and anchor leaves. That is 4% of these blobs, so the total passes twice the live bytes after the live data has been
 replaced 10 to 15 times. A run with 104 MiB live and 20 replacements ended at 214 to 263 MiB. Old checkpoints must stay for
 the dispute window. Dropping their signatures after it would save about a quarter; the rest needs a format that collapses
-deleted subtrees.
+deleted subtrees. [Packs](packs.md) have since removed most of it.
 
 ## Segment size
 

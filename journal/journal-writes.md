@@ -61,3 +61,46 @@ in between gave 879 MB/s, so these figures show the other jobs' load and not a l
 A write of 60 KB cost 790 µs of server CPU at the highest rate. The top of the profile was the kernel zeroing new pages
 (15%), copying (6%) and BLAKE3 (4%). `MIMALLOC_PURGE_DELAY=-1` and `MIMALLOC_ALLOW_THP=0` gave 2,421 and 2,929 µs at 2,500
 writes/s, against 2,845 and 2,206 µs for two runs of the defaults, which shows no gain.
+
+## What a sync costs, and what does not help
+
+At full size the p99 on tmpfs was half of that on the disk. A C program isolated the sync: 60 threads on an idle 8-vCPU VM,
+each writing 5.6 MB/s to its own file with direct I/O, for 3 s per variant. The file system is ext4 **without a journal**, so
+the guess that the index's files cause journal commits was wrong. The disk has one queue and no FUA.
+
+| Variant, a sync every 4 ms | Syncs/s | Mean | p99 | CPU per sync |
+|---|---|---|---|---|
+| **Zero fill of 1 MiB, as in the store** | 14,400 | 1.8 ms | 5.1 ms | 121 µs |
+| Zero fill of 256 KiB; of 4 MiB | 13,500; 12,900 | 2.7; 2.2 ms | 8.1; 11.5 ms | 134; 117 µs |
+| Growing file | 12,200 | 4.1 ms | 9.4 ms | 158 µs |
+| `fallocate` | 9,800 | 5.3 ms | 17.3 ms | 174 µs |
+| Zeroed beforehand; the same with `O_DSYNC` | 14,000; 14,400 | 1.7; 1.3 ms | 6.7; 4.4 ms | 135; 125 µs |
+| A recycled file of 2 MiB; the same with 512-byte blocks | 14,500; 14,600 | 1.0; 1.4 ms | 3.0; 3.2 ms | 115; 115 µs |
+
+Repeats differed by up to a third. A recycled file is the fastest, but a store that keeps its data has none to recycle. A
+recycled log in front of the journal would write everything twice, as zero fill does, so it was not built.
+
+| Sync interval | Zero fill: mean; p99 | Growing file: mean; p99 |
+|---|---|---|
+| 3 ms | 2.8 to 3.6; 8.0 to 9.5 ms | Not run |
+| 7 ms, batches of 39 KB | 1.3 to 1.6; 6.2 to 6.8 ms | 1.4 to 1.6; 3.3 to 3.9 ms |
+| 12 ms | 1.1 to 2.1; 5.4 to 10.4 ms | 1.2 to 1.4; 2.9 to 4.3 ms |
+
+So the threshold of 32 KiB is about right. The disk saturates near 19,000 syncs/s, and 30% fewer bytes gained at most 0.9 ms
+there. With 16 busy threads beside the writers, `O_DSYNC`, a 100 µs scheduler slice and a nice value of -10 were all within
+the noise.
+
+`/proc/diskstats` showed a third request in half of the syncs: without a journal, ext4 writes the inode for its new
+modification time even in `fdatasync`. Syncing a second, unchanged file in its place only flushes the disk's cache, and gave
+1.7 to 1.8 ms against 2.8 to 3.6 ms at 3 ms intervals. It was rejected, because no file system promises that this makes the
+first file durable.
+
+The part of the tail that the store could remove came from [the index's files](store-index.md#bursts-of-writeback).
+
+## The disk probe
+
+The first probe synced each 8 MiB chunk and wrote from small pages, and the cluster beat it by 21% in a run of 4 s. It now
+preallocates, syncs once, and takes the fastest of six patterns. On an idle 8-vCPU VM with `--gigabytes 16`, those gave 1,166 to
+2,335 MB/s over 2 GB, but the fastest gave only 1,414 to 1,533 MB/s over 16 GB. So the host's cache absorbs short runs, and
+probe and cluster must write the same amount. In three rounds of 11 to 13 s the cluster saved 1,211 to 1,356 MB/s, which is 79% to
+88% of the best sustained probe and 52% to 58% of the best burst.

@@ -125,3 +125,54 @@ that. The integers and the hash were not measured by themselves; BLAKE3 had been
 With 150,000 buckets and 2,000 writes/s on each of 3 providers, a provider had 198 MB resident, and 151 MB with
 `MIMALLOC_ALLOW_THP=0`. Server CPU per write was 427 and 430 µs. But the store alone took 25.1 µs per write without huge pages
 against 21.9 with them, so they stay on.
+
+## Bursts of writeback
+
+`lsm-tree` writes a table of about 6 MB to the page cache and syncs it at once. With 60 providers on one disk, that happened
+five times a second, and every journal sync waited behind it. The store now syncs the unfinished table in steps, from its own
+loop in a flush and from a compaction filter in a merge.
+
+`--stores 60 --buckets 30000 --writes 48000 --batch 24 --batch-interval-us 12000 --blob-bytes 970` is the disk load of 40,000
+writes/s. Single runs on an idle 8-vCPU VM; the p50 of a batch was 1.4 to 1.5 ms in all.
+
+| Variant | p99 | p99.9 | Slowest |
+|---|---|---|---|
+| Before (`931aa63`) | 9.6 ms | 27.8 ms | 74 ms |
+| Tiers and the table list below, without steps | 9.2 ms | 24.4 ms | 85 ms |
+| Steps of 1 MB | 5.4 ms | 17.6 ms | 66 ms |
+| **Steps of 256 KiB** | 4.1 ms | 10.8 ms | 43 ms |
+
+`lsm-tree` also holds the lock on its list of tables during the five syncs that replace its manifest, so a shard that missed
+the cache waited for them. Point lookups now use a copy of the list. That was found by reading, and the run above, whose
+buckets are all cached, does not measure it. Range scans still take the lock; on the write path only a deletion makes one.
+
+## Tiers
+
+Tiered compaction had been rejected because its largest merge blocks the compaction thread. A second thread for the later
+tiers removes that objection. The crate's strategy trait cannot be implemented from outside, so the tiers are built from its
+`PullDown` and `MoveDown` strategies, and its version is pinned.
+
+`--directory /dev/shm --writes 3000000 --blob-bytes 64 --pipelined OPTIONS`, both versions at the same time on an idle 8-vCPU VM.
+The runs are three times as long as those above, so they include more of the compaction that they cause. The figures are µs
+per write, and leave out the sync thread, whose 2 to 6 µs are tmpfs allocating pages.
+
+| Options | Leveled: all; compaction | Tiered: all; compaction | Slowest batch: leveled; tiered |
+|---|---|---|---|
+| `--buckets 10000` | 14.5; 4.6 | 11.5; 1.8 | 156; 149 ms |
+| `--buckets 10000 --history 500` | 17.1; 7.7 | 14.9; 5.6 | 1,100; 138 ms |
+| `--buckets 1` | 12.1; 4.6 | 9.7; 2.3 | 99; 78 ms |
+| `--buckets 1 --history 10000000` | 16.2; 7.9 | 13.2; 4.6 | 1,600; 134 ms |
+| 150,000 buckets | 14.0; 4.1 | 12.6; 2.3 | 72; 153 ms |
+| The same with `--cache-bytes 8000000`, so that most buckets are not cached | 24.8; 4.4 | 21.3; 2.8 | 33; 15 ms |
+
+The shard's own share is about 7 µs with and without history. A merge costs about 2 µs per write in each tier, so the
+background cost still grows, by that much for each factor of 8 in the entry count. An uncached bucket costs 9 µs more.
+
+Leveled compaction never merged the tombstones of a released log on an idle store: 770 MB stayed after 5 million entries. The
+whole tree is now merged when an eighth of its rows are obsolete.
+
+## The snapshot row
+
+A recovering provider at full size spent 58% of its CPU on 10 anchor proofs per second. The snapshot row, 1.6 MB with many
+pending votes, was the last key, so the scan for an anchor loaded it from every run, and it was too large for the cache. It is
+now the first key. With 12 runs and a row of that size, a proof takes 9 µs instead of 8.1 ms.
