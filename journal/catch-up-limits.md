@@ -22,6 +22,8 @@ Two causes combined:
 | Also queue every lagging bucket that is not idle | Failed a test: a migration that could not be sealed polled 3,736 times instead of under 200. Those keep their own timer. |
 | **Separate timeouts for the slot (1.5 s) and the call (10 s)** | Chosen. |
 | **Slots by expected bytes** | Chosen. 128 small fetches fit where 32 did, and large ones take the same memory as before. |
+| **Count only attempts that fetch, and allow four times as many in all** | Added after a second full-size run, in which recovery no longer stopped but made only 150 to 300 fetches/s. Attempts that waited for a silent peer held the slots. |
+| **Cache a peer's recovery status for 5 s instead of 1 s** | Added with it, since each serving peer's ledger query delays its fetches. Not measured by itself. |
 
 ## Measurements
 
@@ -35,3 +37,6 @@ and its output delayed. It has 150,000 buckets. Single runs on a busy 32-vCPU ma
 | 50 ms | **Stopped** at 8,000 fetches; 156,000 buckets lagging after 80 s | A steady 850 fetches/s; 100,000 left after 80 s |
 
 With 2,000 buckets of about 490 entries under 14,000 writes/s, a provider recovered its 1,000 in under 10 s.
+
+With 12 providers, 75,000 buckets each, 8,000 writes/s and a second provider that withholds, counting only fetching attempts left
+15,000 buckets after 35 s instead of 47,000. About 13,600 of them have the withholder as a primary, and wait for its report.

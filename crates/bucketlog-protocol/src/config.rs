@@ -29,7 +29,7 @@ pub struct ShardConfig {
     pub max_queued_entries: usize,
     /// The most blob bytes that wait to be saved. Further appends are refused.
     pub max_queued_bytes: usize,
-    /// The most buckets that catch up in the background at once. Twice as many may do so for waiting work.
+    /// No bucket starts to catch up in the background while this many fetch. Twice as many may for waiting work.
     pub max_catch_up_count: usize,
 }
 

@@ -7,6 +7,7 @@ use bucketlog_proof::{
 };
 
 use crate::api::{AppendReply, Refusal};
+use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::bucket::Equivocations;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
@@ -37,8 +38,7 @@ pub(crate) struct Usage {
     pub candidate_bytes: usize,
     /// Bytes of unverified offers for rounds that this primary cannot join yet.
     pub early_offer_bytes: usize,
-    pub background_catch_up_count: usize,
-    pub urgent_catch_up_count: usize,
+    pub attempts: AttemptCounts,
     pub read_ahead_count: usize,
 }
 
@@ -49,9 +49,7 @@ impl Usage {
         self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
         self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
         self.early_offer_bytes = self.early_offer_bytes + new.early_offer_bytes - old.early_offer_bytes;
-        self.background_catch_up_count =
-            self.background_catch_up_count + new.background_catch_up_count - old.background_catch_up_count;
-        self.urgent_catch_up_count = self.urgent_catch_up_count + new.urgent_catch_up_count - old.urgent_catch_up_count;
+        self.attempts.replace_share(old.attempts, new.attempts);
         self.read_ahead_count = self.read_ahead_count + new.read_ahead_count - old.read_ahead_count;
     }
 }
@@ -114,6 +112,10 @@ impl<S: Storage> Context<S> {
 
     pub fn is_out_of_space(&self) -> bool {
         self.now_us() > self.capacity_us + OUT_OF_SPACE_US
+    }
+
+    pub fn may_start_attempt(&self, class: AttemptClass) -> bool {
+        self.usage.attempts.has_capacity(class, self.config.max_catch_up_count)
     }
 
     pub fn now_us(&self) -> u64 {

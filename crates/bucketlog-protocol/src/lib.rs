@@ -3,6 +3,7 @@
 //! A driver feeds [`Input`]s to a [`Shard`], which writes through [`Storage`] and returns [`Output`]s.
 
 pub mod api;
+mod attempts;
 pub mod audit;
 pub mod ballot;
 mod bucket;

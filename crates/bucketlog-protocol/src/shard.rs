@@ -113,9 +113,7 @@ impl<S: Storage> Shard<S> {
         ShardStatistics {
             queued_entry_count: self.context.usage.queued_entries,
             active_bucket_count: self.table.count_active(),
-            lagging_bucket_count: self.table.count_lagging()
-                + self.context.usage.background_catch_up_count
-                + self.context.usage.urgent_catch_up_count,
+            lagging_bucket_count: self.table.count_lagging() + self.context.usage.attempts.count_total(),
             ..self.context.statistics
         }
     }

@@ -6,7 +6,8 @@ use std::collections::{BTreeSet, VecDeque};
 use bucketlog_proof::BucketId;
 use foldhash::{HashMap, HashSet};
 
-use crate::bucket::{AttemptClass, Bucket};
+use crate::attempts::AttemptClass;
+use crate::bucket::Bucket;
 use crate::context::{Context, Usage};
 use crate::{Message, Storage, StorageError};
 
@@ -157,7 +158,7 @@ impl BucketTable {
 
     fn get_catch_up_start_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let (start_us, _) = self.catch_up_order.front()?;
-        (context.usage.background_catch_up_count < context.config.max_catch_up_count).then_some(*start_us)
+        context.may_start_attempt(AttemptClass::Background).then_some(*start_us)
     }
 
     fn evict_idle_buckets(&mut self, cached_count: usize) {

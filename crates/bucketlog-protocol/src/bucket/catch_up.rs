@@ -4,6 +4,7 @@ use bucketlog_proof::{Entry, HashedRange, MigrationStep, ProviderId, RoundValue,
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
+use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::context::{Context, HandlerError};
 use crate::fetch_window::{Fetch, FetchWindow, MissingRange};
 use crate::message::Report;
@@ -12,8 +13,6 @@ use crate::{Message, Output, Storage, StorageError};
 
 /// A fetch is given up for the next source after this many retry intervals.
 const FETCH_INTERVAL_COUNT: u64 = 4;
-/// A shard runs this many times its limit of background attempts for buckets that have waiting work.
-const URGENT_ATTEMPT_FACTOR: usize = 2;
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 24;
 /// How long a copy pauses when the disk or the index is behind.
@@ -23,7 +22,7 @@ const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
-    pub class: AttemptClass,
+    class: AttemptClass,
     /// The attempt ends at this time unless it makes progress.
     deadline_us: u64,
     /// The end of a pause for the disk.
@@ -42,15 +41,6 @@ pub(super) struct CatchUp {
     milestone: Option<Milestone>,
 }
 
-/// Each class of attempts has its own limit, so that neither starves the other nor floods the peers.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum AttemptClass {
-    /// Started by the shard, in the order in which buckets were found to lag.
-    Background,
-    /// Started because a write, read or round waits.
-    Urgent,
-}
-
 /// An earlier target, which is stored when the log passes it.
 ///
 /// While entries arrive faster than one response carries them, no response reaches its own checkpoint.
@@ -61,6 +51,10 @@ struct Milestone {
 }
 
 impl CatchUp {
+    pub fn to_counts(&self) -> AttemptCounts {
+        AttemptCounts::from_attempt(self.class, self.window.get_awaited_source().is_some())
+    }
+
     pub fn get_deadline_us(&self) -> u64 {
         self.resume_us.map_or(self.deadline_us, |resume_us| resume_us.min(self.deadline_us))
     }
@@ -103,7 +97,7 @@ impl Bucket {
             }
         }
         // A report counts only during an attempt, and a background attempt that ends is not repeated soon.
-        let are_reports_due = class == AttemptClass::Background
+        let are_reports_due = matches!(class, AttemptClass::Background)
             && self.is_recovering(context)
             && sources.iter().all(|peer| context.peers.get(peer).is_connected);
         let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
@@ -158,9 +152,8 @@ impl Bucket {
         }
         // The shard starts the attempts of other buckets, a few at a time.
         if self.catch_up.is_none() && (self.has_waiting_work() || self.round.is_some() || self.is_seal_known()) {
-            let urgent_limit = URGENT_ATTEMPT_FACTOR * context.config.max_catch_up_count;
             let is_limited = (needs_entries || self.is_recovering(context)) && !self.is_seal_known();
-            if is_limited && context.usage.urgent_catch_up_count >= urgent_limit {
+            if is_limited && !context.may_start_attempt(AttemptClass::Urgent) {
                 // Their senders repeat them, and only the end of an attempt would free them.
                 self.early_offers.clear();
             } else {

@@ -11,6 +11,7 @@ use bucketlog_proof::{
 
 use super::Bucket;
 use super::completion::MAX_BACKOFF_FACTOR;
+use crate::attempts::AttemptClass;
 use crate::context::{Context, HandlerError};
 use crate::message::Offer;
 use crate::storage::Role;
@@ -177,7 +178,7 @@ impl Bucket {
         let next_copy_us = self.handover.as_mut().and_then(|handover| handover.next_copy_us.as_mut());
         let Some(next_copy_us) = next_copy_us.filter(|time_us| **time_us <= context.now_us()) else { return Ok(()) };
         *next_copy_us = context.now_us() + 2 * context.get_retry_interval_us();
-        self.start_catch_up(context, super::AttemptClass::Urgent)
+        self.start_catch_up(context, AttemptClass::Urgent)
     }
 
     /// Returns the next epoch's first checkpoint, once this provider holds the sealed log.

@@ -29,7 +29,6 @@ mod voting;
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition, ProviderId, RoundValue, SignedCheckpoint, VerifyError};
 
-pub(crate) use self::catch_up::AttemptClass;
 use self::catch_up::CatchUp;
 pub(crate) use self::equivocation::Equivocations;
 use self::handover::Handover;
@@ -158,7 +157,7 @@ impl Bucket {
 
     pub fn get_usage(&self) -> Usage {
         let candidates = self.round.iter().flat_map(|round| &round.candidates);
-        let count_attempts = |class| self.catch_up.iter().filter(|catch_up| catch_up.class == class).count();
+
         Usage {
             queued_entries: self.queue.len(),
             queued_bytes: self.queue.byte_count(),
@@ -167,8 +166,7 @@ impl Bucket {
                 .map(|candidate| (candidate.checkpoint.byte_count - self.checkpoint.byte_count) as usize)
                 .sum(),
             early_offer_bytes: self.early_offers.iter().map(|(_, offer)| offer.count_bytes()).sum(),
-            background_catch_up_count: count_attempts(AttemptClass::Background),
-            urgent_catch_up_count: count_attempts(AttemptClass::Urgent),
+            attempts: self.catch_up.as_ref().map(|catch_up| catch_up.to_counts()).unwrap_or_default(),
             read_ahead_count: self.catch_up.as_ref().map_or(0, |catch_up| catch_up.window.count_read_ahead()),
         }
     }

@@ -27,6 +27,8 @@ const MARK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MARK_COUNT: usize = 4096;
 /// How long an answer of the ledger, or its silence, permits further fetches.
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
+/// The same for an answer that lists a recovery, during which a query per second and peer would delay every fetch.
+const RECOVERY_STATUS_LIFETIME: Duration = Duration::from_secs(5);
 /// Exceeds an election, so only an outage opens the gate.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -134,8 +136,12 @@ impl Gate {
         }
         let query = session.node.ledger.with_timeout(QUERY_TIMEOUT);
         let status = query.get_audit_status(peer, Some(entry.bucket)).await.ok();
-        // During an outage, a query's timeout must not dominate the time of the fetches that it permits.
-        let lifetime = if status.is_some() { STATUS_LIFETIME } else { 4 * QUERY_TIMEOUT };
+        let lifetime = match &status {
+            Some(status) if status.recovery.is_some() => RECOVERY_STATUS_LIFETIME,
+            Some(_) => STATUS_LIFETIME,
+            // During an outage, a query's timeout must not dominate the time of the fetches that it permits.
+            None => 4 * QUERY_TIMEOUT,
+        };
         cached
             .insert(CachedStatus { expiry_time: Instant::now() + lifetime, bucket: entry.bucket, status })
             .get_end_offset(entry)

@@ -240,7 +240,8 @@ fn recovery_of_busy_buckets_has_few_fetches_in_flight_and_finishes() {
     cluster.replace_disk(A, Image::default(), true);
     cluster.power_on(A);
     (0..4).for_each(|_| write_to_all(&mut cluster));
-    assert_eq!(fetched_buckets.borrow().len(), 6, "2 background and 4 urgent attempts");
+    let fetched_count = fetched_buckets.borrow().len();
+    assert!((6..=24).contains(&fetched_count), "{fetched_count} buckets, expected at most 8 background and 16 urgent");
 
     cluster.env.network.filter = None;
     let is_recovered = |cluster: &Cluster| {
