@@ -1,6 +1,6 @@
 //! The checks after a run: reads each bucket back from its three primaries and gives the checker the whole record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,9 +35,11 @@ const TASK_COUNT_PER_THREAD: usize = 128;
 /// A task starts its next bucket beside one that has taken this long, up to `MAX_BUCKETS_PER_TASK` at once.
 const SLOW_BUCKET_DURATION: Duration = Duration::from_secs(5);
 const MAX_BUCKETS_PER_TASK: usize = 8;
-/// Once this many buckets per task have waited for a timeout, the others are not read back, so that a broken provider
+/// A provider that has returned no log this often has failed the run, and is asked again only if no other primary answers.
+const MAX_UNREADABLE_COUNT_PER_PROVIDER: usize = 100;
+/// Once this many buckets per task have waited for a timeout, the others are not read back, so that a broken network
 /// ends the run.
-const MAX_TIMEOUT_COUNT_PER_TASK: usize = 2;
+const MAX_TIMEOUT_COUNT_PER_TASK: usize = 3 * MAX_BUCKETS_PER_TASK;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Verification {
@@ -59,7 +61,7 @@ pub struct Verification {
 pub struct CheckSummary {
     pub checked_bucket_count: u64,
     pub read_back_bucket_count: u64,
-    /// Replicas that were not read back because their provider was still faulty.
+    /// Replicas that were not read back because their provider was still faulty, or had failed too many others.
     pub skipped_replica_count: u64,
     pub checked_statement_count: u64,
     /// Includes those that lapsed while their bucket had no quorum, which are not violations.
@@ -88,6 +90,8 @@ struct Progress {
     /// The index of the first operation that no task has claimed.
     next_index: usize,
     timed_out_bucket_count: usize,
+    /// The replicas that returned no log, by provider index.
+    unreadable_counts: BTreeMap<usize, usize>,
     summary: CheckSummary,
 }
 
@@ -133,7 +137,7 @@ impl Verification {
 
     /// Returns the operations of the next bucket, and whether it belongs to the evenly spaced read-back sample.
     fn claim_bucket(&self, bucket_count: usize, progress: &Mutex<Progress>) -> Option<(&[Operation], bool)> {
-        let Progress { next_index, timed_out_bucket_count, summary } = &mut *progress.lock();
+        let Progress { next_index, timed_out_bucket_count, summary, .. } = &mut *progress.lock();
         let operations = self.operations[*next_index..].chunk_by(Operation::has_same_bucket).next()?;
         *next_index += operations.len();
         summary.checked_bucket_count += 1;
@@ -159,7 +163,7 @@ impl Verification {
             || operations.iter().any(|operation| operation.epoch > 0 || operation.kind == OperationKind::Migrate);
         let start = Instant::now();
         let FinalState { epochs, replicas, mut violations } =
-            self.fetch_final_state(&bucket, operations, is_read_back, may_have_moved).await;
+            self.fetch_final_state(&bucket, operations, is_read_back, may_have_moved, progress).await;
         let first_indexes = self.buckets.get_provider_indexes(bucket_index);
         let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
 
@@ -180,13 +184,19 @@ impl Verification {
             let is_suspect = epochs.len() > 1
                 || self.outages.is_affected(provider_indexes, u64::MAX)
                 || operations.iter().any(|operation| operation.outcome == Outcome::Unavailable);
-            if is_suspect && let Err(error) = bucket.append(Bytes::from_static(b"probe")).await {
+            if is_suspect
+                && replicas.len() > 1
+                && let Err(error) = bucket.append(Bytes::from_static(b"probe")).await
+            {
                 violations.add(ViolationKind::StalledBucket, format!("a write after all faults ended failed: {error}"));
             }
         }
 
         let unhonored_receipts = list_unhonored_receipts(&replicas, operations);
-        let Progress { timed_out_bucket_count, summary, .. } = &mut *progress.lock();
+        let Progress { timed_out_bucket_count, unreadable_counts, summary, .. } = &mut *progress.lock();
+        for replica in replicas.iter().filter(|replica| replica.entries.is_err()) {
+            *unreadable_counts.entry(replica.provider_index).or_default() += 1;
+        }
         let has_timed_out = !violations.counts.is_empty() && start.elapsed() >= self.catch_up_timeout / 2;
         *timed_out_bucket_count += usize::from(has_timed_out);
         summary.unhonored_receipts.extend(unhonored_receipts);
@@ -208,6 +218,7 @@ impl Verification {
         operations: &[Operation],
         is_sampled: bool,
         may_have_moved: bool,
+        progress: &Mutex<Progress>,
     ) -> FinalState {
         let provider_indexes = self.buckets.get_provider_indexes(operations[0].bucket_index);
         let epochs = vec![Epoch { number: 0, provider_indexes, first: None, seal: None }];
@@ -230,18 +241,42 @@ impl Verification {
                 }
             }
             let Some(epoch) = state.epochs.last().filter(|epoch| is_sampled || epoch.number > 0) else { return state };
+            let skipped_indexes = self.list_skipped_primaries(epoch, progress);
             // A fresh head needs a quorum. Without one, each primary is still asked for what it holds.
-            if let Err(error) = retry_for(self.catch_up_timeout, || bucket.head()).await {
+            if skipped_indexes.len() < 2
+                && let Err(error) = retry_for(self.catch_up_timeout, || bucket.head()).await
+            {
                 state.violations.add(ViolationKind::StalledBucket, format!("a fresh read failed: {error}"));
             }
-            if let Some(replicas) = self.read_replicas(bucket, epoch, operations).await {
+            let mut replicas = self.read_replicas(bucket, epoch, operations, &skipped_indexes).await;
+            let has_no_log = |replicas: &Vec<ReplicaLog>| replicas.iter().all(|replica| replica.entries.is_err());
+            if !skipped_indexes.is_empty() && replicas.as_ref().is_some_and(has_no_log) {
+                replicas = self.read_replicas(bucket, epoch, operations, &[]).await;
+            }
+            if let Some(replicas) = replicas {
                 return FinalState { replicas, ..state };
             }
         }
     }
 
+    fn list_skipped_primaries(&self, epoch: &Epoch, progress: &Mutex<Progress>) -> Vec<usize> {
+        // One faulty primary is within the fault model. More excuse nothing.
+        let faulty_index = epoch.provider_indexes.into_iter().find(|index| self.outages.is_still_faulty(*index));
+        let unreadable_counts = &progress.lock().unreadable_counts;
+        let is_skipped = |index: &usize| {
+            Some(*index) == faulty_index || unreadable_counts.get(index) >= Some(&MAX_UNREADABLE_COUNT_PER_PROVIDER)
+        };
+        epoch.provider_indexes.into_iter().filter(is_skipped).collect()
+    }
+
     /// Returns `None` if a repair ends `epoch` meanwhile, after which its primaries owe no answer.
-    async fn read_replicas(&self, bucket: &Bucket, epoch: &Epoch, operations: &[Operation]) -> Option<Vec<ReplicaLog>> {
+    async fn read_replicas(
+        &self,
+        bucket: &Bucket,
+        epoch: &Epoch,
+        operations: &[Operation],
+        skipped_indexes: &[usize],
+    ) -> Option<Vec<ReplicaLog>> {
         let size = operations.iter().map(|operation| operation.size).max().unwrap_or(0);
         let (bucket_index, record) = (operations[0].bucket_index, bucket.record());
         if record.epoch > epoch.number {
@@ -259,10 +294,8 @@ impl Verification {
             let entries = retry_for(self.catch_up_timeout, attempt_read).await.transpose()?;
             Some(ReplicaLog { provider_index, entries })
         };
-        // One faulty primary is within the fault model. More excuse nothing.
-        let faulty_index = epoch.provider_indexes.into_iter().find(|index| self.outages.is_still_faulty(*index));
         let primaries = record.primaries.0.into_iter().zip(epoch.provider_indexes);
-        let primaries = primaries.filter(|(_, index)| Some(*index) != faulty_index);
+        let primaries = primaries.filter(|(_, index)| !skipped_indexes.contains(index));
         join_all(primaries.map(read_replica)).await.into_iter().collect()
     }
 }

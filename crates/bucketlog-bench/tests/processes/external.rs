@@ -60,5 +60,5 @@ async fn listed_fault_excuses_one_replica_and_never_a_lost_write() {
     cluster.kill_node(names[2]).await.unwrap();
     let report = lost.finish(&fixture, &rows.concat());
     cluster.kill_all().await.unwrap();
-    assert_eq!(report["violations"]["counts"]["lost_write"], 2, "{report}");
+    assert_eq!(report["violations"]["counts"]["lost_write"], 3, "{report}");
 }
