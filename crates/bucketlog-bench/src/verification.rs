@@ -184,7 +184,9 @@ impl Verification {
             let is_suspect = epochs.len() > 1
                 || self.outages.is_affected(provider_indexes, u64::MAX)
                 || operations.iter().any(|operation| operation.outcome == Outcome::Unavailable);
+            let is_stalled = violations.counts.contains_key(&ViolationKind::StalledBucket);
             if is_suspect
+                && !is_stalled
                 && replicas.len() > 1
                 && let Err(error) = bucket.append(Bytes::from_static(b"probe")).await
             {
