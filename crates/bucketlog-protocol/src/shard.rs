@@ -12,7 +12,7 @@ use crate::api::Refusal;
 use crate::bucket::Bucket;
 use crate::context::Context;
 use crate::preload::SignatureCollector;
-use crate::storage::Role;
+use crate::storage::{JournalSequence, Role};
 use crate::table::BucketTable;
 use crate::{Identity, Input, Message, Now, Output, ShardConfig, Storage, StorageError};
 
@@ -61,28 +61,23 @@ impl<S: Storage> Shard<S> {
     /// Call it when there is input, when the durable sequence number has advanced, and at `get_deadline_us`.
     /// After an error the shard must be dropped.
     pub fn step(&mut self, inputs: &mut Vec<Input>, now: Now) -> Result<(), StorageError> {
-        self.context.set_time(now);
-        let mut remaining = inputs.drain(..);
-        while !remaining.as_slice().is_empty() {
-            let group_length = self.preload_signatures(remaining.as_slice());
-            remaining.by_ref().take(group_length).try_for_each(|input| self.handle_input(input))?;
-        }
-        self.table.fire_timers(&mut self.context)?;
-        self.table.start_catch_ups(&mut self.context)?;
-        loop {
+        self.handle_inputs(inputs, now)?;
+        while self.sign_durable_statements()? {
             self.table.advance_queues(&mut self.context)?;
-            if !self.sign_durable_statements()? {
-                break;
-            }
         }
-        let Context { unsigned, unsent_steps, outputs, storage, .. } = &mut self.context;
+        let Context { unsent_steps, outputs, storage, .. } = &mut self.context;
         let durable_steps = unsent_steps.extract_if(.., |(sequence, _)| *sequence <= storage.get_durable_sequence());
         outputs.extend(durable_steps.map(|(_, step)| Output::Migrate(step)));
-        let sequences = unsigned.iter().map(|item| item.0).chain(unsent_steps.iter().map(|item| item.0));
-        if let Some(sequence) = sequences.max() {
-            self.context.storage.request_sync(sequence);
-        }
+        self.request_sync();
         Ok(())
+    }
+
+    /// Like `step`, but signs nothing, so that one signature of the next `step` covers the statements of both.
+    ///
+    /// Returns the sequence number up to which the journal must be durable for all of them.
+    pub fn prepare_step(&mut self, inputs: &mut Vec<Input>, now: Now) -> Result<Option<JournalSequence>, StorageError> {
+        self.handle_inputs(inputs, now)?;
+        Ok(self.request_sync())
     }
 
     /// Reports whether the ledger's keepalive is late, which is known sooner than the loss of its link.
@@ -120,6 +115,25 @@ impl<S: Storage> Shard<S> {
 
     pub fn storage(&self) -> &S {
         &self.context.storage
+    }
+
+    fn handle_inputs(&mut self, inputs: &mut Vec<Input>, now: Now) -> Result<(), StorageError> {
+        self.context.set_time(now);
+        let mut remaining = inputs.drain(..);
+        while !remaining.as_slice().is_empty() {
+            let group_length = self.preload_signatures(remaining.as_slice());
+            remaining.by_ref().take(group_length).try_for_each(|input| self.handle_input(input))?;
+        }
+        self.table.fire_timers(&mut self.context)?;
+        self.table.start_catch_ups(&mut self.context)?;
+        self.table.advance_queues(&mut self.context)
+    }
+
+    /// Requests the sync that the waiting statements and migration steps need, and returns its sequence number.
+    fn request_sync(&mut self) -> Option<JournalSequence> {
+        let Context { unsigned, unsent_steps, storage, .. } = &mut self.context;
+        let sequences = unsigned.iter().map(|item| item.0).chain(unsent_steps.iter().map(|item| item.0));
+        sequences.max().inspect(|sequence| storage.request_sync(*sequence))
     }
 
     /// Verifies the signatures of a prefix of `inputs` as one batch, and returns the prefix's length.

@@ -33,6 +33,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
+    let mode = std::env::var("BL_MODE").unwrap_or_default();
     loop {
         let step_time = Instant::now();
         durable_sequence.mark_unchanged();
@@ -44,14 +45,39 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         session.counters.steps.add(1);
         session.counters.step_inputs.add(delivery.inputs.len());
         shard.set_ledger_late(session.feed.is_late(step_time));
-        shard.step(&mut delivery.inputs, read_clocks(step_time - origin))?;
-        delivery.release_senders();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
-        if next_step_time.is_some() && shard.is_waiting_for_sync() {
-            // The statements that wait for this step's sync then share the packets of its other output.
-            _ = timeout(node.config.max_step_interval, durable_sequence.changed()).await;
+        let has = |option: char| next_step_time.is_some() && mode.contains(option);
+        let mut cosignatures = Vec::new();
+        if has('E') {
+            cosignatures.extend(delivery.inputs.extract_if(.., |input| router::is_cosignature(input)));
+        }
+        let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
+        if has('F') {
+            shard.prepare_step(&mut cosignatures, read_clocks(origin.elapsed()))?;
+        }
+        if !has('C') {
+            shard.step(&mut delivery.inputs, read_clocks(step_time - origin))?;
+        }
+        delivery.release_senders();
+        if next_step_time.is_some() {
+            if has('B') {
+                outputs.extend(shard.drain_outputs());
+                let mut replies = outputs.extract_if(.., |output| matches!(output, bucketlog_protocol::Output::Reply { .. })).collect();
+                dispatcher.dispatch_outputs(&mut replies, step_time);
+                tokio::task::yield_now().await;
+            }
+            let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
+            if has('A') {
+                pacing::block_until_complete(sync, node.config.max_step_interval);
+            } else {
+                _ = timeout(node.config.max_step_interval, async { drop(sync.await) }).await;
+            }
+            if has('D') {
+                tokio::task::yield_now().await;
+                mailbox.take_cosignatures(&mut cosignatures);
+            }
             durable_sequence.mark_unchanged();
-            shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
+            shard.step(&mut cosignatures, read_clocks(origin.elapsed()))?;
         }
         outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {

@@ -5,9 +5,14 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::thread::Thread;
 use std::time::Duration;
 
 use bucketlog_protocol::ShardStatistics;
+use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -51,7 +56,7 @@ impl Pacer {
         }
         let active_count = u32::try_from(statistics.active_bucket_count).unwrap_or(u32::MAX);
         let interval =
-            (DELAY_FACTOR * self.step_delay).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval);
+            (({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("BL_FACTOR").map_or(DELAY_FACTOR, |v| v.parse().unwrap())); *K }) * self.step_delay).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval);
         (interval >= MIN_INTERVAL).then(|| step_time + interval)
     }
 }
@@ -62,6 +67,23 @@ pub(super) async fn wait_for_next_step(next_step_time: Option<Instant>) {
     if let Some(time) = next_step_time {
         std::thread::sleep(time.saturating_duration_since(Instant::now()));
         yield_now().await;
+    }
+}
+
+/// Blocks the thread until `future` completes or `timeout` passes. Another thread must complete the future.
+pub(super) fn block_until_complete(future: impl Future, timeout: Duration) {
+    struct ThreadWaker(Thread);
+    impl Wake for ThreadWaker {
+        fn wake(self: Arc<Self>) {
+            self.0.unpark();
+        }
+    }
+    let (mut future, deadline) = (pin!(unconstrained(future)), Instant::now() + timeout);
+    let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
+    while future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending()
+        && let Some(remaining) = deadline.checked_duration_since(Instant::now())
+    {
+        std::thread::park_timeout(remaining);
     }
 }
 

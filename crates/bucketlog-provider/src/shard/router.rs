@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucketlog_proof::BucketId;
 use bucketlog_protocol::leader::get_shard_index;
-use bucketlog_protocol::{Input, ShardStatistics};
+use bucketlog_protocol::{Input, Message, ShardStatistics};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -105,6 +105,11 @@ impl Mailbox {
         std::mem::swap(&mut *self.delivery.lock(), empty);
     }
 
+    /// Moves the queued co-signatures, which finish their rounds without a sync, to `inputs`.
+    pub fn take_cosignatures(&self, inputs: &mut Vec<Input>) {
+        inputs.extend(self.delivery.lock().inputs.extract_if(.., |input| is_cosignature(input)));
+    }
+
     pub async fn wait_for_delivery(&self) {
         while self.delivery.lock().is_empty() {
             self.wakeup.notified().await;
@@ -129,6 +134,10 @@ impl Delivery {
     fn is_empty(&self) -> bool {
         self.inputs.is_empty() && self.permits.is_empty() && self.barriers.is_empty()
     }
+}
+
+pub(super) fn is_cosignature(input: &Input) -> bool {
+    matches!(input, Input::Message { message: Message::Commit(_) | Message::Cosign { .. }, .. })
 }
 
 fn get_bucket(input: &Input) -> Option<BucketId> {
