@@ -33,9 +33,16 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
+    let mut trace = std::env::var("BL_TRACE").ok().map(|d| std::io::BufWriter::with_capacity(1024, std::fs::File::create(format!("{d}/{}", std::process::id())).unwrap()));
+    let stat = std::fs::File::open("/proc/thread-self/schedstat").unwrap();
+    let mut mark = |phase: u32| if let Some(trace) = &mut trace {
+        use std::{io::Write, os::unix::fs::FileExt};
+        let mut b = [0; 64]; let n = stat.read_at(&mut b, 0).unwrap();
+        write!(trace, "{phase} {} {}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros(), str::from_utf8(&b[..n]).unwrap()).unwrap();
+    };
     let mode = std::env::var("BL_MODE").unwrap_or_default();
     loop {
-        let step_time = Instant::now();
+        let step_time = Instant::now(); mark(0);
         durable_sequence.mark_unchanged();
         mailbox.take_delivery(&mut delivery);
         session.drop_unconfirmed_messages(&mut delivery.inputs);
@@ -66,20 +73,20 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
                 dispatcher.dispatch_outputs(&mut replies, step_time);
                 tokio::task::yield_now().await;
             }
-            let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
+            mark(1); let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
             if has('A') {
                 pacing::block_until_complete(sync, node.config.max_step_interval);
             } else {
                 _ = timeout(node.config.max_step_interval, async { drop(sync.await) }).await;
             }
-            if has('D') {
+            mark(2); if has('D') {
                 tokio::task::yield_now().await;
                 mailbox.take_cosignatures(&mut cosignatures);
             }
             durable_sequence.mark_unchanged();
             shard.step(&mut cosignatures, read_clocks(origin.elapsed()))?;
         }
-        outputs.extend(shard.drain_outputs());
+        mark(3); outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {
             hook.intercept_outputs(&mut outputs, &session.store);
         }
@@ -94,7 +101,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             timer.as_mut().reset(deadline);
             is_timer_set = true;
         }
-        wait_for_next_step(next_step_time).await;
+        tokio::task::yield_now().await; mark(4); if let Some(t) = next_step_time { std::thread::sleep(t.saturating_duration_since(Instant::now())); mark(5); tokio::task::yield_now().await; }
         tokio::select! {
             biased;
             () = &mut timer, if is_timer_set => is_timer_set = false,

@@ -32,6 +32,8 @@ pub(super) struct Pacer {
     /// The thread's total wait for a CPU at `sample_time`.
     total_delay: Duration,
     step_count: u32,
+    previous: [f64; 2],
+    averages: [f64; 2],
     /// A moving average of the wait for a CPU per step.
     step_delay: Duration,
 }
@@ -41,7 +43,7 @@ impl Pacer {
         let statistics_file = File::open("/proc/thread-self/schedstat").ok().filter(|_| thread_count == 1);
         let total_delay = statistics_file.as_ref().and_then(read_total_delay).unwrap_or_default();
         let (sample_time, step_delay) = (Instant::now(), Duration::ZERO);
-        Self { max_interval, statistics_file, sample_time, total_delay, step_count: 0, step_delay }
+        Self { max_interval, statistics_file, sample_time, total_delay, step_count: 0, previous: [0.0; 2], averages: [0.0; 2], step_delay }
     }
 
     /// Counts the step that started at `step_time`, and returns the earliest time of the next if it should wait.
@@ -51,12 +53,18 @@ impl Pacer {
             let step_count = std::mem::take(&mut self.step_count);
             self.sample_time = step_time;
             let total_delay = read_total_delay(self.statistics_file.as_ref()?)?;
+            let mut b = [0; 64]; let n = self.statistics_file.as_ref()?.read_at(&mut b, 0).ok()?;
+            for (i, t) in str::from_utf8(&b[..n]).unwrap().split(' ').take(2).enumerate() {
+                let t: f64 = t.parse().unwrap();
+                self.averages[i] = self.averages[i] * (1.0 - 1.0 / *N) + t - std::mem::replace(&mut self.previous[i], t);
+            }
             let delay = total_delay.saturating_sub(std::mem::replace(&mut self.total_delay, total_delay));
             self.step_delay = (7 * self.step_delay + (delay / step_count).min(self.max_interval)) / 8;
         }
         let active_count = u32::try_from(statistics.active_bucket_count).unwrap_or(u32::MAX);
         let interval =
             (({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("BL_FACTOR").map_or(DELAY_FACTOR, |v| v.parse().unwrap())); *K }) * self.step_delay).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval);
+        let interval = if *K > 0.0 { Duration::from_secs_f64(*K / 1e3 * (self.averages[1] / (self.averages[0] + 1.0)).powf(*P)).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval) } else { interval };
         (interval >= MIN_INTERVAL).then(|| step_time + interval)
     }
 }
@@ -93,3 +101,6 @@ fn read_total_delay(file: &File) -> Option<Duration> {
     let length = file.read_at(&mut buffer, 0).ok()?;
     str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
+static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_K").map_or(0.0, |v| v.parse().unwrap()));
+static N: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_N").map_or(16.0, |v| v.parse().unwrap()));
+static P: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_P").map_or(1.0, |v| v.parse().unwrap()));
