@@ -9,11 +9,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bucketlog_protocol::{Now, Shard};
-use tokio::time::{Instant, sleep_until, timeout};
+use bucketlog_protocol::{Input, Now, Shard};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
 
 use self::dispatch::Dispatcher;
-use self::pacing::{Pacer, wait_for_next_step};
+use self::pacing::{Pacer, block_until_complete, wait_for_next_step};
 use self::router::Delivery;
 pub(crate) use self::router::ShardRouter;
 use crate::error::SessionError;
@@ -33,60 +34,34 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
-    let mut trace = std::env::var("BL_TRACE").ok().map(|d| std::io::BufWriter::with_capacity(1024, std::fs::File::create(format!("{d}/{}", std::process::id())).unwrap()));
-    let stat = std::fs::File::open("/proc/thread-self/schedstat").unwrap();
-    let mut mark = |phase: u32| if let Some(trace) = &mut trace {
-        use std::{io::Write, os::unix::fs::FileExt};
-        let mut b = [0; 64]; let n = stat.read_at(&mut b, 0).unwrap();
-        write!(trace, "{phase} {} {}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros(), str::from_utf8(&b[..n]).unwrap()).unwrap();
-    };
-    let mode = std::env::var("BL_MODE").unwrap_or_default();
     loop {
-        let step_time = Instant::now(); mark(0);
-        durable_sequence.mark_unchanged();
-        mailbox.take_delivery(&mut delivery);
-        session.drop_unconfirmed_messages(&mut delivery.inputs);
-        if let Some(hook) = &mut hook {
-            hook.intercept_inputs(&mut delivery.inputs, &session.store);
-        }
-        session.counters.steps.add(1);
-        session.counters.step_inputs.add(delivery.inputs.len());
-        shard.set_ledger_late(session.feed.is_late(step_time));
+        let step_time = Instant::now();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
-        let has = |option: char| next_step_time.is_some() && mode.contains(option);
-        let mut cosignatures = Vec::new();
-        if has('E') {
-            cosignatures.extend(delivery.inputs.extract_if(.., |input| router::is_cosignature(input)));
-        }
-        let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
-        if has('F') {
-            shard.prepare_step(&mut cosignatures, read_clocks(origin.elapsed()))?;
-        }
-        if !has('C') {
-            shard.step(&mut delivery.inputs, read_clocks(step_time - origin))?;
-        }
-        delivery.release_senders();
+        let mut filter_inputs = |inputs: &mut Vec<Input>| {
+            session.drop_unconfirmed_messages(inputs);
+            if let Some(hook) = &mut hook {
+                hook.intercept_inputs(inputs, &session.store);
+            }
+            session.counters.step_inputs.add(inputs.len());
+        };
+        mailbox.take_delivery(&mut delivery);
+        filter_inputs(&mut delivery.inputs);
+        session.counters.steps.add(1);
+        shard.set_ledger_late(session.feed.is_late(step_time));
         if next_step_time.is_some() {
-            if has('B') {
-                outputs.extend(shard.drain_outputs());
-                let mut replies = outputs.extract_if(.., |output| matches!(output, bucketlog_protocol::Output::Reply { .. })).collect();
-                dispatcher.dispatch_outputs(&mut replies, step_time);
-                tokio::task::yield_now().await;
-            }
-            mark(1); let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
-            if has('A') {
-                pacing::block_until_complete(sync, node.config.max_step_interval);
-            } else {
-                _ = timeout(node.config.max_step_interval, async { drop(sync.await) }).await;
-            }
-            mark(2); if has('D') {
-                tokio::task::yield_now().await;
-                mailbox.take_cosignatures(&mut cosignatures);
-            }
-            durable_sequence.mark_unchanged();
-            shard.step(&mut cosignatures, read_clocks(origin.elapsed()))?;
+            // All of a paced step's statements share one signature, and one packet per peer, after its sync.
+            let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
+            let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
+            block_until_complete(sync, node.config.max_step_interval);
+            // Co-signatures that arrived meanwhile need no sync, and so need not wait for the next step.
+            yield_now().await;
+            mailbox.take_cosignatures(&mut delivery.inputs);
+            filter_inputs(&mut delivery.inputs);
         }
-        mark(3); outputs.extend(shard.drain_outputs());
+        durable_sequence.mark_unchanged();
+        shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
+        delivery.release_senders();
+        outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {
             hook.intercept_outputs(&mut outputs, &session.store);
         }
@@ -101,7 +76,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             timer.as_mut().reset(deadline);
             is_timer_set = true;
         }
-        tokio::task::yield_now().await; mark(4); if let Some(t) = next_step_time { std::thread::sleep(t.saturating_duration_since(Instant::now())); mark(5); tokio::task::yield_now().await; }
+        wait_for_next_step(next_step_time).await;
         tokio::select! {
             biased;
             () = &mut timer, if is_timer_set => is_timer_set = false,

@@ -16,12 +16,14 @@ use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-/// The interval is this multiple of the time for which the thread waits for a CPU per step.
-const DELAY_FACTOR: u32 = 6;
+/// The interval of a thread that waits for a CPU as long as it runs. It is proportional to that ratio.
+const UNIT_INTERVAL: Duration = Duration::from_millis(40);
 /// The interval is at most this much per bucket with an open round, so a client of a few buckets is never delayed.
 const INTERVAL_PER_ACTIVE_BUCKET: Duration = Duration::from_micros(250);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// The weight that the earlier samples keep at each new one.
+const DECAY_FACTOR: f64 = 15.0 / 16.0;
 
 /// Paces a shard that has its runtime's only thread. It blocks that thread, so that packets do not wake it either.
 pub(super) struct Pacer {
@@ -29,43 +31,45 @@ pub(super) struct Pacer {
     /// The thread's scheduler statistics. Only Linux has them.
     statistics_file: Option<File>,
     sample_time: Instant,
-    /// The thread's total wait for a CPU at `sample_time`.
-    total_delay: Duration,
-    step_count: u32,
-    previous: [f64; 2],
-    averages: [f64; 2],
-    /// A moving average of the wait for a CPU per step.
-    step_delay: Duration,
+    /// The thread's totals at `sample_time`.
+    totals: SchedulerTimes,
+    /// Decaying sums of the increases of `totals`.
+    recent: SchedulerTimes,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SchedulerTimes {
+    run_ns: f64,
+    wait_ns: f64,
 }
 
 impl Pacer {
     pub fn new(max_interval: Duration, thread_count: usize) -> Self {
         let statistics_file = File::open("/proc/thread-self/schedstat").ok().filter(|_| thread_count == 1);
-        let total_delay = statistics_file.as_ref().and_then(read_total_delay).unwrap_or_default();
-        let (sample_time, step_delay) = (Instant::now(), Duration::ZERO);
-        Self { max_interval, statistics_file, sample_time, total_delay, step_count: 0, previous: [0.0; 2], averages: [0.0; 2], step_delay }
+        let totals = statistics_file.as_ref().and_then(read_scheduler_times).unwrap_or_default();
+        Self { max_interval, statistics_file, sample_time: Instant::now(), totals, recent: SchedulerTimes::default() }
     }
 
-    /// Counts the step that started at `step_time`, and returns the earliest time of the next if it should wait.
+    /// Returns the earliest time of the step after the one that starts at `step_time`, if it should wait.
     pub fn schedule_next_step(&mut self, step_time: Instant, statistics: &ShardStatistics) -> Option<Instant> {
-        self.step_count += 1;
         if step_time >= self.sample_time + SAMPLE_INTERVAL {
-            let step_count = std::mem::take(&mut self.step_count);
             self.sample_time = step_time;
-            let total_delay = read_total_delay(self.statistics_file.as_ref()?)?;
-            let mut b = [0; 64]; let n = self.statistics_file.as_ref()?.read_at(&mut b, 0).ok()?;
-            for (i, t) in str::from_utf8(&b[..n]).unwrap().split(' ').take(2).enumerate() {
-                let t: f64 = t.parse().unwrap();
-                self.averages[i] = self.averages[i] * (1.0 - 1.0 / *N) + t - std::mem::replace(&mut self.previous[i], t);
-            }
-            let delay = total_delay.saturating_sub(std::mem::replace(&mut self.total_delay, total_delay));
-            self.step_delay = (7 * self.step_delay + (delay / step_count).min(self.max_interval)) / 8;
+            self.record_totals(read_scheduler_times(self.statistics_file.as_ref()?)?);
         }
-        let active_count = u32::try_from(statistics.active_bucket_count).unwrap_or(u32::MAX);
-        let interval =
-            (({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("BL_FACTOR").map_or(DELAY_FACTOR, |v| v.parse().unwrap())); *K }) * self.step_delay).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval);
-        let interval = if *K > 0.0 { Duration::from_secs_f64(*K / 1e3 * (self.averages[1] / (self.averages[0] + 1.0)).powf(*P)).min(INTERVAL_PER_ACTIVE_BUCKET * active_count).min(self.max_interval) } else { interval };
-        (interval >= MIN_INTERVAL).then(|| step_time + interval)
+        self.get_interval(statistics.active_bucket_count).map(|interval| step_time + interval)
+    }
+
+    fn record_totals(&mut self, totals: SchedulerTimes) {
+        let previous = std::mem::replace(&mut self.totals, totals);
+        self.recent.run_ns = DECAY_FACTOR * self.recent.run_ns + totals.run_ns - previous.run_ns;
+        self.recent.wait_ns = DECAY_FACTOR * self.recent.wait_ns + totals.wait_ns - previous.wait_ns;
+    }
+
+    fn get_interval(&self, active_bucket_count: usize) -> Option<Duration> {
+        let seconds = UNIT_INTERVAL.as_secs_f64() * self.recent.wait_ns / self.recent.run_ns;
+        let bucket_limit = INTERVAL_PER_ACTIVE_BUCKET * u32::try_from(active_bucket_count).unwrap_or(u32::MAX);
+        let interval = Duration::try_from_secs_f64(seconds).ok()?.min(bucket_limit).min(self.max_interval);
+        (interval >= MIN_INTERVAL).then_some(interval)
     }
 }
 
@@ -95,12 +99,44 @@ pub(super) fn block_until_complete(future: impl Future, timeout: Duration) {
     }
 }
 
-/// Reads the second field, which the kernel's `sched-stats.rst` defines as nanoseconds on a run queue.
-fn read_total_delay(file: &File) -> Option<Duration> {
+/// Reads the first two fields, which the kernel's `sched-stats.rst` defines as nanoseconds on a CPU and on a run queue.
+fn read_scheduler_times(file: &File) -> Option<SchedulerTimes> {
     let mut buffer = [0; 64];
     let length = file.read_at(&mut buffer, 0).ok()?;
-    str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    let mut fields = str::from_utf8(&buffer[..length]).ok()?.split(' ').map(|field| field.parse().ok());
+    Some(SchedulerTimes { run_ns: fields.next()??, wait_ns: fields.next()?? })
 }
-static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_K").map_or(0.0, |v| v.parse().unwrap()));
-static N: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_N").map_or(16.0, |v| v.parse().unwrap()));
-static P: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BL_P").map_or(1.0, |v| v.parse().unwrap()));
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_INTERVAL: Duration = Duration::from_millis(25);
+
+    fn get_interval(run_ns: f64, wait_ns: f64, active_bucket_count: usize) -> Option<Duration> {
+        let mut pacer = Pacer::new(MAX_INTERVAL, 2);
+        pacer.record_totals(SchedulerTimes { run_ns, wait_ns });
+        pacer.get_interval(active_bucket_count)
+    }
+
+    #[test]
+    fn interval_follows_the_ratio_of_waiting_to_running_within_its_limits() {
+        assert_eq!(get_interval(0.0, 0.0, 1000), None);
+        assert_eq!(get_interval(1e7, 1e5, 1000), None);
+        assert_eq!(get_interval(4e6, 1e6, 1000), Some(UNIT_INTERVAL / 4));
+        assert_eq!(get_interval(4e7, 1e7, 1000), Some(UNIT_INTERVAL / 4));
+        assert_eq!(get_interval(1e6, 1e8, 1000), Some(MAX_INTERVAL));
+        assert_eq!(get_interval(1e6, 1e8, 3), None);
+    }
+
+    #[test]
+    fn blocking_wait_ends_on_completion_and_on_timeout() {
+        let (sender, mut receiver) = tokio::sync::watch::channel(false);
+        let mut is_complete = false;
+        block_until_complete(async { is_complete = receiver.changed().await.is_ok() }, Duration::from_millis(1));
+        assert!(!is_complete);
+        std::thread::spawn(move || sender.send(true));
+        block_until_complete(async { is_complete = receiver.changed().await.is_ok() }, Duration::from_secs(600));
+        assert!(is_complete);
+    }
+}

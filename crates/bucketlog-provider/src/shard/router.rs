@@ -136,7 +136,7 @@ impl Delivery {
     }
 }
 
-pub(super) fn is_cosignature(input: &Input) -> bool {
+fn is_cosignature(input: &Input) -> bool {
     matches!(input, Input::Message { message: Message::Commit(_) | Message::Cosign { .. }, .. })
 }
 
