@@ -15,6 +15,7 @@ table has a test that failed before its fix.
 | A bucket's waiting reads were refused newest first. | 1,024 reads of a distant round, which need no grant, made every fresh read of that bucket fail. | The most distant round is refused. | `reads_that_wait_for_a_distant_round_do_not_block_a_fresh_read` |
 | `revoke` took the policy from the file metadata, which writers control. | A writer that deleted a key entry could not be revoked from a recovered profile. | `GetPolicy`, with equal answers from two primaries. | `writer_that_makes_the_files_unreadable_can_still_be_revoked` |
 | The file key was replaced only if a known holder had left the policy. | A writer that hid its grant behind a forged link could decrypt files written after its revocation. | Every policy entry leads to a new key. | `revocation_replaces_the_key_even_if_the_grant_is_hidden` |
+| A signed policy entry never expired. | A Byzantine primary could append a grant that had timed out after a later revocation. | The write ID holds a version, and primaries refuse an outdated one. It is in the header, so a dispute can check it without the blob. | `unconfirmed_grant_cannot_be_appended_after_a_revocation` |
 | Registering a provider was free, and the registry never shrinks. | Keys without credits could take all 4,096 entries for good. | A fee from the 257th provider on. Before that an operator can still start without credits. | `keys_without_credits_cannot_fill_the_provider_registry` |
 | The command line accepted 15 ledger nodes, and a node 7. | `ledger genesis` wrote a file that no node could run. | One constant. | `a_network_with_more_ledger_nodes_than_can_run_is_not_created` |
 
@@ -31,7 +32,7 @@ applied, so a short query overlaps no command. The query had to be slow enough t
 | tonic's buffer | Charge each stream for its largest message | 512 idle clients that had each sent one large blob would fill the pool. |
 | tonic's buffer | Close idle append streams | The SDK treats a closed stream as a failed provider. |
 | The policy | Read the log back to the last policy entry | It downloads every blob since then, when a revocation is urgent. It remains the fallback. |
-| Replay of a failed grant | Each policy names the one that it replaces | An entry could then become invalid after its receipt, which needs a new defense in disputes. |
+| Replay of a failed grant | Order policy entries by the writer's clock | A device with a fast clock would keep the others from revoking. |
 
 ## Assumptions that hold
 

@@ -1,14 +1,13 @@
 //! Grants and revocations, which are entries of the bucket's own log.
 
-use std::ops::Range;
-
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId, PublicKey, encode};
+use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId, PublicKey, WriteId, encode};
+use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::provider::PolicyRequest;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use tokio::time::timeout;
 
-use crate::{Bucket, Error, Saved, generate_write_id};
+use crate::{Bucket, Error, Saved};
 
 /// How often a change is applied again because another device changed the policy concurrently.
 const MAX_CHANGE_ATTEMPTS: usize = 8;
@@ -23,9 +22,7 @@ impl Bucket {
 
     /// Replaces the policy. Only the owner may.
     pub async fn set_policy(&self, policy: &Policy) -> Result<Saved, Error> {
-        let blob = encode(policy);
-        Policy::from_blob(&blob).map_err(Error::from_input)?;
-        self.submit(self.sign_entry(EntryKind::Policy, generate_write_id(), blob.into())?).await?.await
+        self.update_policy(|current| *current = policy.clone()).await
     }
 
     /// Lets `key` append and read.
@@ -45,28 +42,36 @@ impl Bucket {
 
     /// Replaces the access of `key`, and keeps that of all others. `None` revokes it.
     pub async fn set_access(&self, key: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
-        let (mut policy, mut searched_size) = self.fetch_policy().await?;
+        self.update_policy(|policy| policy.set_access(key, access)).await
+    }
+
+    /// Appends the next version. Primaries refuse it if another device has appended that version meanwhile.
+    async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
+        let is_owner = self.key.public_key() == self.record().owner;
         for _ in 0..MAX_CHANGE_ATTEMPTS {
-            policy.set_access(key, access);
-            let saved = self.set_policy(&policy).await?;
-            let Some(overwritten) = self.find_policy(searched_size..saved.sequence).await? else { return Ok(saved) };
-            (policy, searched_size) = (overwritten, saved.sequence + 1);
+            let (mut policy, version) = self.fetch_policy().await?;
+            update(&mut policy);
+            let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), rand::random()));
+            Policy::from_blob(&blob).map_err(Error::from_input)?;
+            match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
+                Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => {}
+                result => return result,
+            }
         }
         Err(Error::Unavailable { reason: format!("the policy changed concurrently {MAX_CHANGE_ATTEMPTS} times") })
     }
 
-    /// Returns a fresh log size, and the policy at that size or a later one.
+    /// Returns a fresh policy and its version.
     async fn fetch_policy(&self) -> Result<(Policy, u64), Error> {
         let Checkpoint { size, round, .. } = self.head().await?.checkpoint;
-        let policy = match timeout(self.shared().config.read_timeout, self.query_policy(round)).await {
-            Ok(Some(policy)) => policy,
-            _ => self.find_policy(0..size).await?.unwrap_or_default(),
-        };
-        Ok((policy, size))
+        match timeout(self.shared().config.read_timeout, self.query_policy(round)).await {
+            Ok(Some(policy)) => Ok(policy),
+            _ => self.find_policy(size).await,
+        }
     }
 
     /// Returns the policy that two primaries report at `min_round` or later. One of the two is honest.
-    async fn query_policy(&self, min_round: u64) -> Option<Policy> {
+    async fn query_policy(&self, min_round: u64) -> Option<(Policy, u64)> {
         let shared = self.shared();
         let query_primary = |provider: ProviderId| async move {
             let connections = shared.directory.get_provider(&provider).get_connections(shared).await.ok()?;
@@ -84,24 +89,25 @@ impl Bucket {
         None
     }
 
-    /// Returns the last policy in `range`.
-    async fn find_policy(&self, mut range: Range<u64>) -> Result<Option<Policy>, Error> {
+    /// Returns the last policy below the sequence number `end`, and its version.
+    async fn find_policy(&self, mut end: u64) -> Result<(Policy, u64), Error> {
         let mut length = FIRST_SEARCH_LENGTH;
-        while !range.is_empty() {
-            let start = range.end.saturating_sub(length).max(range.start);
-            let mut entries = self.read_range(start..range.end);
-            let mut policy_blob = None;
+        while end > 0 {
+            let start = end.saturating_sub(length);
+            let mut entries = self.read_range(start..end);
+            let mut policy_entry = None;
             while let Some(entry) = entries.try_next().await? {
                 if entry.header.kind == EntryKind::Policy {
-                    policy_blob = Some(entry.blob);
+                    policy_entry = Some(entry);
                 }
             }
-            if let Some(blob) = policy_blob {
-                let policy = Policy::from_blob(&blob);
-                return policy.map(Some).map_err(|error| Error::Verification { reason: error.to_string() });
+            if let Some(entry) = policy_entry {
+                let policy = Policy::from_blob(&entry.blob)
+                    .map_err(|error| Error::Verification { reason: error.to_string() })?;
+                return Ok((policy, entry.header.get_policy_version()));
             }
-            (range.end, length) = (start, length.saturating_mul(2));
+            (end, length) = (start, length.saturating_mul(2));
         }
-        Ok(None)
+        Ok((Policy::default(), 0))
     }
 }

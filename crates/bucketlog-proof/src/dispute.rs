@@ -99,7 +99,8 @@ pub struct DisputeAnswer {
 pub enum Defense {
     /// The checkpoint contains the entry. `anchor` is its path in an anchor of the transaction's sender.
     Saved { proof: EntryProof, anchor: Option<InclusionPath> },
-    /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer.
+    /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer
+    /// or outdates the entry.
     Revoked { policy: Entry, proof: EntryProof },
     /// The checkpoint is of the promised round or a later one, and the bucket's limits left no room for the entry.
     OverLimit,
@@ -164,6 +165,7 @@ impl DisputeAnswer {
 pub fn is_revoked_by(entry: &EntryHeader, policy: &Entry) -> bool {
     // A log contains policy entries by its owner only.
     let owner: &PublicKey = &policy.header.writer;
+    let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());
     policy.header.kind == EntryKind::Policy
-        && Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_write(owner, &entry.writer))
+        && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_write(owner, &entry.writer)))
 }

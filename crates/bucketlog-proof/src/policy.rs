@@ -5,7 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::hash_tagged;
 use crate::error::check_limit;
 use crate::limits::MAX_POLICY_KEYS;
-use crate::{BucketId, Digest, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError, decode};
+use crate::{
+    BucketId, Digest, EntryHeader, EntryKind, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError,
+    decode,
+};
 
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -48,6 +51,19 @@ impl Policy {
 
     pub fn may_read(&self, owner: &PublicKey, key: &PublicKey) -> bool {
         self.may_write(owner, key) || self.readers.contains(key)
+    }
+}
+
+impl EntryHeader {
+    /// Returns the version of a policy entry, which is the time in its write ID. 0 means that it has none.
+    pub fn get_policy_version(&self) -> u64 {
+        self.write_id.get_time_us()
+    }
+
+    /// Returns true for a policy entry that may not follow one of `current_version`. A primary can keep the entry of a
+    /// change that timed out, and must not be able to undo a later revocation with it.
+    pub fn is_outdated_policy(&self, current_version: u64) -> bool {
+        self.kind == EntryKind::Policy && (1..=current_version).contains(&self.get_policy_version())
     }
 }
 

@@ -40,6 +40,8 @@ pub struct BucketInfo {
     pub latest_epoch: u32,
     /// The policy in force at the end of the log.
     pub policy: Policy,
+    /// The [`EntryHeader::get_policy_version`] of the entry that set `policy`.
+    pub policy_version: u64,
     /// The paid limits in the ledger's latest agreement record. There are none before the first.
     pub limits: Option<Limits>,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
@@ -55,6 +57,7 @@ impl BucketInfo {
             role: Role::FOUNDING,
             latest_epoch: record.epoch,
             policy: Policy::default(),
+            policy_version: 0,
             limits: None,
             incarnation,
         }

@@ -5,7 +5,7 @@ use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
 use bucketlog_proof::verdict::{Exemption, Sanction};
-use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction};
+use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction, WriteId};
 
 use crate::harness::{ACCUSED, Harness};
 
@@ -116,6 +116,27 @@ fn schedule_11_owner_races_a_write_against_a_revocation_and_disputes_the_loser()
     harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
     assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Invalid));
     assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+}
+
+#[test]
+fn receipt_of_a_policy_is_dismissed_only_by_another_of_its_version_or_a_later_one() {
+    for (saved_version, expected) in
+        [(4, None), (5, Some(DismissalReason::Invalid)), (6, Some(DismissalReason::Invalid))]
+    {
+        let mut harness = Harness::new();
+        let [acknowledged, saved] = [5, saved_version].map(|version| {
+            let mut entry = harness.create_policy_entry(Vec::new());
+            entry.header.write_id = WriteId::from_time(version, rand::random());
+            entry
+        });
+        let dispute = harness.sign_receipts(ACCUSED, &[acknowledged], harness.time_ms).remove(0);
+        let round = harness.save_entry(&saved);
+        harness.run_ticks(RECEIPT_DEADLINE_MS);
+        harness.open_dispute(&dispute).unwrap();
+        let defense = Defense::Revoked { policy: saved, proof: round.proof };
+        assert_eq!(harness.answer_dispute(ACCUSED, &dispute, &round.checkpoint, defense).is_ok(), expected.is_some());
+        assert_eq!(harness.get_dismissal(&dispute), expected);
+    }
 }
 
 #[test]

@@ -176,12 +176,12 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         entries: NewEntries<'_>,
         end: LogPosition,
-        policy: Option<Policy>,
+        policy: Option<(Policy, u64)>,
         signed: Option<&SignedCheckpoint>,
     ) -> Result<LogPosition, StorageError> {
         let is_info_changed = policy.is_some();
         if let Some(policy) = policy {
-            self.info.policy = policy;
+            (self.info.policy, self.info.policy_version) = policy;
         }
         let checkpoint = signed.map_or(self.checkpoint, |signed| signed.checkpoint);
         self.decision.take_if(|value| value.round <= checkpoint.round);
@@ -241,11 +241,12 @@ impl Bucket {
     }
 }
 
-/// Returns the policy that a round sets. A policy entry is always the last of its round.
-pub(super) fn find_policy(list: &EntryList) -> Option<Policy> {
+/// Returns the policy that a round sets, and its version. A policy entry is always the last of its round.
+pub(super) fn find_policy(list: &EntryList) -> Option<(Policy, u64)> {
     decode_policy(&list.entries.last()?.entry)
 }
 
-fn decode_policy(entry: &Entry) -> Option<Policy> {
-    (entry.header.kind == EntryKind::Policy).then(|| Policy::from_blob(&entry.blob).ok())?
+fn decode_policy(entry: &Entry) -> Option<(Policy, u64)> {
+    let policy = (entry.header.kind == EntryKind::Policy).then(|| Policy::from_blob(&entry.blob).ok())??;
+    Some((policy, entry.header.get_policy_version()))
 }

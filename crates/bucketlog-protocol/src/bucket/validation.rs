@@ -20,7 +20,9 @@ impl Bucket {
     pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
         match header.kind {
             EntryKind::Blob | EntryKind::Delete => self.info.policy.may_write(&self.info.record.owner, &header.writer),
-            EntryKind::Policy => header.writer == self.info.record.owner,
+            EntryKind::Policy => {
+                header.writer == self.info.record.owner && !header.is_outdated_policy(self.info.policy_version)
+            }
         }
     }
 

@@ -58,8 +58,8 @@ impl Provider for ClientService {
 
     async fn get_policy(&self, request: Request<proto::PolicyRequest>) -> Reply<proto::PolicyResponse> {
         let (call, request) = self.start_read(request)?;
-        let policy = call.read_policy(request).await.map_err(encode_refusal)?;
-        Ok(call.permits.build_response(proto::PolicyResponse { policy }))
+        let (policy, version) = call.read_policy(request).await.map_err(encode_refusal)?;
+        Ok(call.permits.build_response(proto::PolicyResponse { policy, version }))
     }
 
     async fn sample(&self, request: Request<proto::SampleRequest>) -> Reply<proto::SampleResponse> {

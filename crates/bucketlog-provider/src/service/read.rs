@@ -93,13 +93,13 @@ impl ReadCall {
         .await
     }
 
-    /// Returns the encoded policy.
+    /// Returns the encoded policy and its version.
     pub async fn read_policy(
         &self,
         PolicyRequest { bucket, grant, min_round }: PolicyRequest,
-    ) -> Result<Bytes, Refusal> {
+    ) -> Result<(Bytes, u64), Refusal> {
         let access = self.build_granted_access(bucket, min_round, grant);
-        self.run_read(access, |_, state| Ok(encode_bytes(&state.info.policy))).await
+        self.run_read(access, |_, state| Ok((encode_bytes(&state.info.policy), state.info.policy_version))).await
     }
 
     pub async fn sample_bucket(

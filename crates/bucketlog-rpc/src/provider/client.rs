@@ -51,8 +51,10 @@ impl ProviderClient {
         Ok(Wire::from_proto(self.0.clone().prove(request.into_proto()).await?.into_inner())?)
     }
 
-    pub async fn get_policy(&self, request: PolicyRequest) -> Result<Policy, ProviderError> {
-        Ok(Policy::from_blob(&self.0.clone().get_policy(request.into_proto()).await?.into_inner().policy)?)
+    /// Returns the policy and its version.
+    pub async fn get_policy(&self, request: PolicyRequest) -> Result<(Policy, u64), ProviderError> {
+        let response = self.0.clone().get_policy(request.into_proto()).await?.into_inner();
+        Ok((Policy::from_blob(&response.policy)?, response.version))
     }
 
     pub async fn sample(&self, request: SampleRequest) -> Result<ChallengeAnswer, ProviderError> {

@@ -73,7 +73,7 @@ pub(crate) struct HeadRow<'a> {
     /// The record's epoch, the latest epoch, the incarnation and the checkpoint's epoch.
     epochs: [Varint; 4],
     role: Cow<'a, Role>,
-    policy: Cow<'a, Policy>,
+    policy: (Cow<'a, Policy>, Varint),
     limits: Option<[Varint; 3]>,
     frontier: Frontier,
     /// The log's byte count, then the checkpoint's round, size, byte count and live byte count.
@@ -97,7 +97,7 @@ impl ProviderTable {
         end: LogPosition,
         checkpoint: Checkpoint,
     ) -> HeadRow<'a> {
-        let BucketInfo { record, ref role, latest_epoch, ref policy, limits, incarnation } = *info;
+        let BucketInfo { record, ref role, latest_epoch, ref policy, policy_version, limits, incarnation } = *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
         let Checkpoint { round, size, byte_count, live_byte_count, root, is_sealed, .. } = checkpoint;
         let list_limits = |Limits { quota_bytes, write_limit_bytes, paid_until_ms }| {
@@ -109,7 +109,7 @@ impl ProviderTable {
             primaries: primaries.0.map(|provider| Varint(self.add_provider(provider).into())),
             epochs: [epoch, latest_epoch, incarnation, checkpoint.epoch].map(|number| Varint(number.into())),
             role: Cow::Borrowed(role),
-            policy: Cow::Borrowed(policy),
+            policy: (Cow::Borrowed(policy), Varint(policy_version)),
             limits: limits.map(list_limits),
             frontier: end.frontier,
             counts: [end.byte_count, round, size, byte_count, live_byte_count].map(Varint),
@@ -132,8 +132,9 @@ impl ProviderTable {
             write_limit_bytes,
             paid_until_ms,
         });
+        let (policy, Varint(policy_version)) = policy;
         let (role, policy) = (role.into_owned(), policy.into_owned());
-        let info = Cow::Owned(BucketInfo { record, role, latest_epoch, policy, limits, incarnation });
+        let info = Cow::Owned(BucketInfo { record, role, latest_epoch, policy, policy_version, limits, incarnation });
         let [end_byte_count, round, size, byte_count, live_byte_count] = counts.map(|count| count.0);
         let epoch = checkpoint_epoch;
         let checkpoint = Checkpoint { bucket, epoch, round, size, byte_count, live_byte_count, root, is_sealed };

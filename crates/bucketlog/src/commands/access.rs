@@ -41,11 +41,14 @@ pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
 /// It reads no file metadata, which the key may have damaged. The next write of a file replaces the file key.
 pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    ensure!(
-        session.bucket.get_policy().await?.may_read(&session.access.owner, &key),
-        "key {key} has no access to revoke; `bucketlog grants` lists the keys that have"
-    );
+    let has_access = session.bucket.get_policy().await?.may_read(&session.access.owner, &key);
+    // The entry also outdates every grant that is not confirmed yet.
     let sequence = session.bucket.revoke_key(key).await?.sequence;
+    ensure!(
+        has_access,
+        "key {key} has no access to revoke, and no unconfirmed grant can give it any now; `bucketlog grants` lists \
+         the keys that have"
+    );
     context.print_result(json!({ "sequence": sequence }), &format!("Revoked in entry {sequence}."))
 }
 

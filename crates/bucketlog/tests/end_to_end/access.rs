@@ -2,8 +2,10 @@
 
 use std::fs;
 
-use bucketlog_proof::SigningKey;
+use bucketlog_client::{Error, Refusal};
+use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
 use bucketlog_vault::{Keys, Profile};
+use futures::future::join_all;
 
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, list_files};
 use crate::migration_sdk::create_client;
@@ -123,6 +125,56 @@ fn writer_that_makes_the_files_unreadable_can_still_be_revoked() {
     device.assert_failure(&["ls"], b"", 1, "no key for entry");
     device.get_json(&["revoke", &writer_key]);
     assert_eq!(device.get_json(&["grants"])["writers"], serde_json::json!([]));
+}
+
+#[test]
+fn unconfirmed_grant_cannot_be_appended_after_a_revocation() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, key) = (cluster.create_owner(), SigningKey::generate().public_key());
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let (owner_key, key_text) = (keys.signing_key(), key.to_string());
+    // Replays the entry of a `grant` that timed out, which any primary may have kept.
+    let replay_grant = |version| {
+        block_on(async {
+            let client = create_client(&cluster);
+            let bucket = client.open_owned_bucket(owner_key, 0).await.unwrap();
+            let blob = encode(&Policy { writers: vec![key], readers: Vec::new() }).into();
+            let write_id = WriteId::from_time(version, rand::random());
+            let entry = Entry::new(bucket.id(), EntryKind::Policy, write_id, owner_key.public_key(), blob).unwrap();
+            let signed = SignedEntry::sign_entries(vec![entry], owner_key, client.network_id()).remove(0);
+            bucket.submit(signed).await.unwrap().await.map(drop)
+        })
+    };
+    let assert_refused = |version| {
+        let result = replay_grant(version);
+        assert!(matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. })), "{result:?}");
+    };
+    owner.user.assert_failure(&["revoke", &key_text], b"", 1, "no access to revoke");
+    assert_refused(1);
+    owner.user.get_json(&["grant", &key_text]);
+    owner.user.get_json(&["revoke", &key_text]);
+    cluster.kill_all();
+    cluster.start_all();
+    [2, 3].into_iter().for_each(assert_refused);
+    assert_eq!(owner.user.get_json(&["grants"])["writers"], serde_json::json!([]));
+    replay_grant(4).unwrap();
+}
+
+#[test]
+fn concurrent_grants_of_several_devices_all_take_effect() {
+    let cluster = TestCluster::start_minimal();
+    let keys = Keys::derive(&cluster.create_owner().phrase.parse().unwrap());
+    let open_device = async || create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+    let mut expected: Vec<_> = (0..20).map(|_| SigningKey::generate().public_key()).collect();
+    let mut writers = block_on(async {
+        for granted_keys in expected.chunks(4) {
+            join_all(granted_keys.iter().map(async |key| open_device().await.grant_writer(*key).await.unwrap())).await;
+        }
+        open_device().await.get_policy().await.unwrap().writers
+    });
+    writers.sort();
+    expected.sort();
+    assert_eq!(writers, expected);
 }
 
 fn assert_no_access(user: &User, owner: &Owner) {

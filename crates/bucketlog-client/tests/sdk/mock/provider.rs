@@ -68,7 +68,13 @@ impl World {
                 vec![AppendReply::Saved { checkpoint, proof }]
             }
             Behavior::Honest | Behavior::RolledBack(_) => {
-                let (checkpoint, proof) = append_to(&mut self.log.lock());
+                let mut log = self.log.lock();
+                let policy = log.entries.iter().rfind(|stored| stored.header.kind == EntryKind::Policy);
+                let version = policy.map_or(0, |policy| policy.header.get_policy_version());
+                if entry.header.is_outdated_policy(version) && !log.entries.contains(&entry) {
+                    return vec![AppendReply::Refused(Refusal::Unauthorized)];
+                }
+                let (checkpoint, proof) = append_to(&mut log);
                 vec![receipt, AppendReply::Saved { checkpoint, proof }]
             }
         }
@@ -134,7 +140,8 @@ impl proto::provider_server::Provider for MockProvider {
         let mut policies = log.entries.iter().filter(|entry| entry.header.kind == EntryKind::Policy);
         let entry = if is_corrupting { policies.next() } else { policies.next_back() };
         let policy = entry.map_or_else(|| encode_bytes(&Policy::default()), |entry| entry.blob.clone());
-        Ok(Response::new(proto::PolicyResponse { policy }))
+        let version = entry.map_or(0, |entry| entry.header.get_policy_version());
+        Ok(Response::new(proto::PolicyResponse { policy, version }))
     }
 
     async fn sample(&self, _: Request<proto::SampleRequest>) -> Result<Response<proto::SampleResponse>, Status> {
