@@ -44,5 +44,5 @@ pending appends, such as the generator. Millions of separate clients have only t
 
 ## Open
 
-A saturated provider catches up at about 180 fetches/s. The likely cause, from reading the code, is that each of its 32 fetch
-slots waits in the same input queue as the proposals that it cannot use yet.
+A saturated provider caught up at about 180 fetches/s. With limited attempts and more fetch slots (81d20ed), one with 8 cores under
+13,300 writes/s makes 2,600 fetches/s. Over half of them are for buckets that have fallen behind again.
