@@ -33,7 +33,11 @@ No part dominated, so the collapse had to come from costs that grow with the bac
 | A client asked for each dispute's result every second. | It asks when an answer or the verdict is due: 3 calls instead of 11. |
 | The SDK scanned all of its pending appends for each migration that it followed, and for each failed connection. | One scan serves all events, and takes at most a tenth of a core. |
 | A provider that had lost its disk never finished recovering, so its rounds stayed with the ledger. | [random-faults.md](random-faults.md), finding 1 |
-| A ledger node that was away for 20 s needed the whole state, because 32 MiB of log lasted 15 s. It then stayed away for 100 s. | Every node keeps up to 192 MiB for a node that lacks it. The copy of the state is compressed and pipelined. |
+| A ledger node that was away for 20 s needed the whole state, because 32 MiB of log lasted 15 s. It then stayed away for 100 s. | Every node keeps the log that another lacks, up to 2 GiB on disk. The copy of the state is compressed and pipelined, and took 39 s at full size under load. |
+
+The first version of the last change (b21c2c1) kept up to 192 MiB in memory. With several faults the log grew by 4.7 MB/s, so a partition
+of 42 s just exceeded that, and the leader's memory reached 1.84 GB. Reading the synced segments back was rejected: they would then
+have to be scanned at every start, and the entries are not needed after one.
 
 Rejected without building:
 

@@ -79,3 +79,5 @@ That last change is less strict: one auditing peer no longer suffices for the sl
 `long_log_is_copied_from_all_sources_at_once` requires at most the window's length plus one fetches in flight. The window grew
 from 8 to 16 ranges ([migration.md](migration.md)), so the bound went from 9 to 17. The test now sees 11, which the old bound
 refuses. It injects no fault.
+- `a_stopped_node_catches_up_from_the_archive_of_a_former_follower` replaces a test of the ledger's log retention in memory, which no
+  longer exists. The node tests set `archive_bytes` to 256 KiB, so that those that need a copy of the whole state still get one.

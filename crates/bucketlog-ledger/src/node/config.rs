@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// The largest `snapshot_interval_bytes`, which leaves the log room to grow while a snapshot is written.
 pub const MAX_SNAPSHOT_INTERVAL_BYTES: u64 = crate::raft::MAX_LOG_BYTES / 8;
+pub const DEFAULT_ARCHIVE_BYTES: u64 = 2 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,9 +24,12 @@ pub struct LedgerConfig {
     /// The size of the state's block cache.
     #[serde(default = "get_default_cache_bytes")]
     pub cache_bytes: u64,
-    /// The log growth after which the node takes a snapshot. It keeps twice as much log for nodes that lag.
+    /// The log growth after which the node takes a snapshot. It keeps twice as much log in memory.
     #[serde(default = "get_default_snapshot_interval_bytes")]
     pub snapshot_interval_bytes: u64,
+    /// The most older log that the node keeps on disk while another node lacks it.
+    #[serde(default = "get_default_archive_bytes")]
+    pub archive_bytes: u64,
     /// Lets the node rejoin with only a bare majority of the nodes up, on the operator's word that its volume was not
     /// rolled back. It is off because committed records can be lost if it was. Turn it on for one start, when the
     /// other nodes cannot be brought up (journal/ledger-recovery.md).
@@ -48,6 +52,7 @@ impl LedgerConfig {
             threads: get_default_threads(),
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
+            archive_bytes: DEFAULT_ARCHIVE_BYTES,
             is_disk_trusted: false,
             is_data_loss_accepted: false,
         }
@@ -68,4 +73,8 @@ fn get_default_cache_bytes() -> u64 {
 
 fn get_default_snapshot_interval_bytes() -> u64 {
     16 << 20
+}
+
+fn get_default_archive_bytes() -> u64 {
+    DEFAULT_ARCHIVE_BYTES
 }

@@ -12,6 +12,7 @@ pub(crate) mod publisher;
 mod read_barrier;
 mod recovery;
 mod replica;
+mod retention;
 mod service;
 
 use std::convert::Infallible;
@@ -194,6 +195,7 @@ impl Node {
         let error = tokio::select! {
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = maintenance::maintain_replica(self, &replica) => error,
+            Err(error) = retention::limit_log(self, &replica) => error,
             Err(error) = maintenance::compact_state(&replica) => error,
         };
         Err(error.into())

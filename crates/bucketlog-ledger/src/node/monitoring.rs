@@ -52,7 +52,7 @@ impl Monitor for Node {
         metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.raft.is_leader().into());
         metrics.add_gauge("ledger_term", "The Raft term", bounds.vote.term);
         metrics.add_gauge("ledger_applied_index", "The last applied Raft entry", state.id.index);
-        metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", bounds.purged.index);
+        metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", replica.get_purged_index());
         metrics.add_gauge("ledger_log_bytes", "The memory size of the Raft log", replica.log.count_bytes_after(0));
         metrics.add_gauge("ledger_time_ms", "Ledger time", state.summary.clock.time_ms);
         metrics.add_counter("ledger_records", "Records in the history", state.summary.frontier.size());

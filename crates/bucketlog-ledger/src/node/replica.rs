@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketlog_rpc::LedgerError;
@@ -40,6 +40,8 @@ pub struct Replica {
     pub compaction_trigger: Notify,
     /// When a node last accepted a part of a snapshot from this one.
     pub transfer_time: Arc<Mutex<Option<Instant>>>,
+    /// The index up to which the log is to be purged.
+    pub purge_request_index: Arc<AtomicU64>,
     pub proposal_time: Mutex<Instant>,
     /// When a leader last sent entries, a heartbeat or a part of a snapshot. It is initially the time of the start.
     pub leader_contact_time: Mutex<Instant>,
@@ -68,9 +70,10 @@ impl Replica {
         let publisher = Arc::new(Publisher::new(&ledger, applied_id));
         let machine = StateMachine::new(ledger, publisher.clone(), log.clone(), monitor.clone(), node.get_node_count());
         let transfer_time = Arc::new(Mutex::new(None));
+        let purge_request_index = Arc::<AtomicU64>::default();
         let network = Network {
             peers: node.peers.clone(),
-            log: log.clone(),
+            purge_request_index: purge_request_index.clone(),
             monitor: monitor.clone(),
             fences: Arc::default(),
             transfer_time: transfer_time.clone(),
@@ -92,6 +95,7 @@ impl Replica {
             monitor,
             floor,
             transfer_time,
+            purge_request_index,
             initial_report,
         })
     }
@@ -117,6 +121,11 @@ impl Replica {
             is_empty: self.initial_report.is_empty && !is_voter,
             is_replacing_corrupt_data: self.initial_report.is_replacing_corrupt_data && !is_voter,
         }
+    }
+
+    /// Returns the last index that this node can no longer send to another.
+    pub fn get_purged_index(&self) -> u64 {
+        self.raft.metrics().borrow_watched().purged.map_or(0, |id| id.index)
     }
 
     pub fn get_leader_index(&self) -> Option<NodeIndex> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -16,19 +17,15 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::MAX_LOG_BYTES;
 use super::clock::ClusterClock;
 use super::fence::PeerFences;
 use super::messages::{Append, AppendReply, Request, VoteKind, VoteReply};
 use super::snapshot::{SnapshotData, send_snapshot};
 use super::types::{NodeIndex, RaftTypes};
 use crate::storage::Monitor;
-use crate::storage::log::Log;
 
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
-/// openraft purges no entry that it is replicating, so a follower further behind than this gets a snapshot instead.
-const MAX_FOLLOWER_LAG_BYTES: u64 = MAX_LOG_BYTES / 4 * 3;
 
 /// Another ledger node.
 #[derive(Clone)]
@@ -78,7 +75,8 @@ impl Peer {
 #[derive(Clone)]
 pub struct Network {
     pub peers: Vec<Peer>,
-    pub log: Log,
+    /// The index up to which the log is to be purged.
+    pub purge_request_index: Arc<AtomicU64>,
     pub monitor: Monitor,
     pub fences: Arc<PeerFences>,
     /// When a node last accepted a part of a snapshot from this one.
@@ -104,9 +102,9 @@ impl Connection {
         let Some(first_entry) = append.entries.first() else {
             return self.peer.send_control(&Request::Append(append)).await;
         };
-        let lag_bytes = self.network.log.count_bytes_after(first_entry.id.index);
-        if lag_bytes > MAX_FOLLOWER_LAG_BYTES {
-            return Err(io::Error::other(format!("node {} is {lag_bytes} bytes behind", self.peer.index)));
+        // openraft purges no entry that it is replicating, so a slow follower would make the log grow without limit.
+        if first_entry.id.index <= self.network.purge_request_index.load(Ordering::Relaxed) {
+            return Err(io::Error::other(format!("node {} lacks entries that are being purged", self.peer.index)));
         }
         self.peer.send_data(&Request::Append(append), APPEND_TIMEOUT).await
     }

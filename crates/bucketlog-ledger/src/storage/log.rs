@@ -12,7 +12,9 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
+use super::archive::Archive;
 use super::segments::{LogBounds, LogRecord, SegmentWriter};
 use super::{Monitor, OpenError};
 use crate::raft::types::{Entry, LogId, RaftTypes, Vote};
@@ -32,6 +34,7 @@ pub type SyncedPosition = Arc<Mutex<(u64, u64)>>;
 #[derive(Clone)]
 pub struct Log {
     pub synced_position: SyncedPosition,
+    pub archive: Arc<Archive>,
     contents: Arc<Mutex<Contents>>,
     /// The queue holds only entries that are also in `contents`, whose size the node limits.
     requests: mpsc::Sender<WriteRequest>,
@@ -74,7 +77,8 @@ impl Log {
                 monitor.report_failure(error.into());
             }
         })?;
-        Ok((Self { synced_position, contents: Arc::new(Mutex::new(contents)), requests }, is_original))
+        let (archive, contents) = (Arc::new(Archive::new(directory)), Arc::new(Mutex::new(contents)));
+        Ok((Self { synced_position, archive, contents, requests }, is_original))
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
@@ -95,6 +99,20 @@ impl Log {
         let contents = self.contents.lock();
         let count = contents.entries.partition_point(|(_, offset)| contents.appended_bytes - offset > byte_count);
         contents.bounds.purged.index + count as u64
+    }
+
+    /// Moves the entries up to `index`, which a durable snapshot must cover, to the archive. Blocks.
+    ///
+    /// They count as purged after a restart. Until then openraft can still replicate them.
+    pub fn archive_entries(&self, index: u64) -> io::Result<()> {
+        let mut last_id = self.get_bounds().0.purged;
+        let read_group = || {
+            let entries = self.read_entries(last_id.index + 1, index + 1, MAX_REPLICATION_BYTES);
+            last_id = entries.last()?.id;
+            Some(entries)
+        };
+        self.archive.add_groups(std::iter::from_fn(read_group))?;
+        self.add_record(LogRecord::Purge(last_id))
     }
 
     /// Durably raises the vote to at least `vote`.
@@ -127,15 +145,12 @@ impl Log {
     }
 
     /// Returns the entries in `first_index..end_index` that start within `max_bytes` of the first.
-    fn read_entries(&self, first_index: u64, end_index: u64, max_bytes: u64) -> Vec<EntryOf<RaftTypes>> {
+    fn read_entries(&self, first_index: u64, end_index: u64, max_bytes: u64) -> Vec<Entry> {
         let contents = self.contents.lock();
         let first_position = contents.get_position(first_index);
         let entries = contents.entries.range(first_position..contents.get_position(end_index).max(first_position));
         let first_offset = contents.entries.get(first_position).map_or(0, |(_, offset)| *offset);
-        entries
-            .take_while(|(_, offset)| offset - first_offset < max_bytes)
-            .map(|(entry, _)| entry.clone().into())
-            .collect()
+        entries.take_while(|(_, offset)| offset - first_offset < max_bytes).map(|(entry, _)| entry.clone()).collect()
     }
 }
 
@@ -208,11 +223,18 @@ impl RaftLogReader<RaftTypes> for Log {
             Bound::Excluded(index) => *index,
             Bound::Unbounded => u64::MAX,
         };
-        Ok(self.read_entries(first_index, end_index, u64::MAX))
+        Ok(self.read_entries(first_index, end_index, u64::MAX).into_iter().map(Into::into).collect())
     }
 
+    /// Replication reads with this. Other readers need no archived entry.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<RaftTypes>>> {
-        Ok(self.read_entries(start, end, MAX_REPLICATION_BYTES))
+        let mut entries = self.read_entries(start, end, MAX_REPLICATION_BYTES);
+        // An entry is in the archive before it leaves memory.
+        if entries.first().is_none_or(|entry| entry.id.index != start) {
+            let archive = self.archive.clone();
+            entries = spawn_blocking(move || archive.read_group(start)).await??;
+        }
+        Ok(entries.into_iter().take_while(|entry| entry.id.index < end).map(Into::into).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<RaftTypes>>> {
@@ -253,6 +275,7 @@ impl RaftLogStorage<RaftTypes> for Log {
 
     /// The purge becomes durable with the next sync. If a crash comes first, the entries merely return.
     async fn purge(&mut self, id: LogIdOf<RaftTypes>) -> io::Result<()> {
+        self.archive.remove_groups(id.index);
         self.add_record(LogRecord::Purge(id.into()))
     }
 }

@@ -7,6 +7,7 @@
 //! | `raft/state/` | The state machine's tables ([`tree`]) |
 //! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
 
+pub mod archive;
 pub mod files;
 pub mod log;
 pub mod prefetch;

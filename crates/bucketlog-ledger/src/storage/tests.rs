@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::storage::{IOFlushed, RaftLogReader, RaftLogStorage};
 
 use super::*;
 use crate::raft::types::{Entry, StampedCommand, Vote};
@@ -167,4 +167,34 @@ async fn a_log_with_the_largest_index_is_corrupt() {
     };
     open_storage(directory.path(), purge_log).await.unwrap();
     assert!(is_corrupt(&open_storage(directory.path(), async |_| ()).await));
+}
+
+#[tokio::test]
+async fn archived_entries_are_replicated_until_they_are_purged_or_the_log_is_reopened() {
+    let directory = tempfile::tempdir().unwrap();
+    let list_indexes = async |log: &mut Log, first_index| {
+        let mut indexes: Vec<u64> = Vec::new();
+        while let entries = log.limited_get_log_entries(first_index + indexes.len() as u64, 21).await.unwrap()
+            && !entries.is_empty()
+        {
+            indexes.extend(entries.iter().map(|entry| entry.log_id.index));
+        }
+        indexes
+    };
+    let archive_entries = async |mut storage: Storage| {
+        append_entries(&mut storage.log, 1..=20, 8000).await;
+        flush_state(&storage, 18);
+        let log = &mut storage.log;
+        [7, 15].into_iter().for_each(|index| log.archive_entries(index).unwrap());
+        assert_eq!(log.get_bounds().0.purged, build_id(15));
+        assert_eq!(list_indexes(log, 2).await, Vec::from_iter(2..=20));
+        assert_eq!([0, 3 << 20, 1 << 30].map(|byte_count| log.archive.find_purge_index(byte_count)), [15, 4, 0]);
+        log.purge(build_id(7).into()).await.unwrap();
+        assert!(list_indexes(log, 7).await.is_empty());
+        assert_eq!(list_indexes(log, 8).await, Vec::from_iter(8..=20));
+        log.sync_records().await.unwrap();
+    };
+    open_storage(directory.path(), archive_entries).await.unwrap();
+    let get_purged_id = async |storage: Storage| storage.log.get_bounds().0.purged;
+    assert_eq!(open_storage(directory.path(), get_purged_id).await.unwrap(), build_id(15));
 }

@@ -61,7 +61,7 @@ impl Cluster {
             let data_directory = directory.path().join(index.to_string()).join("data");
             let [listen_address, http_address] = [17_100, 17_200].map(|port| SocketAddr::from((host, port + index)));
             let config = LedgerConfig::new(data_directory, listen_address, http_address);
-            LedgerConfig { threads: 2, snapshot_interval_bytes: 64 << 10, ..config }
+            LedgerConfig { threads: 2, snapshot_interval_bytes: 64 << 10, archive_bytes: 256 << 10, ..config }
         };
         let configs: Vec<LedgerConfig> = (0..node_count).map(create_config).collect();
         let seeds: Vec<[u8; 32]> = configs.iter().map(|_| rand::random()).collect();

@@ -269,17 +269,29 @@ async fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
 }
 
 #[tokio::test]
-async fn entries_that_a_stopped_node_lacks_are_kept_by_every_node_up_to_a_limit() {
-    let mut cluster = Cluster::start(3).await;
-    let interval_bytes = cluster.configs[0].snapshot_interval_bytes;
-    cluster.kill_nodes(&[2]);
+async fn a_stopped_node_catches_up_from_the_archive_of_a_former_follower() {
+    let mut cluster = Cluster::new(5, 4);
+    cluster.configs.iter_mut().for_each(|config| config.archive_bytes = 1 << 30);
+    cluster.start_network().await;
+    let stopped = (cluster.find_leader().await + 1) % 5;
+    cluster.kill_nodes(&[stopped]);
     let workload = Workload::start(&cluster);
-    let read_metrics = async |name| [cluster.read_metric(0, name).await, cluster.read_metric(1, name).await];
-    let is_long = async || read_metrics("log_bytes").await.iter().all(|bytes| *bytes > Some(6 * interval_bytes));
-    wait_until("both logs outgrow their normal length", async || is_long().await.then_some(())).await;
-    wait_for_purge(&cluster, 0).await;
+    let has_archived = async || (workload.count_records() > 8000).then_some(());
+    wait_until("the log is several snapshot intervals long", has_archived).await;
+    let former_leader = cluster.find_leader().await;
+    cluster.kill_nodes(&[former_leader]);
+    workload.wait_for_progress().await;
+    let leader = cluster.find_leader().await;
+    assert_eq!(cluster.read_metric(leader, "purged_index").await, Some(0));
+    let list_trees = |cluster: &Cluster| {
+        let entries = fs::read_dir(cluster.configs[stopped].data_directory.join("raft/state")).unwrap();
+        entries.map(|entry| entry.unwrap().file_name()).collect::<std::collections::BTreeSet<_>>()
+    };
+    let trees = list_trees(&cluster);
     cluster.start_stopped_nodes().await;
-    workload.check_nodes(&cluster, &[0, 1, 2]).await;
+    wait_for_purge(&cluster, leader).await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+    assert_eq!(list_trees(&cluster), trees, "the node copied the state");
 }
 
 #[tokio::test]
