@@ -23,6 +23,7 @@ Two causes combined:
 | **Separate timeouts for the slot (1.5 s) and the call (10 s)** | Chosen. |
 | **Slots by expected bytes** | Chosen. 128 small fetches fit where 32 did, and large ones take the same memory as before. |
 | **Count only attempts that fetch, and allow four times as many in all** | Added after a second full-size run, in which recovery no longer stopped but made only 150 to 300 fetches/s. Attempts that waited for a silent peer held the slots. |
+| **Let the measured vote latency expire after 5 s** | Added with it. A lagging provider hardly proposes, so its timeouts stayed at 15 times their default after the load had ended. Inferred from 2.6 s per attempt; not measured by itself. |
 | **Cache a peer's recovery status for 5 s instead of 1 s** | Added with it, since each serving peer's ledger query delays its fetches. Not measured by itself. |
 
 ## Measurements

@@ -13,11 +13,11 @@ use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::receipt_clock::ReceiptClock;
 use crate::storage::JournalSequence;
+use crate::vote_latency::VoteLatency;
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
 
 /// Storage that lacks capacity for this long is full, and not merely busy.
 const OUT_OF_SPACE_US: u64 = 5_000_000;
-const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
 
 /// Why a handler stopped.
 #[derive(Debug, thiserror::Error)]
@@ -75,8 +75,7 @@ pub(crate) struct Context<S> {
     pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
     pub statistics: ShardStatistics,
-    /// A moving average of the time until a proposal's first vote. One slow peer does not affect it.
-    vote_latency_us: u64,
+    vote_latency: VoteLatency,
 }
 
 impl<S: Storage> Context<S> {
@@ -99,7 +98,7 @@ impl<S: Storage> Context<S> {
             unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
             statistics: ShardStatistics::default(),
-            vote_latency_us: 0,
+            vote_latency: VoteLatency::default(),
         }
     }
 
@@ -138,12 +137,11 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn record_vote_latency(&mut self, latency_us: u64) {
-        self.vote_latency_us = (7 * self.vote_latency_us + latency_us.min(MAX_VOTE_TIMEOUT_US)) / 8;
+        self.vote_latency.record_sample(latency_us, self.now_us());
     }
 
-    /// Returns the wait for a last vote. It grows with general load, so overload does not flood the ledger.
     pub fn get_vote_timeout_us(&self) -> u64 {
-        (4 * self.vote_latency_us).min(MAX_VOTE_TIMEOUT_US).max(self.config.vote_timeout.as_micros() as u64)
+        self.vote_latency.get_timeout_us(self.now_us()).max(self.config.vote_timeout.as_micros() as u64)
     }
 
     pub fn get_retry_interval_us(&self) -> u64 {

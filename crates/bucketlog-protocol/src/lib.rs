@@ -23,6 +23,7 @@ mod round;
 mod shard;
 pub mod storage;
 mod table;
+mod vote_latency;
 mod vote_tag;
 
 pub use config::{Identity, ShardConfig};
