@@ -85,7 +85,7 @@ the fix:
 
 Then 50,000 seeds passed, with 1.3 million answers, 1.7 million exonerations by samples and 0.4 million by a later deletion. Removing a check
 fails a seed: the count of unproven deletions (1), the byte count (2), the abandoned co-signature (6), deletions in a partial range (221),
-decreasing dead bytes (420) and the seal (658). Ignoring checkpoints after a seal was not mutated. Attack 7 has no test.
+decreasing dead bytes (420) and the seal (658). Ignoring checkpoints after a seal was not mutated.
 
 ## Detection
 

@@ -1,6 +1,7 @@
 //! Providers 1 and 2 collude against provider 0, or provider 0 drops blobs without ever co-signing.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::time::SystemTime;
 
 use bucketlog_proof::audit::*;
@@ -11,8 +12,8 @@ use bucketlog_proof::verdict::{Exemption, Fault, Verdict};
 use bucketlog_proof::*;
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_protocol::{Input, LogReader, Message, Output};
-use bucketlog_provider::{RepairMode, ShardHook};
-use bucketlog_rpc::provider::AppendRequest;
+use bucketlog_provider::{BlobHook, RepairMode, ShardHook};
+use bucketlog_rpc::provider::{AppendRequest, SampleRequest};
 use futures::{TryStreamExt, stream};
 
 use crate::audits::{Adversary, EmptyFetches, build_request, open_challenges, start_without_audits, wait_for_eviction};
@@ -186,4 +187,50 @@ async fn auditor_without_a_signature_of_its_peer_still_gets_a_verdict() {
     let Record::Verdict(verdict) = wait_until("there is a verdict", get_verdict).await.record else { unreachable!() };
     assert_eq!(verdict.provider, cluster.keys[0].public_key());
     assert!(matches!(verdict.fault, Fault::FailedChallenge(_)), "{verdict:?}");
+}
+
+/// Holds the first read of a blob until the test releases it.
+#[derive(Debug)]
+struct PausedRead {
+    is_first: AtomicBool,
+    barrier: Barrier,
+}
+
+impl BlobHook for PausedRead {
+    fn is_blob_available(&self, _: &Checkpoint, _: u64) -> bool {
+        if self.is_first.swap(false, Ordering::Relaxed) {
+            (0..2).for_each(|_| _ = self.barrier.wait());
+        }
+        true
+    }
+
+    fn get_repair_mode(&self) -> RepairMode {
+        RepairMode::None
+    }
+
+    fn handle_repair(&self, _: &BucketId, _: u64) {}
+}
+
+#[tokio::test]
+async fn deletion_of_sampled_blobs_during_an_answer_does_not_fail_it() {
+    let hook = Arc::new(PausedRead { is_first: false.into(), barrier: Barrier::new(2) });
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(hook.clone())).await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    bucket.append_blob(&client, vec![1; 3000]).await;
+    let request = build_request(&cluster, &bucket, 0).await;
+    let challenge = Challenge { request, primaries: cluster.get_primaries(), seed: Digest([1; 32]) };
+    let request = SampleRequest { grant: bucket.sign_grant(&bucket.owner), challenge: challenge.clone() };
+    let wait_for_reader = async || {
+        let hook = hook.clone();
+        tokio::task::spawn_blocking(move || _ = hook.barrier.wait()).await.unwrap();
+    };
+    let delete_blob = async {
+        wait_for_reader().await;
+        let deletion = Deletion::split_ranges(std::iter::once(0..1)).remove(0);
+        bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Delete, deletion.to_blob())).await;
+        wait_for_reader().await;
+    };
+    hook.is_first.store(true, Ordering::Relaxed);
+    let (answer, ()) = tokio::join!(client.sample(request), delete_blob);
+    assert_eq!(answer.unwrap().verify(&challenge, &cluster.identity.network(), &DirectVerifier), Ok(1));
 }
