@@ -36,6 +36,7 @@ The checker's owner made these changes. Each former violation is still one, exce
 | Only buckets that waited for a timeout count toward the limit that ends the read-back. | Stricter. 100 lapsed receipts used to end it. |
 | The read-back takes one fresh head per bucket, which each replica must extend, instead of one per replica. Without a head, it reports `stalled_bucket` and still reads each primary. | None. Two lagging primaries used to make the third one count as a `lost_write` too, and the missing log as a `broken_migration`. |
 | A provider with 100 `unreadable_replica` violations is skipped while another primary answers. | None: the run has already failed. The read-back used to end there, and now checks every bucket. |
+| A bucket without a saved write, for which no primary answers, has `unreadable_replica` violations instead of `lost_write`. | None. |
 | New: `missing_evidence`. | Stricter. |
 | New: `--external-faults`. | A `--network` run gets the rules of `--faults`. It used to judge no verdict against the faults, and to count every lapsed receipt. |
 

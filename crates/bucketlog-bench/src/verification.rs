@@ -33,7 +33,7 @@ use crate::retry::retry_for;
 const TASK_COUNT_PER_THREAD: usize = 128;
 
 /// A task starts its next bucket beside one that has taken this long, up to `MAX_BUCKETS_PER_TASK` at once.
-const SLOW_BUCKET_DURATION: Duration = Duration::from_secs(5);
+const SLOW_BUCKET_DURATION: Duration = Duration::from_secs(1);
 const MAX_BUCKETS_PER_TASK: usize = 8;
 /// A provider that has returned no log this often has failed the run, and is asked again only if no other primary answers.
 const MAX_UNREADABLE_COUNT_PER_PROVIDER: usize = 100;

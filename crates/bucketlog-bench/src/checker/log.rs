@@ -41,7 +41,7 @@ pub fn check_replicas(
 ) {
     let log = get_longest_log(replicas).unwrap_or_default();
     let observed_size = get_observed_size(operations);
-    let is_readable = get_longest_log(replicas).is_some_and(|log| log.len() as u64 >= observed_size);
+    let is_readable = log.len() as u64 >= observed_size;
     for ReplicaLog { provider_index, entries } in replicas {
         match entries {
             Err(reason) => {

@@ -30,7 +30,7 @@ pub enum ViolationKind {
     Duplicate,
     /// A saved write that no primary returns, or that is missing from the log that one returns.
     LostWrite,
-    /// A correct primary that returns no log, while another one returns every saved write.
+    /// A correct primary that returns no log, while no saved write is missing from what the others return.
     UnreadableReplica,
     /// Two roots of which neither extends the other.
     Fork,

@@ -175,6 +175,11 @@ fn one_short_or_silent_replica_is_a_lost_write() {
         history.replicas.iter_mut().for_each(|replica| replica.entries = Err("timeout".into()));
     };
     assert_eq!(list_violations(refuse_all), [LostWrite]);
+    let refuse_empty_bucket = |history: &mut History| {
+        refuse_all(history);
+        history.operations.clear();
+    };
+    assert_eq!(list_violations(refuse_empty_bucket), [UnreadableReplica]);
 }
 
 #[test]
