@@ -82,3 +82,19 @@ from 8 to 16 ranges ([migration.md](migration.md)), so the bound went from 9 to 
 refuses. It injects no fault.
 - `a_stopped_node_catches_up_from_the_archive_of_a_former_follower` replaces a test of the ledger's log retention in memory, which no
   longer exists. The node tests set `archive_bytes` to 256 KiB, so that those that need a copy of the whole state still get one.
+
+
+## Review of the changes since the first check
+
+A model that wrote none of these changes compared each diff with its predecessor.
+
+| Change | Verdict |
+|---|---|
+| `scenario handoff`: bursts of 15,000 instead of 6,000, 70 ms instead of 25 ms before the boundary | Stricter. The faults and checks are unchanged, and the test still requires that every write is saved. The report's `min_in_flight_count` shows how many overlap a boundary, but no test asserts it. |
+| The end of a paid term | As strict. An accepted append must be dated within the term. |
+| The earliest checkpoint of a deleted entry | More lenient only for deleted and delete entries, and only within one anchor, which is what a dispute needs. |
+| Penalties need proof of fault | As exact, for rules that punish less. `schedule_14_*_fetches_on_demand_*` is **weaker**: one auditing peer no longer suffices for a slash. That is a change of the guarantee. |
+| The bound on a copy's fetches | As strict, for a longer window. |
+| `recovery_of_busy_buckets_*`: 6 to 24 fetching buckets instead of exactly 6 | It follows the new limit, and fails without one (60). It no longer pins the smaller limit. |
+| `hosts_at_the_connection_limit_leave_room_for_peers` | Stricter. It keeps both assertions of the test that it replaces. |
+| `old_primaries_are_released_only_after_*` without `has_custody` | As strict. The exact custody counts remain. |
