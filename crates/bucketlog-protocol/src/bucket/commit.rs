@@ -83,10 +83,7 @@ impl Bucket {
         if let Some(cosigned) = cosigned.filter(|cosigned| *cosigned != signed.checkpoint) {
             self.abandoned_checkpoint = Some(Box::new(cosigned));
         }
-        let own_proposal = self.round.as_ref().and_then(|round| round.get_own_proposal());
-        if let Some(lost) = own_proposal.filter(|candidate| candidate.checkpoint != signed.checkpoint) {
-            self.lost_proposal = Some(lost.staged);
-        }
+        self.keep_lost_proposal(Some(&signed.checkpoint));
         if let Some(round) = self.round.take()
             && let Some(candidate) = round.candidates.iter().find(|candidate| candidate.checkpoint == signed.checkpoint)
         {

@@ -134,9 +134,7 @@ impl Bucket {
     fn enter_epoch(&mut self, context: &Context<impl Storage>, record: BucketRecord, role: Role) {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
         self.info.set_role(record, role, context.get_feed_incarnation());
-        if let Some(proposal) = self.round.as_ref().and_then(|round| round.get_own_proposal()) {
-            self.lost_proposal = Some(proposal.staged);
-        }
+        self.keep_lost_proposal(None);
         (self.reservation, self.abandoned_checkpoint) = (None, None);
         (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
         self.leadership = Default::default();

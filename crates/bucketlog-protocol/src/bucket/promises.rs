@@ -1,5 +1,7 @@
 //! Keeps the entries of a proposal that lost its round on disk, so that a restart does not break their receipts.
 
+use bucketlog_proof::Checkpoint;
+
 use super::Bucket;
 use super::persistence::Change;
 use crate::candidate::EntryList;
@@ -8,6 +10,16 @@ use crate::storage::{Role, StagedId};
 use crate::{Storage, StorageError};
 
 impl Bucket {
+    /// Keeps this primary's proposal of the round that ends, unless the round ends with its `checkpoint`.
+    ///
+    /// A proposal repeats the entries of an earlier lost one, and so replaces it. A seal does not, because it has none.
+    pub(super) fn keep_lost_proposal(&mut self, checkpoint: Option<&Checkpoint>) {
+        let own_proposal = self.round.as_ref().and_then(|round| round.get_own_proposal());
+        if let Some(lost) = own_proposal.filter(|own| Some(&own.checkpoint) != checkpoint && !own.proposal.is_seal()) {
+            self.lost_proposal = Some(lost.staged);
+        }
+    }
+
     /// Queues the entries of the lost proposal that are still valid and not in the log.
     pub(super) fn restore_lost_proposal(
         &mut self,

@@ -153,6 +153,27 @@ fn receipt_that_loses_its_round_to_the_seal_is_honored_by_the_new_set() {
 }
 
 #[test]
+fn receipt_survives_a_restart_after_its_signer_has_also_lost_a_seal_round() {
+    let mut script = Script::start_for_migration();
+    script.run_for(2 * SECOND_US);
+    // Nobody hears `A`, and only `A` hears that a peer is ready, so it alone proposes seals.
+    script.drop_packets(|envelope| {
+        let is_ready = matches!(envelope.packet, Packet::Peer(Message::Ready { .. }));
+        let is_peer_ready = is_ready && envelope.sender < Node::Provider(C) && envelope.recipient != Node::Provider(A);
+        is_peer_ready || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_)))
+    });
+    let (bucket, candidate) = (script.bucket, script.propose_at(A));
+    script.start_migration([A, B, C]);
+    (0..4).for_each(|_| script.save_entry_at(B));
+    assert!(script.env.transcript.get_traffic(&bucket).candidates.iter().any(|other| other.proposal.is_seal()));
+    assert_eq!(script.find_candidate(&candidate), None);
+    script.restart_provider(A);
+    script.heal_network();
+    script.wait_for_members([A, B, C]);
+    script.check_final_state();
+}
+
+#[test]
 fn long_log_is_copied_from_all_sources_at_once() {
     let mut script = Script::start_for_migration();
     script.fill_with_large_blobs();
