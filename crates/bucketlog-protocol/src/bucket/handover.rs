@@ -19,9 +19,6 @@ use crate::{Message, Output, Storage, StorageError};
 
 /// The pause between a complete copy's comparisons with its sources doubles up to this many times while nothing changes.
 const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
-/// A log that grew by this much since the last comparison is followed closely, because writes will wait for its tail.
-const BUSY_LOG_GROWTH_BYTES: u64 = 64 << 10;
-const BUSY_LOG_PAUSE_US: u64 = 5_000;
 
 /// Progress toward the open migration's activation. Repeated messages rebuild it after a restart.
 #[derive(Default)]
@@ -40,8 +37,8 @@ pub(super) struct Handover {
     is_submitted: bool,
     /// How often in a row this joining primary has found its copy complete and unchanged.
     idle_count: u32,
-    /// The log's bytes when the copy was last complete.
-    copied_byte_count: u64,
+    /// The log's size when the copy was last complete.
+    copied_size: u64,
     /// When this joining primary next compares its copy with the sources.
     next_copy_us: Option<u64>,
 }
@@ -60,14 +57,10 @@ impl Bucket {
     /// Reports a complete copy, and schedules the next attempt, which follows the tail and repeats the report.
     pub(super) fn finish_copy(&mut self, context: &mut Context<impl Storage>) {
         self.send_ready(context);
-        let (handover, byte_count) = (self.handover.get_or_insert_default(), self.end.byte_count);
-        let growth_bytes = byte_count.saturating_sub(std::mem::replace(&mut handover.copied_byte_count, byte_count));
-        handover.idle_count = if growth_bytes == 0 { MAX_COPY_PAUSE_DOUBLINGS.min(handover.idle_count + 1) } else { 0 };
-        let pause_us = match growth_bytes >= BUSY_LOG_GROWTH_BYTES {
-            true => BUSY_LOG_PAUSE_US,
-            false => context.get_vote_timeout_us() << handover.idle_count,
-        };
-        handover.next_copy_us = Some(context.now_us() + pause_us);
+        let (handover, size) = (self.handover.get_or_insert_default(), self.end.frontier.size());
+        let is_unchanged = std::mem::replace(&mut handover.copied_size, size) == size;
+        handover.idle_count = if is_unchanged { MAX_COPY_PAUSE_DOUBLINGS.min(handover.idle_count + 1) } else { 0 };
+        handover.next_copy_us = Some(context.now_us() + (context.get_vote_timeout_us() << handover.idle_count));
     }
 
     pub(super) fn handle_ready(
