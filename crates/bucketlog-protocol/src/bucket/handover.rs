@@ -191,6 +191,7 @@ impl Bucket {
         };
         let expected = self.get_first_checkpoint();
         let signer_index = successor.primaries.get_index(&cosignature.signer)?;
+        context.verify_statement(&Statement::Checkpoint(checkpoint), &cosignature)?;
         if cosignature.signer == context.identity.key.public_key() {
             for peer in successor.primaries.0.into_iter().filter(|peer| *peer != cosignature.signer) {
                 context.send_message(
@@ -200,7 +201,6 @@ impl Bucket {
                 );
             }
         }
-        context.verify_statement(&Statement::Checkpoint(checkpoint), &cosignature)?;
         let handover = self.handover.get_or_insert_default();
         handover.cosignatures[signer_index] = Some((checkpoint, cosignature));
         // The ledger refuses a signature of any incarnation but the current one.

@@ -160,7 +160,8 @@ fn receipt_survives_a_restart_after_its_signer_has_also_lost_a_seal_round() {
     script.drop_packets(|envelope| {
         let is_ready = matches!(envelope.packet, Packet::Peer(Message::Ready { .. }));
         let is_peer_ready = is_ready && envelope.sender < Node::Provider(C) && envelope.recipient != Node::Provider(A);
-        is_peer_ready || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_)))
+        is_peer_ready
+            || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_)))
     });
     let (bucket, candidate) = (script.bucket, script.propose_at(A));
     script.start_migration([A, B, C]);
