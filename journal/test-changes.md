@@ -98,3 +98,8 @@ A model that wrote none of these changes compared each diff with its predecessor
 | `recovery_of_busy_buckets_*`: 6 to 24 fetching buckets instead of exactly 6 | It follows the new limit, and fails without one (60). It no longer pins the smaller limit. |
 | `hosts_at_the_connection_limit_leave_room_for_peers` | Stricter. It keeps both assertions of the test that it replaces. |
 | `old_primaries_are_released_only_after_*` without `has_custody` | As strict. The exact custody counts remain. |
+
+## A restarted primary's status
+
+`audit_of_a_killed_primary_yields_evidence_*` failed once under load, because the restarted provider passed an audit before its first
+heartbeat was on the ledger. It now waits until all three are `active`, which an evicted provider never is again.

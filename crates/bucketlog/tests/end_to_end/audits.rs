@@ -69,7 +69,9 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
 
     cluster.start_all();
     wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
-    assert_eq!(list_results(&user.get_json(&["status"]), "status"), ["active"; 3]);
+    // It can pass before its first heartbeat is on the ledger.
+    let is_active = || list_results(&user.get_json(&["status"]), "status") == ["active"; 3];
+    wait_until("all primaries are active", || is_active().then_some(()));
 
     cluster.kill_all();
     let [path] = &list_files(&directory)[..] else { panic!("expected one evidence file") };
