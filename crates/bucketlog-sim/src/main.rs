@@ -49,6 +49,7 @@ enum Command {
         threads: Option<NonZeroUsize>,
     },
     /// Explores every state of the model of migration.
+    #[group(skip)]
     EpochModel {
         #[command(flatten)]
         model: EpochModel,
@@ -124,4 +125,9 @@ fn run_seeds(run_scenario: Scenario, seeds: std::ops::Range<u64>, thread_count: 
     println!("{pass_count} seeds passed and {failure_count} failed in {:.1?}", start.elapsed());
     println!("{:#?}", total.into_inner().expect("no holder of the lock panics"));
     failure_count == 0
+}
+
+#[test]
+fn command_line_definition_is_consistent() {
+    <Command as clap::CommandFactory>::command().debug_assert();
 }
