@@ -122,6 +122,11 @@ fn open_input(path: &Path) -> Result<Box<dyn Read>> {
     Ok(Box::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
+/// The error of an operation that the named signal cancelled.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by {0}")]
+struct Interrupted(&'static str);
+
 /// Catches SIGINT, SIGTERM and SIGHUP from its creation on, so that a command can clean up before it exits.
 struct SignalGuard([Signal; 3]);
 
@@ -136,9 +141,9 @@ impl SignalGuard {
         tokio::select! {
             biased;
             result = operation => result,
-            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
-            _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+            _ = interrupt.recv() => bail!(Interrupted("SIGINT")),
+            _ = terminate.recv() => bail!(Interrupted("SIGTERM")),
+            _ = hangup.recv() => bail!(Interrupted("SIGHUP")),
         }
     }
 }

@@ -9,6 +9,7 @@ use std::process::{Child, Stdio};
 use bucketlog::cluster::ClusterOptions;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{MarketConfig, Plan};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::harness::{Owner, TestCluster, User, generate_bytes, list_files, wait_until};
@@ -134,7 +135,7 @@ fn continuous_sync_exchanges_changes_while_a_primary_dies() {
     let cluster = TestCluster::start_minimal();
     let Owner { user, phrase, primaries } = cluster.create_owner();
     let devices = [user, cluster.recover_user(&phrase)];
-    let _commands = devices.each_ref().map(|device| RunningCommand::spawn(device, &["sync", "notes", "--watch"]));
+    let mut commands = devices.each_ref().map(|device| RunningCommand::spawn(device, &["sync", "notes", "--watch"]));
     for (index, text) in ["first", "second", "third"].into_iter().enumerate() {
         let [writer, reader] = [index, index + 1].map(|index| &devices[index % 2]);
         fs::create_dir_all(writer.get_path("notes")).unwrap();
@@ -147,6 +148,8 @@ fn continuous_sync_exchanges_changes_while_a_primary_dies() {
         }
     }
     assert_eq!(list_paths(&devices[0].get_json(&["ls"])), ["note"]);
+    kill_process(Pid::from_child(&commands[0].0), Signal::TERM).unwrap();
+    assert_eq!(commands[0].0.wait().unwrap().code(), Some(0));
 }
 
 #[test]

@@ -112,6 +112,7 @@ pub async fn run_file_command(context: &Context, command: FileCommand) -> Result
         }
         None => open_vault(&context.open_session().await?).await?,
     };
+    let ends_by_signal = matches!(command, FileCommand::Sync { watch: true, .. });
     let result = SignalGuard::install()?.run_until_signal(dispatch_command(context, &vault, command)).await;
     let unreadable = vault.list_unreadable_entries();
     if !unreadable.is_empty() {
@@ -120,7 +121,7 @@ pub async fn run_file_command(context: &Context, command: FileCommand) -> Result
         ));
     }
     tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
-    result
+    result.or_else(|error| if ends_by_signal && error.is::<super::Interrupted>() { Ok(()) } else { Err(error) })
 }
 
 async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {
