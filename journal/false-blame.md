@@ -92,3 +92,10 @@ decreasing dead bytes (420) and the seal (658). Ignoring checkpoints after a sea
 One run at 0.1% took 351 s to its first challenge, where 54 s is the predicted mean. That has a probability of 0.1%. The auditors' counters showed the
 expected 8 samples/s each. In 36 smaller runs the estimated mean was 71 s, 1.9 standard errors above the prediction, which leaves out the search for a
 vote. No bias was found, and a small one is not excluded.
+
+## Under faults
+
+On 8 providers at 1,000 writes/s, two withheld everything for 54 s, a third lost its disk and a fourth had its clock an hour slow. Receipts lapsed, as they
+must with two faulty primaries, and led to 1,108 verdicts. None had a penalty. The two that withheld were only deprioritized, because clients retried and
+left the witnesses with unfinished rounds. A repeat of the full-size run at bc9da23 had 366,000 verdicts and no penalty against an honest provider. Its
+withholding provider was not fined either, since the ledger was overloaded.
