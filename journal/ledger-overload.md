@@ -27,7 +27,7 @@ No part dominated, so the collapse had to come from costs that grow with the bac
 
 | Cause | Change |
 |---|---|
-| One queue admitted 65,536 items of any kind to Raft, which applies in order. Disputes and migration steps put seconds of work ahead of heartbeats and decisions, and their senders had given up by then. | A queue per class, each with a share of the log that takes about 50 ms to apply. A transaction waits before it is verified, so a refused or abandoned one costs almost nothing. |
+| One queue admitted 65,536 items of any kind to Raft, which applies in order. Disputes and migration steps put seconds of work ahead of heartbeats and decisions, and their senders had given up by then. | A queue per class, each with a bounded share of the log. A transaction waits before it is verified, so a refused or abandoned one costs almost nothing. |
 | openraft wakes every waiting read at every change of its metrics, and each copies them. | One confirmation serves all waiting reads. |
 | Only the leader answered linearizable reads, whose number clients determine. | Followers ask the leader for the read index and answer. Evidence and market reads get a quarter of the cores. |
 | A client asked for each dispute's result every second. | It asks when an answer or the verdict is due: 3 calls instead of 11. |
@@ -38,6 +38,12 @@ No part dominated, so the collapse had to come from costs that grow with the bac
 The first version of the last change (b21c2c1) kept up to 192 MiB in memory. With several faults the log grew by 4.7 MB/s, so a partition
 of 42 s just exceeded that, and the leader's memory reached 1.84 GB. Reading the synced segments back was rejected: they would then
 have to be scanned at every start, and the entries are not needed after one.
+
+The first shares gave rounds 4,096 items. At full size with six impaired providers and a repair, decisions then stopped at about 7,000/s,
+although the same ledger had sustained 13,300/s without the repair. A class's throughput is its share divided by the time to apply
+all shares, and migration steps and disputes cost several times as much as decisions. Providers made it worse: they cut their batches
+to 32 after a slow transaction, and resubmitted rounds that were decided meanwhile. Rounds now get 24,576 items, and providers do
+neither. This explanation comes from that run's counters and a smaller profile, not from a profile at full size.
 
 Rejected without building:
 

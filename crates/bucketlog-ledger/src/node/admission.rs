@@ -1,7 +1,7 @@
 //! Bounds the work in progress, and moves signature checks and reads to blocking threads.
 //!
 //! Raft commits and applies in order, so a transaction waits for everything that entered the log before it. Each class
-//! of work therefore has its own queue and a small share of the log, and a flood of one class delays the others by at
+//! of work therefore has its own queue and a bounded share of the log, and a flood of one class delays the others by at
 //! most that share. The thread limits keep most of the runtime's 512 blocking threads free for the state machine.
 //! See journal/ledger-overload.md.
 

@@ -23,7 +23,8 @@ pub struct ClassLimits {
     pub name: &'static str,
     /// The most items that wait or are active.
     pub item_count: usize,
-    /// The most items that are being verified, committed or applied. Each class's take at most about 50 ms to apply.
+    /// The most items that are being verified, committed or applied. When applying is the bottleneck, the
+    /// classes' throughputs are in this proportion, so rounds, for which writes wait, get by far the most.
     pub active_item_count: usize,
 }
 
@@ -62,10 +63,10 @@ impl TransactionClass {
     pub fn get_limits(self) -> ClassLimits {
         let (name, item_count, active_item_count) = match self {
             Self::Liveness => ("heartbeats and challenge answers", 16_384, 1024),
-            Self::Rounds => ("submissions", 65_536, 4096),
+            Self::Rounds => ("submissions", 65_536, 24_576),
             Self::MigrationSteps => ("migration steps", 16_384, 512),
-            Self::DisputeAnswers => ("dispute answers", 16_384, 512),
-            Self::Client => ("client transactions", 8192, 256),
+            Self::DisputeAnswers => ("dispute answers", 16_384, 256),
+            Self::Client => ("client transactions", 8192, 128),
             // Their verification takes longer than their commit, so the number of proposals is limited instead.
             Self::Bulk => ("bulk requests", 1 << 20, 1 << 20),
         };

@@ -39,16 +39,22 @@ pub(crate) async fn post_submissions(
     receiver: mpsc::Receiver<Submission>,
 ) -> Result<(), SessionError> {
     let mut batcher = Batcher::new(receiver, MAX_SUBMISSIONS_PER_TRANSACTION);
+    let mut latest_decisions = Vec::new();
     while let Some(submissions) = batcher.receive_batch().await {
         let start_time = Instant::now();
-        // A repeated submission may have newer signatures, so the last one of each value is kept.
-        let mut values = HashSet::default();
+        // Shards repeat a submission while a slow transaction decides it. Among the rest, a repeat may have newer
+        // signatures, so the last one of each value is kept.
+        let mut values: HashSet<_> = latest_decisions.drain(..).collect();
         let batch: Vec<_> =
             submissions.into_iter().rev().filter(|submission| values.insert(submission.value)).collect();
+        if batch.is_empty() {
+            continue;
+        }
         session.counters.submissions.add(batch.len());
         match submit_operation(&session.node, Operation::SubmitRounds(batch)).await {
             Ok(Outcome::Decisions(decisions)) => {
-                session.shards.send_inputs(decisions.into_iter().flatten().map(Input::Decision).collect(), 0).await;
+                latest_decisions.extend(decisions.into_iter().flatten());
+                session.shards.send_inputs(latest_decisions.iter().copied().map(Input::Decision).collect(), 0).await;
             }
             Ok(outcome) => tracing::warn!(?outcome, "the ledger answered submissions with no decisions"),
             Err(error) => tracing::warn!(%error, "cannot submit rounds"),
