@@ -43,6 +43,7 @@ applied, so a short query overlaps no command. The query had to be slow enough t
 | | A purge waits until its snapshot is durable. | `Condition::Snapshot` in `engine/command.rs` |
 | | `get_current_snapshot` may return the live state: at run time its result is only sent, and the worker that applies entries calls it. | `core/sm/worker.rs` |
 | | A former leader must not resume its term with an unsynced log, and `allow_log_reversion` adds no safety. The node disables the first and has its own recovery for the second. | `config/config.rs` |
+| | After startup, only replication reads entries that a snapshot covers, so only `limited_get_log_entries` needs the archive. | `replication/stream_state.rs`, `storage/helper.rs` |
 | lsm-tree 3.1.14 | A flush is atomic. A read at a sequence number needs a version below it, and panics without one. The provider's index reads only the latest version. | `abstract_tree.rs`, `version/super_version.rs` |
 | tonic 0.14.11 | An oversized message fails as `OUT_OF_RANGE` before it is buffered, and compression is off. | `codec/decode.rs` |
 | hyper 1.13.1 | The headers of one HTTP/2 request take at most 16 KiB. | `proto/h2/server.rs` |

@@ -154,7 +154,7 @@ impl Verification {
         let bucket = self.buckets.attach_bucket(bucket_index, None);
         let key = truncate_hash(&bucket.id().0);
         let statements = &self.statements[self.statements.partition_point(|statement| statement.bucket < key)..];
-        let (cheating, honest): (Vec<SignedStatement>, Vec<SignedStatement>) = statements
+        let (byzantine, honest): (Vec<SignedStatement>, Vec<SignedStatement>) = statements
             .iter()
             .take_while(|statement| statement.bucket == key)
             .partition(|statement| self.equivocators.contains(&statement.provider_index.into()));
@@ -177,7 +177,7 @@ impl Verification {
         };
         let lapsed_count = check_receipts(operations, has_quorum, &mut violations);
         let mut equivocations = Violations::default();
-        check_statements(&cheating, &mut equivocations);
+        check_statements(&byzantine, &mut equivocations);
 
         if !replicas.is_empty() {
             check_replicas(&bucket.id().0, &replicas, operations, &honest, &epochs, &mut violations);

@@ -91,7 +91,7 @@ impl Bucket {
             if let Some(target) = &self.target {
                 context.send_message(peer, Message::Checkpoint((**target).clone()), true);
             }
-            // If a cheat withholds its co-signature, no checkpoint exists until this primary has the entries.
+            // If a peer withholds its co-signature, no checkpoint exists until this primary has the entries.
             if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
                 context.send_message(peer, Message::Request(value), true);
             }
