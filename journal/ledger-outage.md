@@ -31,3 +31,13 @@ those buckets although the ledger worked. A disconnected peer's grant is no long
 
 A round that gets two proposals before either proposer has noticed the outage waits for the ledger. Nothing is lost, and
 the other buckets continue. Numbered attempts would remove this case.
+
+A second look found no smaller safe design:
+
+| Option | Outcome |
+|---|---|
+| A primary that has released may still co-sign the ledger's decision once a peer shows its own co-signature | Unsafe. X gives its co-signature to A and its release to B, who then co-signs the empty round with X. |
+| The empty round needs a second exchange, in which each confirms that it holds all three releases | Safe, and it blocks as before: A has confirmed, B has withdrawn its release and co-signed the ledger's decision, and X falls silent. |
+
+A primary cannot tell "B co-signed and X failed" from "B lies and X has finished the other round". Only a second ledger decision
+separates them, and that is the design with numbered attempts.
