@@ -83,6 +83,10 @@ writes/s on an otherwise idle 8-vCPU VM, in two runs each:
 
 So the connections were about 40% of the cost, and not all of the excess. The earlier 1.1 cores were measured under a load average of 130.
 
+Against a build without the auditor, the scrubber, the vote sample and the anchors' leaves, 60 providers on an idle 32-vCPU VM saved 57,387, 59,520 and
+58,997 writes/s in place of 60,097, 60,119 and 60,785. That is close to the limit of 3%. A profile of idle providers is 55% kernel, mostly thread wake-ups.
+Preparing a tick's audits in one blocking call, and scrubbing a small store less often, are untried.
+
 ## Challenges by a cheating primary
 
 One cheat could have an honest primary slashed while the third was down. Tests reproduced two ways:
