@@ -1,0 +1,72 @@
+# The speed of a migration's copy and cutover
+
+## Problem
+
+A bucket of 5 million entries of 138 bytes on average moved at 73,000 entries/s, on providers with 2 cores. Writes paused for
+87 to 180 ms. The targets are 50% of the link and 500 ms, and the goals 85% and 50 ms.
+
+Unless stated, the figures are single runs of `scenario migration`, with each provider on a virtual machine of 4 cores. The
+link is the rate at which the slowest destination received from three sources over plain TCP, while the other two did the
+same. It varied with the machines' placement and the time: 149 to 166 MB/s for the pairs used here, and 271 MB/s for others.
+
+## Small entries
+
+| Change | Result |
+|---|---|
+| Start, all nodes on one 8-core machine, 2 million entries | 203,000 entries/s, limited by the machine's CPU |
+| Packed ranges, hashed off the shard, and a 2 ms pause instead of 400 ms while the index is behind | 230,000 there. On separate machines, 351,000 for 5 million entries. The three were not measured separately. |
+| The store's tiered index compaction, and a window of 16 ranges | 442,000. The window alone changed nothing: 379,000 with 8 and 367,000 with 16, for 1.5 million entries. |
+
+A header took 121 bytes on the wire. The receiver knows the bucket and must hash the blob anyway, and a range has few writers,
+so a packed header takes 24. Hashing a range needs no checkpoint, so it runs in the fetch's task, and the shard only links
+the result to the checkpoint.
+
+442,000 entries/s is 61 MB/s of blobs, or 37% of that run's link, so **the target is missed with small entries**. The limit is
+CPU per entry. At 351,000 entries/s a destination used 2.4 cores: 0.67 in the index's flush, which is one thread, 0.25 in its
+compaction, and 0.46 in SHA-256, half of it because the store hashes each header and tree node again. A source used 2 cores,
+mostly to copy journal spans that hold the writers' signatures. Passing the verified hashes to the store was not tried.
+
+## Real-size blobs
+
+2.2 GB, with a link of 149 MB/s:
+
+| Window; unsynced limit; stripe | Rate | Slowest write |
+|---|--:|--:|
+| 8; 16 MiB; 1.5 MiB | 118 MB/s | 242 ms |
+| **16; 16 MiB; 1.5 MiB** | 139 MB/s | 155 ms |
+| 16; 48 MiB; 1.5 MiB | 146 MB/s | 90 ms |
+| 24; 48 MiB; 1 MiB | 106 MB/s | 849 ms |
+
+Ranges are stored in order, so one slow response idles the other sources once the window is full. The larger unsynced limit
+was not taken, because other buckets' votes wait behind those bytes on a slow disk. Three more runs of the chosen setting
+gave 125 to 150 MB/s.
+
+## The pause
+
+The 849 ms led to a bug. A new primary dropped a peer's co-signature of the first checkpoint while it still copied the tail. Only
+the signer with the lowest index submits the activation, so if that one finished last, writes waited 400 ms for a retry. The
+simulator reproduced it with delays of 0, 20 and 40 ms. That this caused the 849 ms is an inference. The co-signature is now kept.
+
+| Slowest write | At the cutover | During the copy |
+|---|--:|--:|
+| Small entries, where a write otherwise takes about 17 ms | 44 to 67 ms | 46 to 107 ms |
+| Real-size blobs | 183 to 205 ms | Up to 158 ms |
+| Real-size blobs, all nodes on one machine | 21 to 47 ms | 125 to 167 ms |
+
+With large blobs the client sends the writes of the pause again, about 1 MB, and one stream carries 50 MB/s on these links.
+Following the tail every 5 ms instead of every 100 ms did not help: the 183 to 205 ms were measured with it, and it was removed.
+
+## 30,000 migrations under load
+
+The run that failed earlier ([client-epochs.md](client-epochs.md)) passed at the first attempt after the ledger's and the SDK's overload
+fixes, so nothing was tuned for it. At 125 migrations/s the ledger's leader used 1.4 cores and each follower 0.7 to 0.8, with
+a flat profile of wake-ups and small messages. Each migration added 4.7 KB to the history. Each of its three release challenges is
+answered in a transaction of its own, and batching those is the obvious next step.
+
+## Mutations
+
+Five of 20 mutations of the migration rules survived the simulator at first. All five remove a rule of the ledger's activation or
+release that one adversary does not reach by chance, so `migration::activation::*` scripts them.
+
+Of 100,000 seeds with migrations, two lost a receipt. A primary keeps the entries of its latest lost proposal on disk, and a seal that
+also lost replaced them with nothing. A restart then forgot them.
