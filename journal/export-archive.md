@@ -68,6 +68,15 @@ With large blobs, export is as fast as the disk. Pages are verified in parallel 
 background every 32 MiB. These were not measured separately. The number of pages in flight adapts from 2 to 12, because 12
 pages of 1 MiB would pass the 10 s read timeout on a 10 Mbit/s link.
 
+Import later got a handle that stores no receipts, and write IDs whose time rises, which spares the primaries a search for duplicates.
+Four alternating runs of `bucketlog-bench reads` on an 8-core VM imported 16,000 and 10,900 small entries/s without the two changes, and
+13,300 and 20,800 with them. The machine's speed changed between runs: large blobs, which neither change affects, went at 196, 136, 136
+and 207 MB/s. Paired by that, the gain is about 25%, which these runs do not establish. The changes were not measured separately.
+
+Import now has about 80% of the rate of ordinary appends to one bucket. The leader's profile is flat, at about 20 us per entry, since each
+gets a receipt and a proof. Several rounds in flight were not tried: a new leader's window could reorder them, and a reordering costs
+the whole import. A large gain needs an append that names its position and gets one answer for a batch.
+
 ## A lone primary
 
 The first test of a restore killed the survivor right after a read of entry 2, and export then correctly reported entry 2 as

@@ -47,6 +47,8 @@ copy was not measured on real processes, so the window's gain by itself is unkno
 Two migrations among five providers did not finish in 40 s. With four providers, two migrations and a cheat have up to
 6.4 million states, and take 22 s on 4 threads.
 
+Later work is in [copy-path.md](copy-path.md) and [repair-timeouts.md](repair-timeouts.md).
+
 ## Open
 
 The second full run of `scenario repair` collapsed when the machine ran out of CPU: 250,000 writes timed out, and four

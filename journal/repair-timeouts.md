@@ -26,10 +26,10 @@ None of the rejected options was built.
 | A fixed timeout | Any value that frees slots in time aborts every large bucket. |
 | A timeout from the paid quota | A quota says little about the size. Test networks start with 100 GiB. |
 | Doubling alone | A 300 GB bucket would be copied in part about seven times. |
-| Progress reports by the destination | A cheat reports progress for ever. |
+| Progress reports by the destination | An adversary reports progress for ever. |
 | Reports by the old primaries that a destination is late | They need a timer for each open migration, and the evicted one can lie. |
 | A pause between attempts, and no exemption from the limit | A bucket would wait for up to that pause after its second primary returns. |
-| **30 s plus the size at 250 KB/s, doubled after each timeout** | Chosen. A destination proves the size with a co-signed checkpoint, so a cheat gains no more than an honest copy would take. Small copies never send the proof. |
+| **30 s plus the size at 250 KB/s, doubled after each timeout** | Chosen. A destination proves the size with a co-signed checkpoint, so an adversary gains no more than an honest copy would take. Small copies never send the proof. |
 
 A repair that has timed out once no longer counts against the 1,024. It stays open, and is sealed as soon as a second primary
 cooperates. At most 1,024 repairs become exempt in 30 s, and a destination still copies 128 buckets per shard at a time.
@@ -38,3 +38,15 @@ A primary that does not confirm is replaced without a penalty. A challenge would
 primaries can withhold the tail from the third.
 
 A complete copy now doubles its pause up to 3.2 s while the log does not grow.
+
+## On real processes
+
+`bucketlog-bench run --providers 8 --buckets 20000 --rate 500 --duration 150s --repair-delay 10s`, with provider 1 withholding from
+1 s and provider 0 killed at 15 s. They share about 2,140 buckets. The run had no violation.
+
+| Time | 20 s | 40 s | 50 s | 70 s | 80 s | 100 s | 130 s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Buckets on provider 0 | 7,432 | 5,481 | 5,481 | 3,605 | 3,605 | 2,237 | 2,136 |
+
+Each plateau is a moment at which stalled repairs held every slot. Without the timeout, the first would have lasted. With 29% of the
+buckets stalled, repair still ran at an eighth of its usual rate; among 60 providers that share is 3.4%.
