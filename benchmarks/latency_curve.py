@@ -12,9 +12,10 @@ from collections.abc import Iterator
 BUCKET_COUNT = 3_000_000
 ZIPF_EXPONENT = 0.99
 # Popularity, writes per second and seconds. The first second of each step is not measured.
-STEPS = [("warm-up", 10_000, 3), ("uniform", 10_000, 5), ("uniform", 20_000, 5), ("uniform", 30_000, 6)]
-STEPS += [("uniform", 40_000, 9), ("zipf", 40_000, 9), ("uniform", 50_000, 6), ("uniform", 60_000, 6)]
-GAP_SECONDS = 2
+# The first step starts on a cold cluster, right after the buckets are created.
+STEPS = [("uniform", 40_000, 16), ("zipf", 40_000, 11), ("uniform", 10_000, 4), ("uniform", 20_000, 4)]
+STEPS += [("uniform", 30_000, 4), ("uniform", 50_000, 7), ("uniform", 55_000, 7), ("uniform", 60_000, 7)]
+GAP_SECONDS = 1
 
 
 def iterate_steps() -> Iterator[tuple[str, int, int, int]]:
@@ -44,7 +45,7 @@ def print_summary() -> None:
     print("popularity,writes_per_second,p50_ms,p99_ms")
     for popularity, rate, start, end in iterate_steps():
         latencies = sorted(value for second in range(start + 1, end) for value in latencies_by_second.get(second, []))
-        if popularity != "warm-up" and latencies:
+        if latencies:
             print(
                 f"{popularity},{rate},{latencies[len(latencies) // 2]:.0f},{latencies[len(latencies) * 99 // 100]:.0f}"
             )
@@ -53,6 +54,7 @@ def print_summary() -> None:
 def print_plot() -> None:
     """Reads a summary from stdin, and prints its uniform steps as SVG, with a logarithmic axis of 1 ms to 100 s."""
     rows = [row for row in csv.DictReader(sys.stdin) if row["popularity"] == "uniform"]
+    rows.sort(key=lambda row: int(row["writes_per_second"]))
     print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 640 380" font-family="sans-serif" font-size="13">')
     print('<rect width="640" height="380" fill="white"/><text x="290" y="372">Offered writes/s</text>')
     for exponent in range(6):
