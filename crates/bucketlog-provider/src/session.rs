@@ -74,7 +74,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
             boot_id: store.boot_id(),
         },
         store: store.clone(),
-        shards: ShardRouter::new(node.config.threads),
+        shards: ShardRouter::new(crate::shard::read_switch("BL_SHARDS", node.config.threads)),
         peers: PeerTable::default(),
         clients: Clients::default(),
         reader: Reader::default(),
@@ -110,7 +110,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         return Err(error);
     }
 
-    for shard_index in 0..node.config.threads {
+    for shard_index in 0..crate::shard::read_switch("BL_SHARDS", node.config.threads) {
         session.spawn_task("shard", shard::run_shard(session.clone(), shard_index));
     }
     let feed_session = session.clone();

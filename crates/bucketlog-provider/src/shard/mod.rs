@@ -33,6 +33,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
+        let (clock, gap_us) = (read_switch("BL_CLOCK", 0), read_switch("BL_GAP_US", 0));
     loop {
         let step_time = Instant::now();
         durable_sequence.mark_unchanged();
@@ -69,13 +70,27 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             is_timer_set = true;
         }
         wait_for_next_step(next_step_time).await;
+                let is_busy = shard.get_statistics().active_bucket_count >= 32;
+        let is_clocked = clock == 1 && is_busy && shard.is_waiting_for_sync();
+        let gap_end = step_time + Duration::from_micros(gap_us as u64);
+        if is_busy && gap_end > Instant::now() {
+            if clock == 2 {
+                std::thread::sleep(gap_end.saturating_duration_since(Instant::now()));
+            } else {
+                sleep_until(gap_end).await;
+            }
+        }
         tokio::select! {
             biased;
             () = &mut timer, if is_timer_set => is_timer_set = false,
-            () = mailbox.wait_for_delivery() => {}
+            () = mailbox.wait_for_delivery(), if !is_clocked => {}
             _ = durable_sequence.changed(), if shard.is_waiting_for_sync() => {}
         }
     }
+}
+
+pub(crate) fn read_switch(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }
 
 fn read_clocks(uptime: Duration) -> Now {
