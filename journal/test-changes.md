@@ -103,3 +103,10 @@ A model that wrote none of these changes compared each diff with its predecessor
 
 `audit_of_a_killed_primary_yields_evidence_*` failed once under load, because the restarted provider passed an audit before its first
 heartbeat was on the ledger. It now waits until all three are `active`, which an evicted provider never is again.
+
+## A peer's fetch beside stalled clients
+
+`clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_peer` failed once in three runs on a loaded machine: the
+fetch returned without the blob. A provider refuses a peer an entry that is more than 10 s old, and filling the clients' windows can
+take that long. A pause of 15 s reproduced the failure. The peer now fetches a blob of the same size that is appended after the
+windows are full. A blocked or failed fetch still fails the test.

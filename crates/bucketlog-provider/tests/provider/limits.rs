@@ -23,8 +23,8 @@ fn build_request(bucket: &Bucket, request_id: u64) -> AppendRequest {
     AppendRequest { request_id, entry: bucket.sign_blob("blob"), is_takeover: false }
 }
 
-fn build_fetch(bucket: &Bucket) -> proto::Payload {
-    proto::Payload { data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence: 0, max_count: 1 })) }
+fn build_fetch(bucket: &Bucket, first_sequence: u64) -> proto::Payload {
+    proto::Payload { data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence, max_count: 1 })) }
 }
 
 #[tokio::test]
@@ -69,7 +69,7 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
     let cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "blob").await;
-    let call = build_fetch(&bucket);
+    let call = build_fetch(&bucket, 0);
 
     let mut client = ReplicationClient::new(cluster.open_channel(0, &cluster.identity));
     assert_eq!(client.fetch(call.clone()).await.unwrap_err().code(), Code::PermissionDenied);
@@ -160,9 +160,15 @@ async fn clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_pee
     wait_until("every window is full", async || count_reads().await.filter(|count| *count >= 8 * 31)).await;
 
     let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
-    let mut client = ReplicationClient::new(cluster.open_channel(0, &primary));
-    let fetch = tokio::time::timeout(std::time::Duration::from_secs(60), client.fetch(build_fetch(&bucket)));
-    assert!(fetch.await.unwrap().unwrap().get_ref().data.len() > MAX_BLOB_BYTES);
+    let client = ReplicationClient::new(cluster.open_channel(0, &primary));
+    // A peer may copy only recent entries, and the first one may be too old by now.
+    let sequence = bucket.append_blob(&cluster.connect_provider(1), vec![8; MAX_BLOB_BYTES]).await;
+    let fetch_entry = async || {
+        let response = client.clone().fetch(build_fetch(&bucket, sequence)).await.unwrap();
+        (response.get_ref().data.len() > MAX_BLOB_BYTES).then_some(())
+    };
+    let fetch = wait_until("the peer gets the entry", fetch_entry);
+    tokio::time::timeout(std::time::Duration::from_secs(60), fetch).await.unwrap();
 }
 
 #[tokio::test]
