@@ -106,7 +106,7 @@ heartbeat was on the ledger. It now waits until all three are `active`, which an
 
 ## A peer's fetch beside stalled clients
 
-`clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_peer` failed once in three runs on a loaded machine: the
-fetch returned without the blob. A provider refuses a peer an entry that is more than 10 s old, and filling the clients' windows can
-take that long. A pause of 15 s reproduced the failure. The peer now fetches a blob of the same size that is appended after the
-windows are full. A blocked or failed fetch still fails the test.
+`clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_peer` failed once on a loaded machine: the fetch returned
+without the blob. That run took over 13 s instead of 1.5 s, for an unknown reason, and a provider refuses a peer an entry that is more
+than 10 s old. A pause of 15 s reproduced the failure. The peer now fetches a blob of the same size that is appended after the
+windows are full. Without the peers' own pool, the test still fails.
