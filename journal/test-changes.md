@@ -110,3 +110,9 @@ heartbeat was on the ledger. It now waits until all three are `active`, which an
 without the blob. That run took over 13 s instead of 1.5 s, for an unknown reason, and a provider refuses a peer an entry that is more
 than 10 s old. A pause of 15 s reproduced the failure. The peer now fetches a blob of the same size that is appended after the
 windows are full. Without the peers' own pool, the test still fails.
+
+## The log that a stopped ledger node lacks
+
+`a_stopped_node_catches_up_from_the_archive_of_a_former_follower` required that nothing was purged, and failed on 2 cores with a
+purged index of 3. A node may purge the entries that every peer has reported, and a slow start leaves time for that report. The
+test now requires that no entry after the stop is purged. It still requires that the node does not copy the state.

@@ -273,8 +273,10 @@ async fn a_stopped_node_catches_up_from_the_archive_of_a_former_follower() {
     let mut cluster = Cluster::new(5, 4);
     cluster.configs.iter_mut().for_each(|config| config.archive_bytes = 1 << 30);
     cluster.start_network().await;
-    let stopped = (cluster.find_leader().await + 1) % 5;
+    let first_leader = cluster.find_leader().await;
+    let stopped = (first_leader + 1) % 5;
     cluster.kill_nodes(&[stopped]);
+    let stop_index = cluster.read_metric(first_leader, "applied_index").await.unwrap();
     let workload = Workload::start(&cluster);
     let has_archived = async || (workload.count_records() > 8000).then_some(());
     wait_until("the log is several snapshot intervals long", has_archived).await;
@@ -282,7 +284,8 @@ async fn a_stopped_node_catches_up_from_the_archive_of_a_former_follower() {
     cluster.kill_nodes(&[former_leader]);
     workload.wait_for_progress().await;
     let leader = cluster.find_leader().await;
-    assert_eq!(cluster.read_metric(leader, "purged_index").await, Some(0));
+    let purged_index = cluster.read_metric(leader, "purged_index").await.unwrap();
+    assert!(purged_index <= stop_index, "entry {purged_index} is purged, but the node stopped at {stop_index}");
     let list_trees = |cluster: &Cluster| {
         let entries = fs::read_dir(cluster.configs[stopped].data_directory.join("raft/state")).unwrap();
         entries.map(|entry| entry.unwrap().file_name()).collect::<std::collections::BTreeSet<_>>()
