@@ -46,32 +46,12 @@ impl PartialFile {
 
     /// Writes one chunk of `node`. Returns true if that completed the file and it now has its name.
     pub fn write_chunk(&self, node: &Node, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-        let file = {
-            let mut progress = self.progress.lock();
-            let mut options = File::options();
-            options.read(true).write(true).create_new(!progress.has_temporary_file).mode(PRIVATE_MODE);
-            let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&self.temporary_path)?;
-            if !std::mem::replace(&mut progress.has_temporary_file, true) && node.size() > bytes.len() as u64 {
-                file.set_len(node.size())?;
-            }
-            file
-        };
-        if node.size() > bytes.len() as u64 {
-            match std::env::var("V").as_deref() {
-                Ok("1") => drop(rustix::fs::fadvise(
-                    &file,
-                    offset,
-                    std::num::NonZeroU64::new(bytes.len() as u64),
-                    rustix::fs::Advice::WillNeed,
-                )),
-                Ok("2") => {
-                    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).ok();
-                    file.read_exact_at(&mut vec![0; bytes.len()], offset)?
-                }
-                _ => {}
-            }
-        }
+        // The kernel serializes writes to one file with a spinning lock, so threads wait here instead.
         let mut progress = self.progress.lock();
+        let mut options = File::options();
+        options.write(true).create_new(!progress.has_temporary_file).mode(PRIVATE_MODE);
+        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&self.temporary_path)?;
+        progress.has_temporary_file = true;
         file.write_all_at(bytes, offset)?;
         progress.written_bytes += bytes.len() as u64;
         if progress.written_bytes < node.size() {
