@@ -1,6 +1,6 @@
 # Speed of put and get
 
-All figures are from one 32-vCPU VM with a load average of 30 to 110 from other work. `docs/files.md` has the comparison
+Unless a section says otherwise, figures are from one 32-vCPU VM with a load average of 30 to 110 from other work. `docs/files.md` has the comparison
 with restic.
 
 ## Design
@@ -37,16 +37,43 @@ A restore reads one pack per range, and every range started at the leader. Rotat
 `get` from a median of 3.2 s (2.7 to 3.7) to 2.8 s (2.5 to 3.1), in five alternating runs. That is within the noise here,
 where all primaries share a machine. It is kept because separate primaries have separate disks and links.
 
-## The gap that remains
+## Large, incompressible files
 
-Storing 1 GiB of random bytes takes 7 to 14 s, and restic 4 to 10 s. The client uses 3 s of CPU, so it is not the limit.
+On the loaded machine, `put` of 1 GiB took 7 to 14 s against restic's 4 to 10 s, and 4 GiB on tmpfs 33 s against 15 s. The figures
+below are from idle 8-core VMs, with three providers on one disk that writes 1.4 to 1.7 GB/s with `dd oflag=direct,dsync`.
 
-- The disk wrote 620 MB/s with `dd oflag=direct,dsync`. Three copies on it need 5.2 s. restic's server writes one, unsynced.
-- The upload took about 165 rounds of 6.3 MiB, one after another. In each, the leader syncs and then the followers do.
-- Wrong guess: that the disk was the whole cause. On tmpfs the same upload took 13 s, and 4 GiB took 33 s.
-- `MIMALLOC_PURGE_DELAY=-1` gave 8.0 s against 11.0 s in one run each, which is within the noise. It was not adopted.
+**Wrong guess: that tmpfs removes the disk from the measurement.** These VMs return free memory to their host, and touching it
+again runs at about 250 MB/s per thread. One binary took 2.9 s and 7.5 s for the same `get` of 2 GiB, and 9.9 s and 22.6 s for the
+same `put` on tmpfs. Filling the page cache with a sparse file before each run removes most of that, and the next table did so.
 
-The client cannot close this gap. It needs a protocol that sends the next round's blobs to the followers during the current
-round.
+| 2 GiB, three alternating runs | `put` | `get` |
+|---|---|---|
+| Before | 6.9, 9.1, 10.2 s | 1.8, 2.3, 2.3 s |
+| With the three changes below | 5.5, 7.3, 9.0 s | 2.2, 1.9, 1.8 s |
+| restic, without the 1.1 s that `sync` then takes | 6.8, 5.8, 5.8 s | 2.6, 2.8, 2.7 s |
 
-On tmpfs, restoring the 4 GiB file took 10.3 s and restic 7.4 s, in one run each. The cause was not found.
+| Change | Evidence | Effect |
+|---|---|---|
+| Packs stay in flight while an index record is saved | Rounds held 6.1 of 8 MiB, because the window drained every 64 packs | With the next row, 12% to 20% of `put`. They were not measured separately. |
+| A proposal's frame is allocated once | Copies were the top of the profile | |
+| Writers of one file wait on a mutex | 29% of the busy CPU time spun on the inode's lock | System time of `get` on tmpfs fell from 29 s to 12 s. Wall time did not improve. |
+
+### Not adopted for `get`
+
+| Option | Memory that is slow to touch, 4 GiB | Reused memory |
+|---|---|---|
+| As it is | 8.9, 10.1, 11.6 s | 1.5 GiB: 1.2, 0.8 s. 4 GiB: 3.9, 3.9, 4.2 s |
+| `fallocate` first | Not run | 4 GiB: 4.2, 3.8, 3.7, 5.9 s |
+| `POSIX_FADV_WILLNEED` on each chunk's range, outside the lock | 7.6, 7.2, 7.8 s | 1.5 GiB: 1.5, 1.7 s |
+| Reading that range, outside the lock | 6.8, 7.2, 7.8 s | 1.5 GiB: 1.4, 1.5 s |
+
+The last two gain 25% on such a VM and lose 50% elsewhere. They are in the commit "Try filling the page cache in parallel during a
+restore". Direct I/O for the restored file and for the providers' large reads would avoid the page cache, and was not tried. Why
+restic's restore suffers less from slow memory in `compare_restic.py` is not established.
+
+### What limits `put`
+
+A round of 6.1 MiB took 18.6 ms, with two thirds of the CPUs idle. Its steps run one after another: the leader's write and sync, the
+transfer, and then the followers' hash, write and sync. Sending queued blobs to the followers during the previous round would hide the
+transfer, for an estimated 25% here and 10% on a 1 Gbit/s link. It was not built: it needs a blob cache per link with its own memory
+limit and expiry, and a user's uplink is slower than either.
