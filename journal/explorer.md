@@ -23,3 +23,6 @@ while a primary is down.
 
 The navigation wrapped on a 390 px screen, the owner's key was half the size of the figures beside it, and "node 0 of 1"
 read as if no node were up.
+
+The navigation wrapped again with another font, so its gap now follows the viewport's width. The test had shown neither the overview
+nor a verdict. It now stops a primary, audits it, and checks the verdict's row and its evidence file, which adds 35 s.

@@ -67,7 +67,7 @@ same `put` on tmpfs. Filling the page cache with a sparse file before each run r
 | `POSIX_FADV_WILLNEED` on each chunk's range, outside the lock | 7.6, 7.2, 7.8 s | 1.5 GiB: 1.5, 1.7 s |
 | Reading that range, outside the lock | 6.8, 7.2, 7.8 s | 1.5 GiB: 1.4, 1.5 s |
 
-The last two gain 25% on such a VM and lose 50% elsewhere. They are in the commit "Try filling the page cache in parallel during a
+The 1.5 GiB runs are from the shared 32-vCPU VM. The last two options gain 25% with slow memory and lose 50% otherwise. They are in the commit "Try filling the page cache in parallel during a
 restore". Direct I/O for the restored file and for the providers' large reads would avoid the page cache, and was not tried. Why
 restic's restore suffers less from slow memory in `compare_restic.py` is not established.
 
