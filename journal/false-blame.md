@@ -99,3 +99,7 @@ On 8 providers at 1,000 writes/s, two withheld everything for 54 s, a third lost
 must with two faulty primaries, and led to 1,108 verdicts. None had a penalty. The two that withheld were only deprioritized, because clients retried and
 left the witnesses with unfinished rounds. A repeat of the full-size run at bc9da23 had 366,000 verdicts and no penalty against an honest provider. Its
 withholding provider was not fined either, since the ledger was overloaded.
+
+The figures in `docs/` are from 02eae42. At ec7fc8c, `withhold`, `slow`, `equivocate`, and `outsource` and `skip-cosigning` at 1% were repeated on a shared
+32-vCPU VM at a load average of 80 to 130, reading back 5,000 buckets. All had no violation and the same outcomes. Evidence took up to 41.4 s, and the two
+slashes 47 and 49 s. The slowest write with `slow` took 11.9 s while two other scenarios ran beside it, and 1.8 s in a further run without them.
