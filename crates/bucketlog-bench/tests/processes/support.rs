@@ -63,7 +63,9 @@ impl Drop for Fixture {
 }
 
 pub fn parse_report(output: &Output) -> Value {
-    assert!(output.status.success(), "{}\n{}", output.status, String::from_utf8_lossy(&output.stderr));
+    // The harness shows this if any later assertion fails. It holds the errors that the report only counts.
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{}", output.status);
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violation_count"], 0);
     assert!(get_count(&report, "saved_count") > 0, "{report}");
