@@ -26,6 +26,9 @@ CPU per entry. At 351,000 entries/s a destination used 2.4 cores: 0.67 in the in
 compaction, and 0.46 in SHA-256, half of it because the store hashes each header and tree node again. A source used 2 cores,
 mostly to copy journal spans that hold the writers' signatures. Passing the verified hashes to the store was not tried.
 
+A new primary's peak memory was 219 MB for 1.5 million entries, 258 MB for 5 million and 438 MB for 15 million. The sources
+stayed at 254 to 272 MB, and the ranges in flight are bounded, so the index's compaction is the likely cause. No heap profile was taken.
+
 ## Real-size blobs
 
 2.2 GB, with a link of 149 MB/s:
@@ -39,7 +42,7 @@ mostly to copy journal spans that hold the writers' signatures. Passing the veri
 
 Ranges are stored in order, so one slow response idles the other sources once the window is full. The larger unsynced limit
 was not taken, because other buckets' votes wait behind those bytes on a slow disk. Three more runs of the chosen setting
-gave 125 to 150 MB/s.
+gave 125 to 150 MB/s. With 11.3 GB, windows of 8 and 16 both gave 122 MB/s, so the gain holds only for the shorter copy.
 
 ## The pause
 
@@ -59,7 +62,9 @@ Following the tail every 5 ms instead of every 100 ms did not help: the 183 to 2
 ## 30,000 migrations under load
 
 The run that failed earlier ([client-epochs.md](client-epochs.md)) passed at the first attempt after the ledger's and the SDK's overload
-fixes, so nothing was tuned for it. At 125 migrations/s the ledger's leader used 1.4 cores and each follower 0.7 to 0.8, with
+fixes, so nothing was tuned for it. The other buckets' p99 rose 1.09 to 1.12 times, and 0.77 to 1.07 times in a second run at e6c6144.
+The slowest write to a moved bucket took 805 ms in the first run, and 529 ms in the second, which kept the early co-signature.
+At 125 migrations/s the ledger's leader used 1.4 cores and each follower 0.7 to 0.8, with
 a flat profile of wake-ups and small messages. Each migration added 4.7 KB to the history. Each of its three release challenges is
 answered in a transaction of its own, and batching those is the obvious next step.
 
@@ -70,3 +75,12 @@ release that one adversary does not reach by chance, so `migration::activation::
 
 Of 100,000 seeds with migrations, two lost a receipt. A primary keeps the entries of its latest lost proposal on disk, and a seal that
 also lost replaced them with nothing. A restart then forgot them.
+
+## A per-step test on a starved machine
+
+`migrations_complete_when_a_provider_is_killed_at_each_step` failed once at a load average of 70: 6 of 150 migrations were aborted,
+and the test did not show why. It passed 6 runs with two thirds of a core each. With a fifth of a core for nine nodes, all 5 runs failed, and each of
+the 50 reported errors named a destination that was offline, which is 5 s without a heartbeat. The four runs that reached the check had no violation and
+no unsaved write. The test is unchanged, and now prints the errors.
+
+The abort is the documented behavior, but it discards a long copy for a short outage. A grace period for a destination was not tried.
