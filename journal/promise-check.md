@@ -4,8 +4,8 @@
 
 Every feature had tests by its author, but nothing had run them all at once at full size. A model that wrote none of the
 product listed the promises of the brief, the README and `docs/`, recorded what clients sent and received under faults, and
-checked the record with [benchmarks/check_history.py](../benchmarks/check_history.py). The same model wrote the fixes below,
-so nobody has reviewed those independently.
+checked the record with [benchmarks/check_history.py](../benchmarks/check_history.py). The same model wrote the fixes below.
+Another one, which wrote no product code, reviewed them and made [the second check](#the-second-check), which has the current results.
 
 The script shares no code with the load generator's checker. Nine alterations of a real history each made it fail: a changed
 root, sequence number or blob, a removed write, two stale reads, a false and an ignored deletion, and a short first checkpoint.
@@ -92,7 +92,7 @@ Two starts failed before any load, because these machines' ephemeral ports overl
    had made all six providers equivocate, so all were evicted and none could lead. The cause is not established. Findings 1 and 2
    apply to that commit. Also, the schedule allows 10 s for a disk recovery whatever the size of the logs, and the checker counts
    a recovering provider as correct. The read-back stopped after 646 of 2,000 buckets, at its limit of failed ones.
-7. **Open: the shorter run's read-back reported violations that are not explained.** Over 84,048 buckets, the generators' checker
+7. **The shorter run's read-back reported violations that were not explained at the time** (see [finding 8](#findings-of-the-second-check)). Over 84,048 buckets, the generators' checker
    counted 59 `lost_write`, 198 `broken_migration`, 32 `false_evidence` and 1,757 `lapsed_receipt`. A report keeps only its first 20
    descriptions, those that were kept are all of lapsed receipts, and the machines were released before the counts were read.
    With `--network`, that checker knows of no fault. It counts a lapse during the partition as a violation, a primary that
@@ -112,40 +112,157 @@ Two starts failed before any load, because these machines' ephemeral ports overl
    `--network` and so knew of no fault, that generator's read-back counted 215 `lost_write`. The kept descriptions all say that one
    and the same provider returns no log. The original run's 59 remain unattributed.
 
+## The second check
+
+The first check could not attribute its violations, so the checker changed first
+([test-changes.md](test-changes.md#the-load-generators-checker)). It now gets the faults of a running network, keeps every
+violation, verdict and change of status, and tells a replica that does not answer from a write that no replica has.
+
+Each run had 60 providers with 3 cores and 5 ledger nodes with 4, each on its own AMD EPYC virtual machine, 3,015,000 buckets and
+10 s windows. For 420 s, four generators offered 44,000 operations/s (40,000 of them writes, a quarter of those deletions) and
+150 migrations/s. A fifth offered 2,000 operations/s on 15,000 Zipf-distributed buckets, with 2 audits/s and 2 migrations/s, and
+16 users ran the command line. The workload, the seeds and the order of faults were the same in every run. The times below are those of
+run A. Those of B were 14 s later, and those of C 12 s later.
+
+| Time | Fault |
+|--:|---|
+| 26 s | A provider withholds, until 436 s. |
+| 41 s | Power loss on a provider, for 10 s |
+| 61 s | Power loss on two ledger nodes, for 15 s |
+| 83 s | A provider drops 10% of its blobs, until 436 s. |
+| 108 s | A provider's disk is emptied. |
+| 132 s | A provider and a ledger node are partitioned, for 20 s. |
+| 163 s | A provider equivocates, until 436 s. |
+| 182 s | Two providers and two ledger nodes are partitioned, for 42 s. |
+| 238 s | A ledger node's disk is emptied. |
+| 258 s | A provider is paused for 10 s. |
+| 282 s | Power loss on all 60 providers. About 3,000 writes were saved in the last 100 ms before it. |
+| 317 s | Power loss on all 5 ledger nodes |
+| 344 s | A provider's disk is replaced by a copy from 46 s. |
+| 368 s | Power loss on all 65 nodes |
+| 394 s | A provider is killed, for 40 s. |
+
+Up to six providers are faulty or catching up at once, so about 2.5% of the buckets have two such primaries, which is outside the
+fault model for progress. A provider counts as faulty until it is ready again, or after a disk loss until no bucket lags.
+
+| | A: 6cac915 | B: bc9da23 | C: e6c6144 |
+|---|--:|--:|--:|
+| Operations checked | 19.4 million | 19.4 million | 19.4 million |
+| Violations that `check_history.py` found | 0 | 0 | 0 |
+| Writes saved | 16.72 million | 16.85 million | 17.42 million |
+| Writes not saved within 45 s | 4.2% | 3.5% | 0.21% |
+| p50; p99 of saved writes, worst of the four uniform generators | 95 ms; 37 s | 70 ms; 36 s | 52 ms; 8.3 s |
+| Buckets read back, of 3,008,971 with an operation | 111,815 | 397,598 | **All, from all three primaries** |
+| Saved writes missing from a log that a primary returned | 0 | 0 | 0 |
+| `lost_write` | 1,044 (finding 8) | 189 (finding 8) | 0 |
+| `unreadable_replica` | 15,775 | 20,754 | 0 |
+| `stalled_bucket`; `stalled_migration` | 331; 1,021 | 1,659; 1,398 | 0; 0 |
+| `broken_migration` | 27, each for a log that no primary returned | 0 | 0 |
+| `missing_evidence` | 0 | 26 | 0 |
+| `lapsed_receipt` | 181,327 | 213,292 | **126** (finding 13) |
+| Verdicts | 343,878 | 366,027 | 11,145 |
+| Verdicts with a penalty for a provider that did not cheat | 7,690 | 0 | 0 |
+| Such providers suspended | 57 of 57 | 0 | 0 |
+| Slashed and evicted | The dropper and the equivocator | The same | The same |
+| Command-line users' writes, all read back | 6,714 | 7,747 | 8,379 |
+
+The read-backs of A and B ended at their limit of timed-out buckets, and started while providers were still catching up. In C all
+had caught up by then, and it took 245 s. The 26 receipts of B without evidence were from the load's last 22 s. The clients' backlog of
+disputes is the probable cause, which was not confirmed. Run C is on the code at the freeze. Only c02a050, which changes
+how long a migration waits for an offline destination, was known to follow it.
+
+### Findings of the second check
+
+8. **Finding 7 showed no loss.** Run A reproduced its symptom, with 1,044 `lost_write` violations in 348 buckets. In each, all
+   three reads had failed because two primaries were still catching up: the checker's read of the third needed a fresh head, and
+   so a quorum. The earlier checker also counted a single primary that gave no answer as `lost_write`. With both fixed, run B still
+   had 189, and its history showed that none of those 63 buckets had ever saved a write. The original 59 cannot be examined any
+   more, so this explains them by their reproduction. Two more faults of the checker fit the other counts. It matched evidence to
+   writes by blob hash alone, which the deletions of different buckets share (`false_evidence`). And it ended the read-back after 100
+   buckets with any violation, such as a lapsed receipt. Stalled repairs (`broken_migration`) were real, and now
+   [time out](repair-timeouts.md).
+9. **A provider that fell behind under load did not catch up.** In run A, one with an empty disk fetched 22,000 buckets in 40 s and
+   then almost none for 16 minutes, with up to 3.7 GB of memory. A partition of 20 s had the same effect. Every write to a lagging
+   bucket started an attempt, and their fetches timed out in the queue ([catch-up-limits.md](catch-up-limits.md)). In run B the
+   attempts were limited, but without any load a provider recovered only 145 buckets/s, because attempts that waited for a second
+   lagging primary held the slots. In both runs all lagging providers finished within a minute of the end of the read-back, so
+   thousands of waiting reads also slow a recovery.
+10. **Answering disputes took 58% of a recovering provider's CPU** in run B, at 10 answers/s. Each search for an anchor read
+    1.6 MB index blocks, 1.8 GB/s in all. The first guess was a large anchor row. It was the index's snapshot row, which followed the anchors.
+11. **A ledger node needed 100 s to return from a partition of 20 s** in run A, and one with an empty disk had not returned after 300 s. The log
+    held about 20 s of this load, and the copy of the 3.3 GB state was slower than the log's purge. So the next partition stopped the
+    ledger for 44 s, with three nodes connected. In run B the 20 s partition healed from the log. The 42 s one still exceeded it, and the disk
+    loss that followed stopped the ledger for 35 s, while three of five nodes copied the state.
+12. **One withholding provider and one empty disk got every provider suspended.** In run A, receipts lapsed in the buckets that had
+    both, and their third primaries were fined. All 60 were suspended or evicted within 50 s of the disk loss, and 58 were suspended again 7
+    minutes after the load. A penalty now needs testimony ([false-blame.md](false-blame.md)).
+13. **Open: run C still fails the checker, with 126 `lapsed_receipt` violations.** Every one of these entries was in the final log.
+    In all, 11,233 receipts were not seen saved in 30 s. The others were in buckets without a quorum.
+
+    | Count | Circumstances |
+    |--:|---|
+    | 109 | The receipt arrived less than 30 s before the client's timeout, so the history does not show whether it was honored in time. |
+    | 12 | A primary was still catching up after the 42 s partition. 11 were saved after 30 to 40 s. |
+    | 3 | One primary was Byzantine, and the receipt followed the power loss on all nodes by about 20 s. |
+    | 2 | Three healthy primaries, 11 s after the ledger's power loss. **The cause is not established.** |
+
+14. **Open: catching up is slow beside other faults.** In run C the provider with the empty disk had recovered 91% of its buckets after
+    150 s, and the rest only when the withholding ended. The one that was partitioned for 20 s needed about 60 s. The two that were
+    partitioned for 42 s needed 200 s, through two power losses. One of them got 16 `uncommitted` verdicts meanwhile, without a penalty.
+    The ledger's wiped node returned after 100 s, and the ledger decided up to 9,800 rounds/s over 10 s.
+15. **The withholding provider was never fined** in runs B and C. It was deprioritized. In C so were five honest providers, each of
+    which had been partitioned or had lost its disk.
+
+### Reviews
+
+All of these were by reading, and none found a fault in safety.
+
+| Change | Result |
+|---|---|
+| The first check's fixes: 798f70c, 84e3775, f14928f, 9662b23, 9965711, 8b8316b | They change only timing, queues and deadlines. 84e3775 drops only items that the shards repeat. |
+| 87c52ec | It left a race, which its documentation stated. 80a4077 replaced it. |
+| Batch verification (12b9738), repair timeouts (ec21e40), reads at ledger followers (6623baf), log retention and state copies (b21c2c1, ea878bd), catch-up limits (81d20ed, 97293fa), lost packs (1d3142d), revocation (cd36548) | No finding |
+| The ledger's log archive (43485cf), policy versions (a8b6754), lost proposals (546c34b), admission shares (f35f34b), input order (e6c6144), later penalty rules (690762d, 7ca3bd1), the wait for a destination (c02a050) | No finding |
+| Penalties (80a4077) | Guilty providers can avoid more penalties than before, for example by varying the boot ID in two conflicting signatures. [evidence.md](../docs/evidence.md#what-evidence-cannot-prove) lists the ways. |
+| Early first co-signatures (6e5bbb3) | A provider relayed a co-signature in its own name before it had verified it. The receivers reject a forged one. f70e62e fixed it. |
+
 ## Promises
 
-"Held" means no counterexample in the runs above. "Not checked" promises have only their authors' tests, which
-[guarantees.md](../docs/guarantees.md) lists.
+"Held" means no counterexample in the second check's runs. "Local" is a script that used only the command line on 6 providers and 3 ledger
+nodes on one machine, and killed a node every 7 s during its parts on files, sync, quotas and credits.
+[guarantees.md](../docs/guarantees.md) lists each promise's tests.
 
-| Source | Promise | Result |
+| Source | Promise | Result in run C |
 |---|---|---|
-| Brief | A write is saved only with a majority's checkpoint that includes it. | Held; signatures checked independently for 227 proofs |
-| Brief | Saved writes survive a minority crash and a migration; `guarantees.md` adds power loss on all nodes. | Held in every history and under random faults. **Unresolved** in one read-back (finding 7). |
-| Brief | One history: no gap and no two roots, also in a hand-off or cutover. | Held |
+| Brief | A write is saved only with a majority's checkpoint that includes it. | Held. Signatures rest on the SDK and on `bucketlog verify`, which accepted all 933 files of the users. |
+| Brief | Saved writes survive a minority crash and a migration; `guarantees.md` adds power loss on all nodes. | Held for all 17.4 million, through two power losses on all providers and 44,832 migrations |
+| Brief | One history: no gap and no two roots, also in a hand-off or cutover. | Held, in what clients verified and in all replicas. Providers' own signatures are recorded only on one machine. |
 | Brief | Reads verify, and reflect every write that the reader saw saved. | Held |
-| Brief | A receipt that is not checkpointed in 30 s yields evidence. | Held for the command-line users, some of whose evidence took minutes. Not matched up for the generators' receipts. |
+| Brief | A receipt that is not checkpointed in 30 s yields evidence. | 10,723 evidence files verified offline, and no receipt's entry was missing from the final log. A file was not matched to each late receipt. |
 | Brief | A failed storage challenge yields evidence. | Held |
-| Brief | The new set's first checkpoint extends the old root exactly. | Held in the histories and 53 continuity proofs; see finding 7 |
-| Brief, README | Providers never hold plaintext. | Held, on six disks |
-| README | Proofs and evidence verify offline, from the documented formats. | Held |
+| Brief | The new set's first checkpoint extends the old root exactly. | Held for every epoch of every bucket, repairs included |
+| Brief, README | Providers never hold plaintext. | A search of all 65 disks, limited to 15 s each, found none of the users' plaintext. |
+| README, `formats.md` | Proofs and evidence verify offline, from the documented formats. | Held with `bucketlog verify`. The Python verifier ran only in the first check, before the formats changed. |
 | `guarantees.md` | A retried entry is appended at most once. | Held |
-| `guarantees.md` | Three responsive primaries save writes. | **Broken** (findings 1 and 2), then fixed |
-| `guarantees.md` | Two primaries and the ledger save writes. | **Broken** while the ledger is overloaded (finding 5) |
-| `guarantees.md` | Overload lapses no receipt. | **Broken** if the ledger is what is overloaded (findings 5 and 6) |
-| `guarantees.md` | A full disk loses nothing, and clocks do not affect order. | Held under random faults |
+| `guarantees.md` | A quorum saves writes, and overload lapses no receipt. | **Not always within 30 s** (finding 13) |
 | `guarantees.md` | A fresh read includes every write that any device saw saved. | Held |
-| `guarantees.md` | An old, empty or damaged disk gives no wrong answer, and is recovered. | Held |
-| `guarantees.md` | The ledger loses no record, and works with three of five nodes. | No effect of a loss was visible to clients. Its records were not compared. |
-| `guarantees.md` | One set is active at a time, and one old primary cannot keep a bucket. | Held in the histories; **unresolved** in finding 7. Migrations timed out while the ledger was overloaded. |
-| `guarantees.md` | An export is complete. | 68 exports verified |
-| `deletion.md` | A blob reads as deleted exactly from its delete entry on. | Held |
-| `evidence.md` | An equivocator is convicted from its signatures, and evicted. | Held |
-| `evidence.md` | A withholding leader is suspended. | Held |
-| `evidence.md` | No honest provider is slashed. | None was evicted. Many got verdicts (finding 5), and some were suspended. 32 verdicts are unexplained (finding 7). |
-| `audits.md` | A provider that drops blobs is caught and evicted. | Held, at 10% |
-| `migration.md` | An evicted provider's buckets are repaired. | Held under random faults. Unfinished when the full-size runs ended. |
-| `formats.md` | The page suffices to write a verifier. | Held: both verifiers agreed on 2,737 cases at the first attempt |
-| Others | Subscriptions; access control; release only after a challenge; framing by clients; malformed input; quotas, payments and conservation of credits; files and sync; import | Not checked |
+| `guarantees.md` | An old or empty disk gives no wrong answer, and is recovered. | Held, slowly (finding 14) |
+| `guarantees.md` | A full or damaged disk loses nothing, and clocks do not affect order. | Not in these runs. One local run with `--random-faults --seed 201`, deletions and blobs of 4 to 256 KB had no violation in 60,385 operations (6a25e59). |
+| `guarantees.md` | The ledger loses no record, and works with three of five nodes. | After two power losses on all five nodes, it had every bucket and every epoch that a client had seen. Its other records were not compared. |
+| `guarantees.md` | One set is active at a time, and former primaries are released. | Held. 3,849 migrations had not finished at their clients' timeout, and all had ended by the read-back. |
+| `guarantees.md` | An export is complete. | Held for 16 users, and local |
+| `guarantees.md` | No honest provider is slashed, fined or suspended. | Held |
+| `deletion.md` | A blob reads as deleted exactly from its delete entry on. | Held for 4.7 million deletions |
+| `evidence.md`, `audits.md` | An equivocator and a provider that drops blobs are evicted. | Held, after 2 s and 40 s |
+| `evidence.md` | A withholding leader stops leading. | Held (finding 15) |
+| `migration.md` | An evicted provider's buckets are repaired. | Repairs ran throughout. Their end was not awaited. |
+| `cli.md` | Only granted keys read or write, also after a migration, an import and concurrent grants. | Held, local |
+| `marketplace.md` | The quota and the term refuse appends, an unpaid bucket stays readable, and a purchase moves its cost to the escrow. | Held, local |
+| `marketplace.md` | Credits are conserved. | Held for 240 concurrent transfers, local. Earnings, fees and burned credits were not added up. |
+| `files.md`, `export.md` | An interrupted `put`, old versions, `gc`, archives and `import` keep every file. | Held, local |
+| `files.md`, `guarantees.md` | Two `sync --watch` devices converge and lose no edit, by subscription, across migrations. | Held for 120 conflicting files, local. The SDK's once-and-in-order delivery was not checked directly. |
+| `guarantees.md` | Malformed input is refused, and stops no node. | Held for 150 altered proofs, 25 damaged archives and random bytes on each node's ports, local |
+| `guarantees.md` | Release only after a challenge; no framing by a client or by two colluding primaries | Not checked |
 
 ## One provider per machine
 

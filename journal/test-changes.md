@@ -116,3 +116,14 @@ windows are full. Without the peers' own pool, the test still fails.
 `a_stopped_node_catches_up_from_the_archive_of_a_former_follower` required that nothing was purged, and failed on 2 cores with a
 purged index of 3. A node may purge the entries that every peer has reported, and a slow start leaves time for that report. The
 test now requires that no entry after the stop is purged. It still requires that the node does not copy the state.
+
+## Review of the last changes
+
+By the same model as the review above.
+
+| Change | Verdict |
+|---|---|
+| `audit_of_a_killed_primary_*` waits for `active` | As strict. An evicted provider never becomes active. |
+| A peer's fetch beside stalled clients | As strict for a blocked or failed fetch. It now retries a response without the blob, within the same 60 s. |
+| `a_stopped_node_catches_up_from_the_archive_*` allows a purge up to the stop | As strict. The node has those entries, and the test still refuses a copy of the state. |
+| `dead_destination_aborts_*`: 50 s instead of 15 s | As exact, for a longer wait by design. It still requires that no write waits, and a new test requires that 20 s offline aborts nothing. |
