@@ -160,7 +160,7 @@ fault model for progress. A provider counts as faulty until it is ready again, o
 | `broken_migration` | 27, each for a log that no primary returned | 0 | 0 |
 | `missing_evidence` | 0 | 26 | 0 |
 | `lapsed_receipt` | 181,327 | 213,292 | **126** (finding 13) |
-| Verdicts | 343,878 | 366,027 | 11,145 |
+| Verdicts | 343,578 | 366,027 | 11,145 |
 | Verdicts with a penalty for a provider that did not cheat | 7,690 | 0 | 0 |
 | Such providers suspended | 57 of 57 | 0 | 0 |
 | Slashed and evicted | The dropper and the equivocator | The same | The same |
@@ -168,8 +168,8 @@ fault model for progress. A provider counts as faulty until it is ready again, o
 
 The read-backs of A and B ended at their limit of timed-out buckets, and started while providers were still catching up. In C all
 had caught up by then, and it took 245 s. The 26 receipts of B without evidence were from the load's last 22 s. The clients' backlog of
-disputes is the probable cause, which was not confirmed. Run C is on the code at the freeze. Only c02a050, which changes
-how long a migration waits for an offline destination, was known to follow it.
+disputes is the probable cause, which was not confirmed. Run C is on the code at the freeze. It lacks one later change, by which
+an owner's migration waits longer for an offline destination.
 
 ### Findings of the second check
 
@@ -222,7 +222,7 @@ All of these were by reading, and none found a fault in safety.
 | The first check's fixes: 798f70c, 84e3775, f14928f, 9662b23, 9965711, 8b8316b | They change only timing, queues and deadlines. 84e3775 drops only items that the shards repeat. |
 | 87c52ec | It left a race, which its documentation stated. 80a4077 replaced it. |
 | Batch verification (12b9738), repair timeouts (ec21e40), reads at ledger followers (6623baf), log retention and state copies (b21c2c1, ea878bd), catch-up limits (81d20ed, 97293fa), lost packs (1d3142d), revocation (cd36548) | No finding |
-| The ledger's log archive (43485cf), policy versions (a8b6754), lost proposals (546c34b), admission shares (f35f34b), input order (e6c6144), later penalty rules (690762d, 7ca3bd1), the wait for a destination (c02a050) | No finding |
+| The ledger's log archive (43485cf), policy versions (a8b6754), lost proposals (546c34b), admission shares (f35f34b), input order (e6c6144), later penalty rules (690762d, 7ca3bd1), the wait for a destination | No finding |
 | Penalties (80a4077) | Guilty providers can avoid more penalties than before, for example by varying the boot ID in two conflicting signatures. [evidence.md](../docs/evidence.md#what-evidence-cannot-prove) lists the ways. |
 | Early first co-signatures (6e5bbb3) | A provider relayed a co-signature in its own name before it had verified it. The receivers reject a forged one. f70e62e fixed it. |
 
