@@ -50,3 +50,10 @@ A complete copy now doubles its pause up to 3.2 s while the log does not grow.
 
 Each plateau is a moment at which stalled repairs held every slot. Without the timeout, the first would have lasted. With 29% of the
 buckets stalled, repair still ran at an eighth of its usual rate; among 60 providers that share is 3.4%.
+
+## A destination that restarts
+
+Any migration was aborted if a destination was offline at a check, which takes 5 s without a heartbeat. So one reboot could discard a
+copy of 300 GB, and an owner who was offline would not start another. It showed as a process test that failed on an overloaded
+machine. An owner's migration now waits 30 s plus a quarter of its age, and at most the repair delay. Waiting the whole repair delay
+was not built: it would keep a user who picked a dead provider waiting for 5 minutes.

@@ -127,3 +127,9 @@ By the same model as the review above.
 | A peer's fetch beside stalled clients | As strict for a blocked or failed fetch. It now retries a response without the blob, within the same 60 s. |
 | `a_stopped_node_catches_up_from_the_archive_*` allows a purge up to the stop | As strict. The node has those entries, and the test still refuses a copy of the state. |
 | `dead_destination_aborts_*`: 50 s instead of 15 s | As exact, for a longer wait by design. It still requires that no write waits, and a new test requires that 20 s offline aborts nothing. |
+
+## A dead destination
+
+`dead_destination_aborts_the_migration_while_writes_go_on` required the abort within 15 s. An owner's migration now
+[waits for a restart](repair-timeouts.md#a-destination-that-restarts), so it requires the abort within 50 s, with every write saved
+in each of those seconds. A new test requires that a destination which is offline for 20 s does not abort the migration.

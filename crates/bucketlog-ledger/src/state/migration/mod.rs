@@ -178,11 +178,6 @@ impl<S: Store> Ledger<S> {
     fn append_handover_record(&mut self, record: MigrationRecord, source: BucketRecord, target: BucketRecord) {
         self.append_record(Record::Migration(record), Audience::Handover([source.primaries, target.primaries]));
     }
-
-    /// Returns true if `provider` is online and not leaving the network.
-    fn can_stay(&self, provider: &ProviderId) -> bool {
-        self.get_provider_row(provider).is_ok_and(|row| !row.is_offline && !self.needs_repair(row))
-    }
 }
 
 impl<S: Store> View<'_, S> {

@@ -3,7 +3,7 @@
 //! A provider can post heartbeats and do nothing else, so being online does not show that a wait will end.
 
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketId, Checkpoint};
+use bucketlog_proof::{BucketId, Checkpoint, ProviderId};
 
 use super::{Cause, Migration, OpenMigration};
 use crate::state::deadlines::Deadline;
@@ -19,6 +19,8 @@ const REPAIR_US_PER_BYTE: u64 = 4;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// The timeout of an owner's migration, and the longest of a repair.
 const MAX_COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+/// An owner's migration waits this long, plus a quarter of its age, for a destination that is offline.
+const MIN_RESTART_TIMEOUT_MS: u64 = 30_000;
 /// A primary has the genesis file's `repair_delay_ms` to confirm its copy, and at least this long.
 const MIN_CONFIRMATION_TIMEOUT_MS: u64 = 60_000;
 /// The interval between checks of an unfinished migration. It grows with the migration's age.
@@ -75,7 +77,9 @@ impl<S: Store> Ledger<S> {
     /// Aborts `open` if a destination is gone or the copy has taken too long.
     fn check_destinations(&mut self, migration: &mut Migration, open: OpenMigration) {
         let age_ms = self.summary.clock.uptime_ms - open.start_uptime_ms;
-        if let Some(provider) = migration.list_joining().into_iter().find(|id| !self.can_stay(id)) {
+        // The ledger starts a repair again with another destination, but an owner may be offline.
+        let max_silence_ms = if let Cause::Repair(_) = open.cause { 0 } else { MIN_RESTART_TIMEOUT_MS + age_ms / 4 };
+        if let Some(provider) = migration.list_joining().into_iter().find(|id| !self.can_stay(id, max_silence_ms)) {
             self.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
         } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count) {
             migration.row.timeout_count = migration.row.timeout_count.saturating_add(1);
@@ -83,6 +87,14 @@ impl<S: Store> Ledger<S> {
         } else {
             self.schedule_check(migration.active.bucket, migration.row.latest_epoch, age_ms);
         }
+    }
+
+    /// Returns true if `provider` is not leaving the network, and is online or has been silent for under `max_silence_ms`.
+    fn can_stay(&self, provider: &ProviderId, max_silence_ms: u64) -> bool {
+        self.get_provider_row(provider).is_ok_and(|row| {
+            let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
+            (!row.is_offline || silence_ms < max_silence_ms) && !self.needs_repair(row)
+        })
     }
 
     /// Replaces an active primary that does not confirm its copy. Until then no challenge may test a joining one.

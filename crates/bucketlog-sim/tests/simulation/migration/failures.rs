@@ -125,8 +125,8 @@ fn ledger_outage_at_each_step_only_delays_the_migration() {
 }
 
 /// Requires that the migration is aborted for `reason`, and that no write waits for that.
-fn check_abort(mut script: Script, reason: AbortReason) {
-    for _ in 0..15 {
+fn check_abort(mut script: Script, reason: AbortReason, timeout_seconds: u64) {
+    for _ in 0..timeout_seconds {
         script.run_with_writes(SECOND_US);
         assert!(script.clients.requests.iter().all(|request| request.outcome.is_some()));
     }
@@ -143,7 +143,7 @@ fn destination_that_fills_up_aborts_the_migration_while_writes_go_on() {
     script.start_migration([C, D, E]);
     script.providers[D].disk.0.borrow_mut().is_full = true;
     let reason = AbortReason::DestinationFull(script.env.topology.get_provider_id(D));
-    check_abort(script, reason);
+    check_abort(script, reason, 15);
 }
 
 #[test]
@@ -152,7 +152,20 @@ fn dead_destination_aborts_the_migration_while_writes_go_on() {
     script.cut_power(D);
     script.start_migration([C, D, E]);
     let reason = AbortReason::DestinationUnavailable(script.env.topology.get_provider_id(D));
-    check_abort(script, reason);
+    // The wait for a restart ends at 40 s, and the ledger then checks every 10 s.
+    check_abort(script, reason, 50);
+}
+
+#[test]
+fn migration_resumes_after_a_destination_was_offline_for_20_seconds() {
+    let mut script = Script::start_for_migration();
+    script.cut_power(D);
+    script.start_migration([C, D, E]);
+    script.run_for(20 * SECOND_US);
+    script.power_on(D);
+    script.run_for(10 * SECOND_US);
+    assert_eq!((script.list_members(), script.get_abort_reason()), ([C, D, E], None));
+    script.check_writes();
 }
 
 #[test]
