@@ -32,3 +32,7 @@ Letting the benchmark wait for compaction was rejected, because a ledger node's 
 
 In two of these runs the disk's flushes took 5 to 10 ms instead of 0.15 ms for 3 to 4 s, and p99 reached 500 and 1,350 ms. The
 guest wrote no more than usual then.
+
+Three later runs of the final code had a p99 of 111, 470 and 2,050 ms in their first 15 s. The worst had the slow flushes again.
+All three occurrences began 67 to 71 s after the cluster's start, and none was seen with 200,000 buckets. Writeback on the host is
+the suspect, and is unconfirmed. The 470 ms run had steal time. **So the throttle removes one cause of the slow start, not all.**
