@@ -45,6 +45,9 @@ all shares, and migration steps and disputes cost several times as much as decis
 to 32 after a slow transaction, and resubmitted rounds that were decided meanwhile. Rounds now get 24,576 items, and providers do
 neither. This explanation comes from that run's counters and a smaller profile, not from a profile at full size.
 
+In the independent check at full size, timeouts then fell from 3.5% to 0.21% of writes, with up to 9,800 decisions/s.
+That run still failed: 126 receipts lapsed in buckets that had a quorum (see [the promise check](promise-check.md)).
+
 Rejected without building:
 
 - *Strict priorities.* A flood of submissions would then starve disputes and migrations for good. Fixed shares starve nothing.

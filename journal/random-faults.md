@@ -41,3 +41,22 @@ faulty, which the fault model does not allow.
 
 ## Runs
 
+Each run used one 8-core VM, with `--window 5s --read-fraction 0.2 --max-live-blobs 20 --blob-size 64..1024` and 3 migrations/s.
+The shape is providers, buckets and operations/s.
+
+| Seed | Commit | Shape | Load | Slowest write | Result |
+|---|---|---|---|---|---|
+| 101 | 2a6ed4b | 6, 2,000, 1,500 | 30 min | 10.9 s | No violation. One recovery took 164 s. |
+| 101 | 13cb27f | same | 30 min | 4.4 s | No violation. |
+| 101 | e6c6144 | same | 30 min | 4.4 s | No violation. 2,159,385 saved, all six providers evicted, 837 migrations completed and 4,563 aborted. |
+| 202 | 7eb0f66 | same | 20 min | 5.8 s | No violation. |
+| 404 | 43485cf | same, no deletions | 8 min | 2.0 s | No violation. |
+| 303 | 7eb0f66 | 12, 30,000, 2,000 | 19 min | 45 s | **Failed:** 626 lapsed receipts and 210 timeouts. |
+| 303 | e6c6144 | same | 19 min | 31.1 s | **Failed:** 1 lapsed receipt and 1 unfinished migration. |
+
+Seed 303 saturates the VM's CPUs, and `--max-disk` ended its load before the planned 25 minutes. Neither run had a safety violation.
+In the first, a provider was still recovering from disk damage when a second was wiped. 97293fa went in between the two runs.
+
+The cause of the remaining lapse is not established. The bucket was on providers 4, 8 and 3. The receipt came at 553 s and the
+write was saved at 584 s. Provider 3 had bits flipped at 495 s and withheld from 553 to 557 s. Provider 4 was paused at 551 s,
+and a ledger node was wiped at 541 s.
