@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three providers saved 1.5 times as many writes as NATS, and the target is 2. They were limited by CPU: on tmpfs, or with twice as
+Three providers saved 1.5 times as many writes as NATS, and the target is 2. A better-tuned NATS later made that gap wider. They were limited by CPU: on tmpfs, or with twice as
 many writes in flight, the rate rose by only 11% to 13%. Signatures have [their own entry](signatures.md). The rest of the profile was
 flat. No source line had over 4%, and most samples were cache misses in allocation, hashing and copying.
 
