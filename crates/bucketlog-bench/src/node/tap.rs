@@ -85,7 +85,7 @@ impl StatementTap {
     }
 
     fn add_checkpoint(&mut self, signed: &SignedCheckpoint) {
-        signed.signatures.iter().for_each(|signature| self.add_cosignature(&signed.checkpoint, signature));
+        signed.get_plain_signatures().iter().for_each(|signature| self.add_cosignature(&signed.checkpoint, signature));
     }
 
     fn add_cosignature(&mut self, checkpoint: &Checkpoint, signature: &StatementSignature) {

@@ -7,6 +7,7 @@ mod evidence;
 mod files;
 mod fixture;
 mod formats;
+mod locks;
 mod mmr;
 mod signatures;
 mod vectors;
