@@ -8,11 +8,9 @@ use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::catalog::ChunkLocation;
-use super::envelope::{PACK_BYTES, decompress_bytes};
 use super::error::{FileError, IoContext, Result};
 use super::local::{Overwrite, PartialFile, PathMapping, create_directory, create_symlink, set_attributes};
-use super::log::read_entry;
-use super::upload::hash_chunk;
+use super::packs::Pack;
 use super::vault::Shared;
 use super::window::run_transfers;
 use super::{Content, Item, Vault};
@@ -20,20 +18,6 @@ use super::{Content, Item, Vault};
 /// The empty files and links that one task creates.
 const ITEMS_PER_TASK: usize = 256;
 const MAX_TASK_COUNT: usize = 16;
-
-/// The decrypted chunks of one pack.
-pub(super) struct Pack(Vec<u8>);
-
-impl Pack {
-    /// Returns the chunk at `location` after checking it against `hash`.
-    pub fn get_chunk(&self, hash: &Digest, location: ChunkLocation) -> Result<&[u8]> {
-        let chunk = self.0.get(location.offset as usize..).and_then(|rest| rest.get(..location.length as usize));
-        chunk.filter(|chunk| hash_chunk(chunk) == *hash).ok_or_else(|| FileError::Malformed {
-            sequence: location.pack,
-            reason: format!("the chunk at offset {} does not have hash {hash}", location.offset),
-        })
-    }
-}
 
 struct ChunkWrite {
     item_index: usize,
@@ -44,26 +28,6 @@ struct ChunkWrite {
 }
 
 impl Vault {
-    /// Downloads a pack and passes it to `consume` on a blocking thread.
-    pub(super) async fn read_pack<T: Send + 'static>(
-        self,
-        sequence: u64,
-        consume: impl FnOnce(&Shared, Pack) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let blob = read_entry(&*self.0.log, sequence).await?.blob;
-        if blob.is_empty() {
-            return Err(FileError::ConcurrentCollection);
-        }
-        self.run_blocking(move |shared| {
-            let frame = shared.decrypt_entry(&shared.state.read().keyring, sequence, &blob)?;
-            drop(blob);
-            let pack = Pack(decompress_bytes(sequence, &frame, PACK_BYTES)?);
-            drop(frame);
-            consume(shared, pack)
-        })
-        .await
-    }
-
     /// Creates `items`, and returns the indexes of those that their [`Overwrite`] allowed.
     ///
     /// `items` lists parents first. The parent of each is in the list, or is a directory that no link leads to. All

@@ -37,6 +37,21 @@ pub enum FileError {
     ConcurrentCollection,
 }
 
+impl FileError {
+    /// Returns true if the providers refused one entry, for its size or its writer. Other requests may succeed.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
+    }
+
+    /// Copies an error for which [`Self::is_refusal`] holds. Of any other, it keeps only the message.
+    pub(super) fn clone_refusal(&self) -> Self {
+        match self {
+            Self::Client(error) => Self::Client(error.clone()),
+            error => Self::InvalidInput(error.to_string()),
+        }
+    }
+}
+
 /// How often an operation runs if another device's garbage collection invalidates it.
 pub(super) const MAX_ATTEMPTS: usize = 5;
 

@@ -9,11 +9,10 @@ use bucketlog_proof::deletion::merge_ranges;
 use futures::TryStreamExt;
 
 use super::catalog::{ChunkLocation, PackUsage};
-use super::download::Pack;
 use super::envelope::{BodyKind, open_header};
 use super::error::{FileError, Result, retry_after_collection};
+use super::packs::{Pack, PackBuilder, group_chunks};
 use super::record::Operation;
-use super::upload::{PackBuilder, group_chunks};
 use super::vault::Shared;
 use super::{Vault, VaultPath};
 
@@ -154,7 +153,10 @@ impl Vault {
         let chunks: Vec<_> = packs.into_iter().flat_map(|pack| pack.live_chunks).collect();
         let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();
         let upload = self.upload_packs(groups.into_iter().map(|group| self.clone().copy_chunks(group))).await?;
-        self.append_operations(upload.operations).await?;
+        self.commit_changes(upload.operations, Vec::new()).await?;
+        if let Some(refusal) = upload.refusal {
+            return Err(refusal.clone_refusal());
+        }
         Ok((sequences, upload.byte_count))
     }
 

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering;
 use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use super::download::Pack;
 use super::error::{FileError, IoContext, Result, retry_after_collection};
 use super::local::{Overwrite, PathMapping};
+use super::packs::Pack;
 use super::vault::Shared;
 use super::window::run_transfers;
 use super::{Content, Item, Vault, VaultPath, Version};

@@ -6,6 +6,7 @@
 
 mod cache;
 mod catalog;
+mod commit;
 mod discovery;
 mod download;
 mod envelope;
@@ -18,6 +19,7 @@ mod get;
 mod keyring;
 mod local;
 mod log;
+mod packs;
 mod path;
 mod put;
 mod record;
@@ -28,7 +30,7 @@ mod upload;
 mod vault;
 mod window;
 
-pub use catalog::{Conflict, Item, Version, VersionState};
+pub use catalog::{Conflict, ContentId, Item, NodeSummary, Version, VersionState, VersionSummary};
 pub use envelope::is_file_entry;
 pub use error::FileError;
 pub use garbage::{GarbageOptions, GarbageReport};

@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 
 use super::catalog::Catalog;
+use super::commit::Change;
 use super::envelope::PACK_BYTES;
 use super::error::{FileError, IoContext, Result, retry_after_collection};
 use super::local::{LocalTree, PathMapping};
+use super::packs::{ClaimedChunks, PackBuilder};
 use super::record::Operation;
 use super::seen::SeenVersions;
-use super::upload::{ClaimedChunks, PackBuilder, ReadMode};
+use super::upload::ReadMode;
 use super::vault::Shared;
 use super::{Conflict, Content, Node, Skipped, Timestamp, Vault, VaultPath};
 
@@ -89,7 +91,6 @@ impl Vault {
                 local.display()
             )));
         }
-        self.prepare_upload().await?;
         let paths: Vec<VaultPath> = tree.items.keys().cloned().collect();
         let upload = self.read_files(&mut tree, &paths, ReadMode::Upload).await?;
         let report = PutReport {
@@ -98,7 +99,8 @@ impl Vault {
             skipped: tree.list_skipped(),
             ..PutReport::default()
         };
-        self.commit_changes(upload.operations, report, |plan| {
+        upload.refusal.map_or(Ok(()), |refusal| Err(refusal.clone_refusal()))?;
+        self.commit_plan(upload.operations, report, |plan| {
             plan.remove_missing_paths(&tree);
             tree.items.into_iter().for_each(|(path, item)| plan.write_node(path, item.node));
         })
@@ -110,7 +112,6 @@ impl Vault {
         if self.0.state.read().catalog.is_directory(path) {
             return Err(FileError::InvalidInput(format!("{path} is a directory; choose another path for the file")));
         }
-        self.prepare_upload().await?;
         self.0.total_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         let claimed = ClaimedChunks::default();
         let create_job = |offset: usize| {
@@ -125,7 +126,8 @@ impl Vault {
         let upload = self.upload_packs((0..contents.len()).step_by(PACK_BYTES).map(create_job)).await?;
         let report = PutReport { path: path.clone(), uploaded_bytes: upload.byte_count, ..PutReport::default() };
         let (path, content) = (path.clone(), Content::File { size: contents.len() as u64, chunks: upload.outputs });
-        self.commit_changes(upload.operations, report, |plan| {
+        upload.refusal.map_or(Ok(()), |refusal| Err(refusal.clone_refusal()))?;
+        self.commit_plan(upload.operations, report, |plan| {
             let current =
                 plan.catalog.get_current(&path).filter(|(_, node)| matches!(node.content, Content::File { .. }));
             let mode = current.map_or(NEW_FILE_MODE, |(_, node)| node.mode);
@@ -135,7 +137,7 @@ impl Vault {
     }
 
     /// Appends `operations` and those that `plan_changes` adds.
-    async fn commit_changes(
+    async fn commit_plan(
         &self,
         operations: Vec<Operation>,
         report: PutReport,
@@ -143,21 +145,23 @@ impl Vault {
     ) -> Result<PutReport> {
         let build_plan = |shared: &Shared| {
             let (seen, state) = (shared.load_seen_versions()?, shared.state.read());
-            let mut plan = PutPlan { catalog: &state.catalog, seen: &seen, operations, report };
+            let mut plan = PutPlan { catalog: &state.catalog, seen: &seen, operations: Vec::new(), report };
             plan_changes(&mut plan);
             Ok::<_, FileError>((plan.operations, plan.report))
         };
-        let (operations, report) = self.run_blocking(build_plan).await?;
-        let (sequence, conflicts) = self.append_operations(operations).await?;
-        let version = sequence.filter(|_| report.changed_count + report.removed_count > 0);
-        Ok(PutReport { version, conflicts, ..report })
+        let (changes, mut report) = self.run_blocking(build_plan).await?;
+        let commit = self.commit_changes(operations, changes).await?;
+        for outcome in commit.outcomes {
+            report.version = report.version.max(outcome.into_result()?);
+        }
+        Ok(PutReport { conflicts: commit.conflicts, ..report })
     }
 }
 
 struct PutPlan<'a> {
     catalog: &'a Catalog,
     seen: &'a SeenVersions,
-    operations: Vec<Operation>,
+    operations: Vec<Change>,
     report: PutReport,
 }
 
@@ -167,7 +171,7 @@ impl PutPlan<'_> {
             let is_missing = !tree.items.contains_key(path) && !tree.is_skipped(path);
             match self.catalog.get_current(path).filter(|_| is_missing) {
                 Some((current, _)) if self.seen.contains(path, current) => {
-                    self.operations.push(Operation::Remove { path: path.clone(), base: current.number });
+                    self.operations.push(Change::Remove { path: path.clone(), base: current.number });
                     self.report.removed_count += 1;
                 }
                 Some(_) => self.report.unseen_count += 1,
@@ -183,7 +187,7 @@ impl PutPlan<'_> {
         let current = self.catalog.get_current(&path);
         if !path.is_root() && current.is_none_or(|(_, current_node)| **current_node != node) {
             let base = current.map(|(version, _)| version).filter(|version| self.seen.contains(&path, version));
-            self.operations.push(Operation::Write { base: base.map(|version| version.number), path, node });
+            self.operations.push(Change::Write { base: base.map(|version| version.number), path, node });
             self.report.changed_count += 1;
         }
     }

@@ -16,6 +16,7 @@ const RESERVE_BYTES: usize = 64 << 10;
 impl Vault {
     /// Updates the file key, and stores a reserve if there is none.
     pub(super) async fn prepare_upload(&self) -> Result<()> {
+        let _guard = self.0.reserve_lock.lock().await;
         self.share_keys().await?;
         if self.0.state.read().catalog.chunks.reserves.is_empty() {
             let sequence = self.append_entry(BodyKind::Part, vec![0; RESERVE_BYTES]).await?;

@@ -59,6 +59,8 @@ pub(super) struct Shared {
     pub state: RwLock<State>,
     pub completed_bytes: AtomicU64,
     pub total_bytes: AtomicU64,
+    /// Held while the reserve is stored, so that parallel uploads store one.
+    pub reserve_lock: tokio::sync::Mutex<()>,
     /// Locked before `state`.
     seen: Mutex<SeenVersions>,
     /// Packs and parts that this handle appended beyond [`State::log_size`].
@@ -109,6 +111,7 @@ impl Vault {
             completed_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(0),
             own_data_entries: Mutex::default(),
+            reserve_lock: tokio::sync::Mutex::default(),
             replay_lock: tokio::sync::Mutex::default(),
         }));
         let load_cache = |shared: &Shared| {
@@ -129,7 +132,7 @@ impl Vault {
 
     /// Lists the versions of `path` and of everything that was ever below it, oldest first.
     pub async fn list_history(&self, path: &VaultPath) -> Result<Vec<(VaultPath, Version)>> {
-        self.refresh().await?;
+        self.refresh_history().await?;
         let mut history = Vec::new();
         for (path, versions) in self.0.state.read().catalog.walk_tree(path) {
             history.extend(versions.iter().map(|version| (path.clone(), version.clone())));
@@ -178,6 +181,11 @@ impl Vault {
     /// Replays the log up to a fresh checkpoint, and returns the size that the state has reached.
     pub(super) async fn refresh(&self) -> Result<u64> {
         self.replay_log(self.0.log.fetch_size().await?).await
+    }
+
+    /// Like [`Self::refresh`], after which the catalog may lack old versions and removals. This also loads those.
+    pub(super) async fn refresh_history(&self) -> Result<u64> {
+        self.refresh().await
     }
 
     /// Replaces the file key if the policy has changed.

@@ -57,6 +57,11 @@ impl ChunkIndex {
         self.chunks.get(chunk)?.location
     }
 
+    /// Returns true if a write may refer to `chunk` without uploading it.
+    pub fn is_reusable(&self, chunk: &Digest) -> bool {
+        self.get_location(chunk).is_some()
+    }
+
     /// Returns true if the entry is an indexed pack, or is retired or deleted.
     pub fn is_known_entry(&self, sequence: u64) -> bool {
         self.packs.contains_key(&sequence) || self.is_released(sequence)

@@ -2,11 +2,13 @@
 
 mod chunks;
 mod replay;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(super) use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
+pub use self::summary::{ContentId, NodeSummary, VersionSummary};
 use super::error::{FileError, Result};
 use super::{Node, Timestamp, VaultPath};
 
@@ -59,6 +61,7 @@ pub struct Conflict {
 pub(super) struct Catalog {
     /// Oldest first, and never empty.
     versions: BTreeMap<VaultPath, Vec<Version>>,
+    discarded_nodes: BTreeMap<(VaultPath, u64), NodeSummary>,
     pub chunks: ChunkIndex,
     /// By the sequence number of the record that caused them.
     conflicts: BTreeMap<u64, Vec<Conflict>>,
@@ -114,6 +117,11 @@ impl Catalog {
             return Err(FileError::NotFound { path: root.clone() });
         }
         Ok(items)
+    }
+
+    /// Returns true if a write of `node` needs no upload.
+    pub fn can_reuse_content(&self, node: &Node) -> bool {
+        self.chunks.has_content(node)
     }
 
     pub fn get_conflicts(&self, sequence: u64) -> &[Conflict] {

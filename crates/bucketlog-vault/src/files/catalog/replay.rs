@@ -108,6 +108,7 @@ impl Catalog {
                 && let VersionState::Stored(node) = std::mem::replace(&mut version.state, VersionState::Discarded)
             {
                 self.chunks.remove_references(&node);
+                self.discarded_nodes.insert((path.clone(), version.number), node.to_summary());
             }
         }
     }

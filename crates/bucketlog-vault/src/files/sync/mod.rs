@@ -97,8 +97,9 @@ impl Vault {
         let missing: Vec<VaultPath> = changed.iter().filter(lacks_content).cloned().collect();
         let mut operations = Vec::new();
         if !missing.is_empty() {
-            self.prepare_upload().await?;
-            operations = self.read_files(&mut pass.tree, &missing, ReadMode::Upload).await?.operations;
+            let upload = self.read_files(&mut pass.tree, &missing, ReadMode::Upload).await?;
+            upload.refusal.map_or(Ok(()), |refusal| Err(refusal.clone_refusal()))?;
+            operations = upload.operations;
         }
         let changed: Vec<VaultPath> = changed.into_iter().filter(|path| pass.tree.items.contains_key(path)).collect();
         operations.extend(pass.plan_removals(&self.0.state.read().catalog));

@@ -13,7 +13,7 @@ use crate::atomic_file::{PRIVATE_MODE, replace_file};
 use crate::files::error::{IoContext, Result};
 use crate::files::frames::open_locked;
 use crate::files::local::{Fingerprint, PathMapping};
-use crate::files::upload::hash_chunk;
+use crate::files::packs::hash_chunk;
 use crate::files::{Content, Node, Timestamp, VaultPath};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,191 @@
+//! Uploads and downloads packs of chunks.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bucketlog_proof::Digest;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+
+use super::Vault;
+use super::catalog::ChunkLocation;
+use super::envelope::{BodyKind, PACK_BYTES, compress_bytes, decompress_bytes};
+use super::error::{FileError, Result};
+use super::log::read_entry;
+use super::record::Operation;
+use super::vault::Shared;
+use super::window::run_transfers;
+
+/// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
+const MAX_UNINDEXED_PACKS: usize = 64;
+const INDEX_INTERVAL: Duration = Duration::from_secs(2);
+/// The most chunks in a pack, which bounds the size of its index.
+pub(super) const MAX_PACK_CHUNKS: usize = 4096;
+
+/// The chunks of one pack, before compression.
+#[derive(Default)]
+pub(super) struct PackBuilder {
+    bytes: Vec<u8>,
+    chunks: Vec<(Digest, u32)>,
+}
+
+impl PackBuilder {
+    pub fn push_chunk(&mut self, hash: Digest, chunk: &[u8]) {
+        self.bytes.reserve_exact(PACK_BYTES - self.bytes.len());
+        self.bytes.extend_from_slice(chunk);
+        self.chunks.push((hash, chunk.len() as u32));
+    }
+}
+
+/// The decrypted chunks of one pack.
+pub(super) struct Pack(Vec<u8>);
+
+impl Pack {
+    /// Returns the chunk at `location` after checking it against `hash`.
+    pub fn get_chunk(&self, hash: &Digest, location: ChunkLocation) -> Result<&[u8]> {
+        let chunk = self.0.get(location.offset as usize..).and_then(|rest| rest.get(..location.length as usize));
+        chunk.filter(|chunk| hash_chunk(chunk) == *hash).ok_or_else(|| FileError::Malformed {
+            sequence: location.pack,
+            reason: format!("the chunk at offset {} does not have hash {hash}", location.offset),
+        })
+    }
+}
+
+/// The chunks that the packs of one upload have taken.
+#[derive(Clone, Default)]
+pub(super) struct ClaimedChunks(Arc<Mutex<HashSet<Digest>>>);
+
+impl ClaimedChunks {
+    /// Returns the hash of `chunk`, after adding it to `pack` unless it is stored or claimed.
+    pub fn add_chunk(&self, shared: &Shared, pack: &mut PackBuilder, chunk: &[u8]) -> Digest {
+        let hash = hash_chunk(chunk);
+        if !shared.state.read().catalog.chunks.is_reusable(&hash) && self.0.lock().insert(hash) {
+            pack.push_chunk(hash, chunk);
+        }
+        hash
+    }
+}
+
+pub(super) fn hash_chunk(chunk: &[u8]) -> Digest {
+    Digest(blake3::hash(chunk).into())
+}
+
+pub(super) struct Upload<T> {
+    /// One per job, in order.
+    pub outputs: Vec<T>,
+    /// The index of the last packs, which the caller must append.
+    pub operations: Vec<Operation>,
+    /// The compressed length of all packs.
+    pub byte_count: u64,
+    /// The first refusal of a pack. The writes that need such a pack fail, and no others.
+    pub refusal: Option<Arc<FileError>>,
+}
+
+impl Vault {
+    /// Downloads a pack and passes it to `consume` on a blocking thread.
+    pub(super) async fn read_pack<T: Send + 'static>(
+        self,
+        sequence: u64,
+        consume: impl FnOnce(&Shared, Pack) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let blob = read_entry(&*self.0.log, sequence).await?.blob;
+        if blob.is_empty() {
+            return Err(FileError::ConcurrentCollection);
+        }
+        self.run_blocking(move |shared| {
+            let frame = shared.decrypt_entry(&shared.state.read().keyring, sequence, &blob)?;
+            drop(blob);
+            let pack = Pack(decompress_bytes(sequence, &frame, PACK_BYTES)?);
+            drop(frame);
+            consume(shared, pack)
+        })
+        .await
+    }
+
+    /// Runs `jobs` in parallel and appends the pack of each. A job also returns the file bytes that it covers.
+    pub(super) async fn upload_packs<T: Send + 'static, Job>(
+        &self,
+        jobs: impl Iterator<Item = Job>,
+    ) -> Result<Upload<T>>
+    where
+        Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
+    {
+        let mut results = run_transfers(jobs.map(|job| self.clone().save_pack(job)));
+        let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
+        let mut index_time = Instant::now();
+        // An index record waits behind the packs in flight, so further packs start meanwhile.
+        let mut index_appends = FuturesUnordered::new();
+        loop {
+            let (output, saved) = tokio::select! {
+                Some(result) = results.next() => result?,
+                Some(result) = index_appends.next() => {
+                    let (result, operations): (Result<_>, Vec<Operation>) = result;
+                    match result {
+                        Err(error) if error.is_refusal() => upload.operations.extend(operations),
+                        result => drop(result?),
+                    }
+                    continue;
+                }
+                else => return Ok(upload),
+            };
+            upload.outputs.push(output);
+            let (operation, byte_count) = match saved {
+                None => continue,
+                Some(Err(error)) if error.is_refusal() => {
+                    upload.refusal.get_or_insert_with(|| Arc::new(error));
+                    continue;
+                }
+                Some(saved) => saved?,
+            };
+            upload.operations.push(operation);
+            upload.byte_count += byte_count;
+            let is_index_due = upload.operations.len() >= MAX_UNINDEXED_PACKS || index_time.elapsed() >= INDEX_INTERVAL;
+            if is_index_due && index_appends.is_empty() {
+                let operations = std::mem::take(&mut upload.operations);
+                index_appends.push(async move { (self.append_record(operations.clone()).await, operations) });
+                index_time = Instant::now();
+            }
+        }
+    }
+
+    /// Returns the job's output, and the index and compressed length of its pack unless that is empty.
+    async fn save_pack<T>(
+        self,
+        job: impl Future<Output = Result<(T, PackBuilder, usize)>>,
+    ) -> Result<(T, Option<Result<(Operation, u64)>>)> {
+        let (output, PackBuilder { bytes, chunks }, covered_bytes) = job.await?;
+        let mut saved = None;
+        if !chunks.is_empty() {
+            let body = self.run_blocking(move |_| compress_bytes(&bytes)).await;
+            let byte_count = body.len() as u64;
+            let append = async {
+                self.prepare_upload().await?;
+                self.append_entry(BodyKind::Pack, body).await
+            };
+            saved = Some(append.await.map(|sequence| (Operation::IndexPack { sequence, chunks }, byte_count)));
+        }
+        self.0.completed_bytes.fetch_add(covered_bytes as u64, Ordering::Relaxed);
+        Ok((output, saved))
+    }
+}
+
+/// Groups consecutive `chunks` so that each group fits in one pack.
+pub(super) fn group_chunks<T>(
+    chunks: impl Iterator<Item = T>,
+    get_length: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
+    let mut chunks = chunks.peekable();
+    std::iter::from_fn(move || {
+        let mut group = vec![chunks.next()?];
+        let mut byte_count = get_length(&group[0]);
+        while group.len() < MAX_PACK_CHUNKS
+            && let Some(chunk) = chunks.next_if(|chunk| byte_count + get_length(chunk) <= PACK_BYTES)
+        {
+            byte_count += get_length(&chunk);
+            group.push(chunk);
+        }
+        Some(group)
+    })
+}
