@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::catalog::Catalog;
 use super::error::{FileError, Result};
 use super::record::Operation;
-use super::{Conflict, Node, Vault, VaultPath};
+use super::{Conflict, Node, Timestamp, Vault, VaultPath, Version};
 
 /// The most changes in a record. A commit of fewer becomes visible at once.
 const MAX_RECORD_CHANGES: usize = 250_000;
@@ -13,15 +13,29 @@ const MAX_RECORD_CHANGES: usize = 250_000;
 /// A `base` is the [`super::Version::number`] that the change starts from, or `None` for a new path.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Change {
-    Write { path: VaultPath, base: Option<u64>, node: Node },
-    Remove { path: VaultPath, base: u64 },
+    Write {
+        path: VaultPath,
+        base: Option<u64>,
+        node: Node,
+    },
+    Remove {
+        path: VaultPath,
+        base: u64,
+    },
+    #[allow(dead_code)]
+    SetAttributes {
+        path: VaultPath,
+        base: u64,
+        mode: u32,
+        modified: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub(super) enum Outcome {
     /// A write with an outdated base also applies, and causes a [`Conflict`].
     Applied { version: u64 },
-    /// The path of a removal has another version than its base, or has children.
+    /// The base of a removal or of new attributes is not the current version, or a removed directory has children.
     Outdated,
     /// A chunk of a write was never uploaded, or has been collected. The write succeeds after another upload.
     ContentMissing,
@@ -105,21 +119,21 @@ impl Change {
         match self.clone() {
             Self::Write { path, base, node } => Operation::Write { path, base, node },
             Self::Remove { path, base } => Operation::Remove { path, base },
+            Self::SetAttributes { path, base, mode, modified } => {
+                Operation::SetAttributes { path, base, mode, modified }
+            }
         }
     }
 
     fn get_outcome(&self, catalog: &Catalog, version: u64) -> Outcome {
-        match self {
-            Self::Remove { path, .. }
-                if !catalog
-                    .get_versions(path)
-                    .iter()
-                    .rev()
-                    .any(|item| item.number == version && item.node().is_none()) =>
-            {
-                Outcome::Outdated
-            }
-            _ => Outcome::Applied { version },
+        let (Self::Remove { path, .. } | Self::SetAttributes { path, .. }) = self else {
+            return Outcome::Applied { version };
+        };
+        let is_result = |item: &Version| item.number == version && item.node().is_none() == self.is_removal();
+        if catalog.get_versions(path).iter().rev().any(is_result) {
+            Outcome::Applied { version }
+        } else {
+            Outcome::Outdated
         }
     }
 }

@@ -103,4 +103,6 @@ pub(super) enum Operation {
     RetirePack { sequence: u64 },
     /// Marks an entry as padding, which any writer may delete when the bucket is full.
     AddReserve { sequence: u64 },
+    /// Adds a version with the same contents, if the current version is `base`.
+    SetAttributes { path: VaultPath, base: u64, mode: u32, modified: Timestamp },
 }

@@ -35,6 +35,16 @@ impl Catalog {
                 }
                 Operation::Write { path, base, node } => self.write_path(path, base, node, &removal),
                 Operation::Remove { path, base } => self.remove_path(path, |number| number == base, &removal),
+                Operation::SetAttributes { path, base, mode, modified } => {
+                    if let Some((_, node)) = self.get_current(&path).filter(|(current, _)| current.number == base) {
+                        self.write_path(
+                            path,
+                            Some(base),
+                            Node { mode, modified, content: node.content.clone() },
+                            &removal,
+                        );
+                    }
+                }
                 Operation::RemoveTree { path, log_size } => {
                     for path in self.list_paths(&path).into_iter().rev() {
                         self.remove_path(path, |number| number < log_size, &removal);
