@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_tagged;
 use crate::market::MarketConfig;
-use crate::{NetworkId, PublicKey};
+use crate::{NetworkId, PublicKey, VerifyError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +44,11 @@ impl Default for WindowConfig {
 }
 
 impl Genesis {
+    pub fn get_node_key(&self, node_index: u8) -> Result<PublicKey, VerifyError> {
+        let error = VerifyError::IndexOutOfRange { index: node_index.into(), size: self.ledger_nodes.len() as u64 };
+        self.ledger_nodes.get(usize::from(node_index)).map(|node| node.key).ok_or(error)
+    }
+
     pub fn network_id(&self) -> NetworkId {
         let keys: Vec<PublicKey> = self.ledger_nodes.iter().map(|node| node.key).collect();
         NetworkId(hash_tagged("bucketlog/genesis/1", &keys).0)

@@ -155,12 +155,9 @@ pub struct RecordProof {
 impl RecordProof {
     /// Checks that the ledger of `genesis` committed the record, and returns it.
     pub fn verify(&self, genesis: &Genesis, verifier: &impl SignatureVerifier) -> Result<&Record, VerifyError> {
-        let node = genesis.ledger_nodes.get(usize::from(self.node_index)).ok_or(VerifyError::IndexOutOfRange {
-            index: self.node_index.into(),
-            size: genesis.ledger_nodes.len() as u64,
-        })?;
+        let signer = genesis.get_node_key(self.node_index)?;
         let digest = self.head.signing_digest(&genesis.network_id());
-        verifier.verify_signature(&SignedDigest { signer: node.key, digest, signature: self.signature })?;
+        verifier.verify_signature(&SignedDigest { signer, digest, signature: self.signature })?;
         verify_inclusion(self.record.hash_leaf(self.time_ms), self.index, self.head.size, &self.path, &self.head.root)?;
         Ok(&self.record)
     }

@@ -70,6 +70,21 @@ impl LedgerService for ScriptedNode {
         self.answer_call(None).await
     }
 
+    async fn lookup_bucket(&self, _: BucketId) -> Result<Option<bucketlog_proof::BucketLookup>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn prove_provider(&self, _: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(None).await
+    }
+
+    async fn prove_progress(
+        &self,
+        _: Vec<bucketlog_proof::ProgressQuery>,
+    ) -> Result<Vec<Option<bucketlog_proof::SignedProgress>>, LedgerError> {
+        self.answer_call(Vec::new()).await
+    }
+
     async fn prove_bucket(&self, _: BucketId) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(None).await
     }

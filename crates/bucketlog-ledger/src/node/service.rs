@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
-use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, ProviderRecord, RecordProof, Transaction};
+use bucketlog_proof::{
+    BucketId, BucketLookup, Canonical, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
+    Transaction,
+};
 use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::LedgerStatus;
 use bucketlog_rpc::{LedgerError, LedgerService};
@@ -16,7 +19,9 @@ use super::admission::Query;
 use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
-use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, StoreError, View};
+use crate::state::{
+    BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, StoreError, View,
+};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
@@ -47,11 +52,15 @@ impl Node {
         if is_eligible(&replica) { Ok(replica) } else { Err(replica.create_redirect()) }
     }
 
-    /// Commits the genesis file's market parameters unless the ledger has some. Only the leader can.
-    async fn configure_market(&self) -> Result<(), LedgerError> {
-        if !self.select_replica(|_| true)?.publisher.get_state().summary.market.is_configured {
-            let replica = self.get_leader_replica()?;
-            replica.propose_command(Command::ConfigureMarket(Box::new(self.genesis.market.clone()))).await?.1?;
+    /// Commits this release's rules and the genesis file's market parameters, unless the ledger has them. Only the
+    /// leader can.
+    async fn configure_ledger(&self) -> Result<(), LedgerError> {
+        let state = self.select_replica(|_| true)?.publisher.get_state();
+        let rules = (state.summary.rules < RulesVersion::LATEST).then_some(Command::AdoptRules(RulesVersion::LATEST));
+        let market =
+            (!state.summary.market.is_configured).then(|| Command::ConfigureMarket(self.genesis.market.clone().into()));
+        for command in rules.into_iter().chain(market) {
+            self.get_leader_replica()?.propose_command(command).await?.1?;
         }
         Ok(())
     }
@@ -59,7 +68,7 @@ impl Node {
     async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
         // A follower must not verify or queue a transaction.
         self.get_leader_replica()?;
-        self.configure_market().await?;
+        self.configure_ledger().await?;
         let (command, permits) = self.admission.admit_transaction(transaction, self.network).await?;
         let replica = self.get_leader_replica()?;
         // The task keeps the permits if the client gives up, because the command stays in the log.
@@ -149,6 +158,52 @@ impl LedgerService for Service {
         self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
     }
 
+    async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
+        let (key, network, node_index) = (self.0.key.clone(), self.0.network, self.0.index);
+        let look_up = move |view: View<'_, TreeStore>| {
+            let Some(entry) = view.get_bucket(&bucket)? else { return Ok(None) };
+            let head = view.summary.get_head();
+            let signature = key.sign_digest(&head.signing_digest(&network));
+            let mut indexes = vec![entry.record_index];
+            for provider in &entry.record.primaries.0 {
+                indexes.extend(view.get_provider(provider)?.map(|entry| entry.record_index));
+            }
+            let mut proofs = Vec::new();
+            for index in indexes {
+                proofs.extend(view.prove_record(index)?.map(|(row, path)| RecordProof {
+                    record: row.record,
+                    time_ms: row.time_ms,
+                    index,
+                    path,
+                    head,
+                    node_index,
+                    signature,
+                }));
+            }
+            Ok(<[_; 4]>::try_from(proofs).ok().map(|[bucket, providers @ ..]| BucketLookup { bucket, providers }))
+        };
+        self.0.query_state(Lookup, Consistency::Linearizable, look_up).await
+    }
+
+    async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
+        let find_index =
+            move |view: &View<'_, TreeStore>| Ok(view.get_provider(&provider)?.map(|entry| entry.record_index));
+        self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
+    }
+
+    async fn prove_progress(&self, queries: Vec<ProgressQuery>) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
+        let (key, network, node_index) = (self.0.key.clone(), self.0.network, self.0.index);
+        let answer_queries = move |view: View<'_, TreeStore>| {
+            let found: Vec<_> =
+                queries.iter().map(|query| view.get_bucket_progress(&query.bucket)).collect::<Result<_, _>>()?;
+            let answers: Vec<_> =
+                queries.iter().zip(&found).filter_map(|(query, progress)| Some((*query, (*progress)?))).collect();
+            let mut signed = SignedProgress::sign_batch(&answers, &key, node_index, &network).into_iter();
+            Ok(found.iter().map(|progress| progress.and_then(|_| signed.next())).collect())
+        };
+        self.0.query_state(Lookup, Consistency::Linearizable, answer_queries).await
+    }
+
     async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
         self.0
             .prove_immutable_record(Lookup, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
@@ -168,7 +223,7 @@ impl LedgerService for Service {
     }
 
     async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
-        self.0.configure_market().await?;
+        self.0.configure_ledger().await?;
         self.0.query_state(Report, Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
     }
 

@@ -153,7 +153,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         self.log.sync_records().await?;
         let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
         let replace_ledger = move || {
-            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open(PrefetchingStore::new(store))?);
+            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open_replicated(PrefetchingStore::new(store))?);
             new_ledger.view().store.tree.make_current()?;
             publisher.publish_state(&new_ledger, id, None);
             std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.tree.retire();

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
+    BucketId, BucketProgress, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
 };
 
 use super::market::{InitialPurchase, encode_agreement_key};
@@ -142,6 +142,14 @@ impl<S: Store> View<'_, S> {
         let (record, decision) = (row.to_record(*bucket), row.to_decision(*bucket));
         let migration = self.get_migration_status(record)?;
         Ok(Some(BucketEntry { record, record_index: row.record_index, decision, migration }))
+    }
+
+    pub fn get_bucket_progress(&self, bucket: &BucketId) -> Result<Option<BucketProgress>, StoreError> {
+        let row = BUCKETS.get(self.store, bucket)?;
+        Ok(row.map(|row| BucketProgress {
+            epoch: row.epoch,
+            decided_round: row.decision.map_or(0, |(_, round, _)| round),
+        }))
     }
 
     /// Returns the record of the bucket's active epoch and its history index.

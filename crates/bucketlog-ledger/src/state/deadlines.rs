@@ -69,12 +69,15 @@ impl<S: Store> Ledger<S> {
                 next_key = Some(key);
                 return ControlFlow::Break(());
             }
-            due_deadlines.push(deadline);
+            due_deadlines.push((key, deadline));
             ControlFlow::Continue(())
         })?;
         self.deadlines.first_key = next_key;
         QUEUE.put(&mut self.store, &(), &self.deadlines);
-        due_deadlines.into_iter().try_for_each(|deadline| self.handle_deadline(deadline))
+        due_deadlines.into_iter().try_for_each(|(key, deadline)| {
+            DEADLINES.delete(&mut self.store, &to_table_key(key));
+            self.handle_deadline(deadline)
+        })
     }
 
     fn handle_deadline(&mut self, deadline: Deadline) -> Result<(), StoreError> {

@@ -16,6 +16,7 @@ mod migration;
 mod outages;
 mod providers;
 mod rejection;
+mod rules;
 mod standing;
 mod store;
 mod verdicts;
@@ -42,6 +43,7 @@ pub use self::migration::{
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
 pub use self::rejection::Rejection;
+pub use self::rules::RulesVersion;
 pub use self::standing::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
 pub use self::store::{MemoryStore, RowVisitor, Store, StoreError};
 use self::store::{Table, TableId};
@@ -65,6 +67,7 @@ pub struct Ledger<S> {
 /// The state that belongs to no table.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
+    pub rules: RulesVersion,
     pub frontier: Frontier,
     pub clock: Clock,
     /// The encoded size of all records and their times.
@@ -103,11 +106,22 @@ impl From<VerifyError> for ApplyError {
 }
 
 impl<S: Store> Ledger<S> {
-    /// Loads the ledger in `store`. An empty store holds a new ledger.
+    /// Loads the ledger in `store`. An empty store holds a new ledger with the latest rules.
     pub fn open(store: S) -> Result<Self, StoreError> {
+        let is_new = SUMMARY.get(&store, &())?.is_none();
+        let mut ledger = Self::open_replicated(store)?;
+        if is_new {
+            ledger.adopt_rules(RulesVersion::LATEST)?;
+        }
+        Ok(ledger)
+    }
+
+    /// Like [`Self::open`], for a ledger that replays a Raft log: only [`Command::AdoptRules`] changes its rules.
+    pub fn open_replicated(store: S) -> Result<Self, StoreError> {
+        let rules = RulesVersion::load(&store)?;
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
-        let summary = Summary { frontier, clock, history_bytes, decision_count, market };
+        let summary = Summary { rules, frontier, clock, history_bytes, decision_count, market };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self { providers, deadlines, custody: CustodyTable::load(&store)?, summary, store, appended: Vec::new() })
     }
@@ -142,6 +156,7 @@ impl<S: Store> Ledger<S> {
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
         match command {
             Command::Tick => Ok(Outcome::Applied),
+            Command::AdoptRules(version) => Ok(self.adopt_rules(*version)?),
             Command::RegisterProvider(registration) => self.register_provider(registration),
             Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
@@ -156,7 +171,7 @@ impl<S: Store> Ledger<S> {
     }
 
     fn save_summary(&mut self) {
-        let Summary { frontier, clock, history_bytes, decision_count, market: _ } = &self.summary;
+        let Summary { frontier, clock, history_bytes, decision_count, .. } = &self.summary;
         SUMMARY.put(&mut self.store, &(), &(frontier.size(), *clock, *history_bytes, *decision_count));
     }
 }

@@ -28,6 +28,8 @@ pub trait Store {
 
     fn put(&mut self, key: &[u8], value: &[u8]);
 
+    fn delete(&mut self, key: &[u8]);
+
     /// Visits the rows with keys in `first_key..=last_key` in order, until `visit_row` breaks.
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError>;
 }
@@ -43,6 +45,10 @@ impl Store for MemoryStore {
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.0.insert(key.to_vec(), value.to_vec());
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.0.remove(key);
     }
 
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
@@ -66,6 +72,7 @@ pub(crate) enum TableId {
     Feeds = 6,
     HistoryNodes = 7,
     History = 8,
+    Rules = 9,
     Migrations = 40,
     PastEpochs = 41,
     Custody = 42,
@@ -124,6 +131,10 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         let length = value.len();
         store.put(&self.encode_key(key), &value);
         length
+    }
+
+    pub fn delete(&self, store: &mut impl Store, key: &K) {
+        store.delete(&self.encode_key(key));
     }
 
     /// Visits the values with keys in `first_key..=last_key` in order, until `visit_value` breaks.

@@ -119,7 +119,7 @@ impl Storage {
         Ok(Self {
             log,
             trees,
-            ledger: Ledger::open(PrefetchingStore::new(store))?,
+            ledger: Ledger::open_replicated(PrefetchingStore::new(store))?,
             applied_id,
             is_original,
             is_replacing_corrupt_data,

@@ -59,6 +59,11 @@ impl Store for PrefetchingStore {
         self.tree.put(key, value);
     }
 
+    fn delete(&mut self, key: &[u8]) {
+        self.rows.get_mut().remove(key);
+        self.tree.delete(key);
+    }
+
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
         self.tree.scan(first_key, last_key, visit_row)
     }

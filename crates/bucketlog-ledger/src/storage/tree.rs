@@ -237,6 +237,10 @@ impl Store for TreeStore {
         self.shared.tree.insert(key, value, self.shared.sequence.next());
     }
 
+    fn delete(&mut self, key: &[u8]) {
+        self.shared.tree.remove(key, self.shared.sequence.next());
+    }
+
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
         for row in self.shared.tree.range(first_key..=last_key, self.get_read_sequence(), None) {
             let (key, value) = row.into_inner()?;

@@ -3,8 +3,13 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::lookup::MAX_PROGRESS_QUERIES;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
-use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderRecord, RecordProof, Transaction, decode};
+use bucketlog_proof::{
+    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
+    Transaction, decode,
+};
 use futures::stream::{BoxStream, StreamExt};
 use tonic::{Request, Response, Status};
 
@@ -38,6 +43,22 @@ pub trait LedgerService: Send + Sync + 'static {
 
     /// Proves the bucket's latest [`bucketlog_proof::BucketRecord`].
     fn prove_bucket(&self, bucket: BucketId) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Linearizable.
+    fn lookup_bucket(&self, bucket: BucketId)
+    -> impl Future<Output = Result<Option<BucketLookup>, LedgerError>> + Send;
+
+    /// Proves the provider's latest [`ProviderRecord`]. Linearizable.
+    fn prove_provider(
+        &self,
+        provider: ProviderId,
+    ) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
+
+    /// Answers each query whose bucket exists. Linearizable.
+    fn prove_progress(
+        &self,
+        queries: Vec<ProgressQuery>,
+    ) -> impl Future<Output = Result<Vec<Option<SignedProgress>>, LedgerError>> + Send;
 
     /// Proves the [`bucketlog_proof::BucketRecord`] of an epoch that is or was active.
     fn prove_epoch(
@@ -111,6 +132,26 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn prove_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::RecordProofResponse> {
         Ok(encode_proof(self.0.prove_bucket(decode_argument(&request.get_ref().bucket)?).await?))
+    }
+
+    async fn lookup_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::LookupBucketResponse> {
+        let lookup = self.0.lookup_bucket(decode_argument(&request.get_ref().bucket)?).await?;
+        Ok(Response::new(proto::LookupBucketResponse { lookup: lookup.as_ref().map(encode_bytes) }))
+    }
+
+    async fn prove_provider(&self, request: Request<proto::ProviderKey>) -> Reply<proto::RecordProofResponse> {
+        Ok(encode_proof(self.0.prove_provider(decode_argument(&request.get_ref().provider)?).await?))
+    }
+
+    async fn prove_progress(
+        &self,
+        request: Request<proto::ProveProgressRequest>,
+    ) -> Reply<proto::ProveProgressResponse> {
+        let queries: Vec<ProgressQuery> = decode_argument(&request.get_ref().queries)?;
+        check_limit("query count", queries.len(), MAX_PROGRESS_QUERIES)
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let answers = self.0.prove_progress(queries).await?;
+        Ok(Response::new(proto::ProveProgressResponse { answers: encode_bytes(&answers) }))
     }
 
     async fn prove_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::RecordProofResponse> {

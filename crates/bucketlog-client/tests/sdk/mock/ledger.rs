@@ -25,6 +25,11 @@ impl World {
         self.record.lock().filter(|record| record.bucket == bucket)
     }
 
+    fn sign_provider_record(&self, provider: ProviderId) -> Option<RecordProof> {
+        let record = self.provider_records.iter().find(|record| record.provider == provider)?;
+        Some(self.sign_record(Record::Provider(record.clone())))
+    }
+
     fn sign_record(&self, record: Record) -> RecordProof {
         let head = LedgerHead { size: 1, root: record.hash_leaf(0) };
         let signature = self.ledger_key.sign_digest(&head.signing_digest(&self.network));
@@ -66,6 +71,22 @@ impl LedgerService for World {
 
     async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
         self.answer_call(self.find_bucket(bucket).map(|record| self.sign_record(Record::Bucket(record)))).await
+    }
+
+    async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
+        let build_lookup = |record: BucketRecord| BucketLookup {
+            bucket: self.sign_record(Record::Bucket(record)),
+            providers: record.primaries.0.map(|provider| self.sign_provider_record(provider).unwrap()),
+        };
+        self.answer_call(self.find_bucket(bucket).map(build_lookup)).await
+    }
+
+    async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
+        self.answer_call(self.sign_provider_record(provider)).await
+    }
+
+    async fn prove_progress(&self, _: Vec<ProgressQuery>) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
+        reject_call()
     }
 
     async fn get_audit_status(

@@ -1,0 +1,46 @@
+//! The version of the rules under which commands are applied.
+//!
+//! A node replays its log with whichever release it runs, and must reach the history that the ledger has signed. So a
+//! change to the effect of an existing command applies only from the log's `AdoptRules` command for its version on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::store::{Table, TableId};
+use super::{Ledger, Outcome, Store, StoreError};
+
+/// Absent under [`RulesVersion::V1`].
+const RULES: Table<(), RulesVersion> = Table::new(TableId::Rules);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum RulesVersion {
+    /// The rules at the start of every Raft log.
+    #[default]
+    V1 = 1,
+    V2 = 2,
+}
+
+impl RulesVersion {
+    pub const LATEST: Self = Self::V2;
+
+    pub(super) fn load(store: &impl Store) -> Result<Self, StoreError> {
+        Ok(RULES.get(store, &())?.unwrap_or_default())
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Applies all later commands under `version`, unless the ledger already has that version or a later one.
+    pub(super) fn adopt_rules(&mut self, version: RulesVersion) -> Result<Outcome, StoreError> {
+        if version > self.summary.rules {
+            self.summary.rules = version;
+            RULES.put(&mut self.store, &(), &version);
+            self.migrate_to_version_2()?;
+        }
+        Ok(Outcome::Applied)
+    }
+
+    /// Adds the rows that version 2 derives from those of version 1.
+    fn migrate_to_version_2(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
+}
