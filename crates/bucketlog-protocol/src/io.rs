@@ -3,7 +3,7 @@
 use bucketlog_proof::market::AgreementRecord;
 use bucketlog_proof::{
     BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue,
-    SignedEntry, Submission,
+    SignedCheckpoint, SignedEntry, Submission,
 };
 
 use crate::Message;
@@ -34,6 +34,8 @@ pub enum Input {
     /// Asks for [`Output::Settled`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
     /// every round that this primary has voted in or knows to be decided.
     Settle { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
+    /// A client's latest checkpoint, not yet verified. After its proposer has failed, no primary may have it.
+    Checkpoint(Box<SignedCheckpoint>),
     /// A message from the authenticated provider `sender`.
     Message { sender: ProviderId, message: Message },
     /// The result of [`Output::Fetch`]: `None` if it failed.
@@ -51,6 +53,8 @@ pub enum Input {
     Provider(ProviderRecord),
     /// A bucket record from the ledger's feed. A repeated record has no effect.
     Bucket(BucketRecord),
+    /// The answer to [`Output::Locate`].
+    Located(BucketRecord),
     /// A migration record from the ledger's feed. A repeated record has no effect.
     Migration(MigrationRecord),
     /// A bucket's paid limits, from the ledger's feed. The latest record applies.
@@ -88,6 +92,8 @@ pub enum Output {
     Submit(Box<Submission>),
     /// Posts a migration step to the ledger. The driver may drop it; the shard repeats it.
     Migrate(MigrationStep),
+    /// Asks the ledger for a bucket's active epoch, as an [`Input::Located`]. The driver may drop it.
+    Locate(BucketId),
     /// A new checkpoint of `bucket` is readable, or the provider has left the bucket.
     Committed {
         bucket: BucketId,

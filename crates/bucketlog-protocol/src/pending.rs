@@ -18,7 +18,8 @@ pub struct Pending {
     pub(crate) decision: Option<RoundValue>,
     /// A verified checkpoint that the log has not reached.
     pub(crate) target: Option<Box<SignedCheckpoint>>,
-    /// True while a migration needs work from this provider, so that a restart resumes it.
+    /// True while a migration needs work from this provider, so that a restart resumes it. A former primary's
+    /// work is to delete its released copy.
     pub(crate) is_migrating: bool,
     /// The entries that were copied without their blobs, and whose delete entries the log has not reached.
     pub(crate) unproven_deletion_count: u64,

@@ -130,6 +130,7 @@ impl LedgerNode {
                 let round = entry.decision.map_or(0, |value| value.round);
                 Some(Packet::GetRoundReply { request_id, round, record: entry.record })
             }
+            (_, Packet::Locate(bucket)) => Some(Packet::LocateReply(self.get_bucket(&bucket).record)),
             (Node::Provider(sender), Packet::Migrate(step)) => {
                 let key = env.topology.provider_keys[sender].clone();
                 self.submit_operation(&key, Operation::Migration(MigrationOperation::Report(vec![step])), env);

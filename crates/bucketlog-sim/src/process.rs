@@ -224,6 +224,7 @@ impl Process {
                 self.reads.insert(token, bucket);
                 Input::Settle { token, bucket, min_round, is_fresh: true }
             }
+            (_, Packet::LocateReply(record)) => Input::Located(record),
             (_, Packet::SubmitReply(value)) => Input::Decision(value),
             (_, packet) => unreachable!("a provider does not serve {packet:?}"),
         };
@@ -256,6 +257,7 @@ impl Process {
             }
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
             Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
+            Output::Locate(bucket) => Some((Node::Ledger, Packet::Locate(bucket), 0)),
             Output::Committed { .. } => None,
         }
     }

@@ -59,7 +59,7 @@ impl Cluster {
         Some(format!("{kind} {index} of bucket {:.4}", request.bucket))
     }
 
-    /// A receipt may lapse if its signer has lost disk state or left the bucket since, or if the policy no longer allows its writer.
+    /// A receipt may lapse if its signer has lost disk state since, or if the policy no longer allows its writer.
     fn find_unbacked_receipt(&self, buckets: &[BucketId]) -> Option<String> {
         let topology = &self.env.topology;
         self.clients.requests.iter().filter(|request| buckets.contains(&request.bucket)).find_map(|request| {
@@ -70,9 +70,7 @@ impl Cluster {
                 let has_kept_disk = self.ledger.get_incarnation(signer) == *incarnation
                     && !self.env.checker.has_rolled_back(&(*signer, *incarnation));
                 let process = self.providers[index].process.as_ref();
-                self.is_honest(index)
-                    && !self.env.checker.get_history(&request.bucket).has_left(signer)
-                    && process.is_some_and(|process| has_kept_disk || process.boot_id == *boot_id)
+                self.is_honest(index) && process.is_some_and(|process| has_kept_disk || process.boot_id == *boot_id)
             })?;
             let is_saved = self.env.checker.get_history(&request.bucket).find_entry(entry).is_some();
             (!is_saved && entry.header.writer == topology.owner_key.public_key())

@@ -1,11 +1,11 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Digest, SignedEntry};
+use bucketlog_proof::{Digest, ProviderId, SignedEntry};
 
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, prove_entry};
 use crate::context::Context;
-use crate::{RequestToken, Storage, StorageError};
+use crate::{Message, RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
 const MAX_TOKENS_PER_ENTRY: usize = 4;
@@ -42,15 +42,26 @@ impl Bucket {
     pub(super) fn handle_forward(
         &mut self,
         context: &mut Context<impl Storage>,
+        sender: &ProviderId,
         entries: Vec<SignedEntry>,
     ) -> Result<(), StorageError> {
+        let mut resolved_ids = Vec::new();
         for entry in entries {
-            if let Admission::Refused(Refusal::Invalid(_)) =
-                self.admit_entry(context, entry.entry.header.id(), entry, true)?
-            {
-                context.statistics.invalid_message_count += 1;
-                break;
+            let id = entry.entry.header.id();
+            match self.admit_entry(context, id, entry, true)? {
+                Admission::Refused(Refusal::Invalid(_)) => {
+                    context.statistics.invalid_message_count += 1;
+                    break;
+                }
+                Admission::Duplicate { .. } | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_)) => {
+                    resolved_ids.push(id);
+                }
+                Admission::Queued | Admission::Refused(_) => {}
             }
+        }
+        // A primary sees the outcome in its own log.
+        if !resolved_ids.is_empty() && !self.info.record.primaries.0.contains(sender) {
+            context.send_message(*sender, Message::Resolved { bucket: self.id(), ids: resolved_ids }, false);
         }
         Ok(())
     }

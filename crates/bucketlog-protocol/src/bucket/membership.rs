@@ -10,7 +10,7 @@ use super::persistence::Change;
 use crate::api::Refusal;
 use crate::context::Context;
 use crate::storage::Role;
-use crate::{Message, Output, Storage, StorageError};
+use crate::{Output, Storage, StorageError};
 
 impl Bucket {
     pub fn handle_migration_record(
@@ -33,7 +33,7 @@ impl Bucket {
             {
                 match &mut self.info.role {
                     Role::Active { successor, .. } => *successor = None,
-                    _ => self.retire(context, None),
+                    _ => self.retire(context),
                 }
             }
             MigrationRecord::Activated { target, first_checkpoint, .. }
@@ -42,7 +42,8 @@ impl Bucket {
                 if target.primaries.0.contains(&own_id) {
                     return self.activate(context, target, *first_checkpoint);
                 }
-                self.retire(context, Some(target));
+                self.retire(context);
+                self.handle_located(context, target);
             }
             MigrationRecord::Confirmed { epoch, provider, .. }
                 if provider == own_id && epoch == self.info.record.epoch =>
@@ -55,10 +56,11 @@ impl Bucket {
             MigrationRecord::Released { epoch, provider, .. }
                 if provider == own_id && epoch >= self.info.record.epoch && self.info.role == Role::Retired =>
             {
-                return self.delete_copy(context);
+                self.is_released = true;
             }
             MigrationRecord::Closed { .. } => {
-                self.retire(context, None);
+                self.retire(context);
+                (self.queue, self.lost_proposal) = Default::default();
                 return self.delete_copy(context);
             }
             _ => return Ok(()),
@@ -106,22 +108,25 @@ impl Bucket {
     }
 
     /// Ends the provider's part in the bucket. It keeps its copy until the ledger releases it.
-    fn retire(&mut self, context: &mut Context<impl Storage>, successor: Option<BucketRecord>) {
-        let promised = self.queue.iter().filter(|(_, queued)| queued.is_promised);
-        let entries: Vec<_> = promised.map(|(_, queued)| queued.entry.clone()).collect();
-        for peer in successor.iter().flat_map(|successor| successor.primaries.0).filter(|_| !entries.is_empty()) {
-            context.send_message(peer, Message::Forward { bucket: self.id(), entries: entries.clone() }, true);
+    fn retire(&mut self, context: &mut Context<impl Storage>) {
+        for queued in self.queue.values_mut() {
+            queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::Moved));
         }
-        self.queue.retain(|_, queued| {
-            queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Moved));
-            false
-        });
+        self.queue.retain(|_, queued| queued.is_promised);
         self.early_offers.clear();
         // A confirmation that still waits for its sync must not outlive the copy.
         context.unsent_steps.retain(|(_, step)| step.bucket() != self.id());
         // Subscribers then read again, and learn that the bucket has moved.
         context.outputs.push(Output::Committed { bucket: self.id() });
         self.enter_epoch(context, self.info.record, Role::Retired);
+    }
+
+    /// Deletes the copy of a released provider, unless entries with receipts are stored with it.
+    pub(super) fn delete_released_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        if self.lost_proposal.is_none() && std::mem::take(&mut self.is_released) {
+            self.delete_copy(context)?;
+        }
+        Ok(())
     }
 
     fn delete_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
@@ -135,7 +140,7 @@ impl Bucket {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
-        (self.reservation, self.abandoned_checkpoint) = (None, None);
+        (self.reservation, self.abandoned_checkpoint, self.is_released) = (None, None, false);
         (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);

@@ -41,6 +41,7 @@ impl Bucket {
         let own_index = state.info.record.primaries.get_index(&context.identity.key.public_key()).map_err(to_damage)?;
         let mut pending = state.pending.unwrap_or_default();
         let mut bucket = Self {
+            is_released: pending.is_migrating && state.info.role == Role::Retired,
             info: state.info,
             own_index,
             end: state.end,
@@ -59,6 +60,7 @@ impl Bucket {
             read_waiters: Vec::new(),
             catch_up: None,
             handover: None,
+            transfer: None,
         };
         if let Some(staged) = pending.staged.get(pending.candidates.len()) {
             bucket.restore_lost_proposal(context, *staged)?;
@@ -137,7 +139,10 @@ impl Bucket {
 
     fn to_pending(&self, checkpoint: &Checkpoint) -> Option<Pending> {
         let is_sealed = checkpoint.is_sealed && self.is_active();
-        let is_migrating = is_sealed || self.needs_confirmation() || matches!(self.info.role, Role::Joining { .. });
+        let is_migrating = is_sealed
+            || self.is_released
+            || self.needs_confirmation()
+            || matches!(self.info.role, Role::Joining { .. });
         let mut pending = Pending {
             is_migrating,
             decision: self.decision,

@@ -6,7 +6,7 @@ use super::Bucket;
 use super::persistence::Change;
 use crate::candidate::EntryList;
 use crate::context::Context;
-use crate::storage::{Role, StagedId};
+use crate::storage::StagedId;
 use crate::{Storage, StorageError};
 
 impl Bucket {
@@ -27,10 +27,6 @@ impl Bucket {
         staged: StagedId,
     ) -> Result<(), StorageError> {
         self.lost_proposal = Some(staged);
-        // A former primary forwarded the entries when it retired, and could never remove them from its queue.
-        if self.info.role == Role::Retired {
-            return Ok(());
-        }
         let list = EntryList::new(context.storage.read_staged(staged)?.into());
         for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
             if self.is_authorized(&signed.entry.header)

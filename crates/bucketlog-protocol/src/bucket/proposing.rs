@@ -54,6 +54,7 @@ impl Bucket {
     /// Proposes or forwards queued entries. It runs once per step, so entries that arrive together share a round.
     pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.leadership.last_visit_us = context.now_us();
+        self.cancel_seal_without_ledger(context);
         self.expire_entries(context);
         self.refuse_entries_over_limits(context);
         if !self.has_unproposed_work() || !self.is_active() || self.is_sealed() {
@@ -112,6 +113,7 @@ impl Bucket {
 
     /// Starts a seal round if one is due, or else a round with the oldest queued entries.
     pub(super) fn propose_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.cancel_seal_without_ledger(context);
         let mut budget = RoundBudget::default();
         let is_seal = self.get_seal_request().is_some();
         self.refuse_entries_over_limits(context);

@@ -1,10 +1,11 @@
-//! Reports migration steps to the ledger, batched across buckets.
+//! Reports migration steps to the ledger, batched across buckets, and looks up where a bucket has moved.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::migration::MAX_MIGRATION_STEPS_PER_TRANSACTION;
-use bucketlog_proof::{MigrationOperation, MigrationStep, Operation};
+use bucketlog_proof::{BucketId, MigrationOperation, MigrationStep, Operation};
+use bucketlog_protocol::Input;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -33,4 +34,15 @@ pub(crate) async fn post_migration_steps(
         sleep_until(start_time + TRANSACTION_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Carries out a shard's `Output::Locate`.
+pub(crate) fn locate_bucket(session: &Arc<Session>, bucket: BucketId) {
+    let task_session = session.clone();
+    session.spawn_task("bucket lookup", async move {
+        if let Ok(Some(entry)) = task_session.node.ledger.get_bucket(bucket).await {
+            task_session.shards.send_inputs(vec![Input::Located(entry.record)], 0).await;
+        }
+        Ok(())
+    });
 }

@@ -15,7 +15,7 @@ use bucketlog_rpc::ledger::Outcome;
 pub(crate) use self::anchors::post_anchors;
 pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
-pub(crate) use self::migrations::{MAX_QUEUED_STEPS, post_migration_steps};
+pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
 pub(crate) use self::registration::register_incarnation;
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;

@@ -76,10 +76,4 @@ impl History {
             seal.map(|seal| Checkpoint { epoch: first.epoch, round: first.round, is_sealed: false, ..*seal });
         assert!(expected == Some(*first), "fork: {first:?} does not continue {seal:?}");
     }
-
-    /// Returns true if `provider` was a primary of one epoch and not of the next.
-    pub fn has_left(&self, provider: &ProviderId) -> bool {
-        let memberships: Vec<bool> = self.epochs.values().map(|record| record.primaries.0.contains(provider)).collect();
-        memberships.windows(2).any(|pair| pair == [true, false])
-    }
 }

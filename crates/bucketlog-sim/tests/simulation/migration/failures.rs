@@ -251,3 +251,23 @@ fn repair_chooses_another_destination_after_a_full_one() {
     assert_ne!(script.list_members()[0], full_provider);
     script.check_writes();
 }
+
+#[test]
+fn no_seal_starts_while_the_ledger_is_late() {
+    let mut script = Script::start_for_migration();
+    let set_ledger_late = |script: &mut Script, is_late: bool| {
+        for provider in &mut script.providers {
+            provider.process.as_mut().unwrap().shard.set_ledger_late(is_late);
+        }
+    };
+    script.start_migration([C, D, E]);
+    set_ledger_late(&mut script, true);
+    script.run_with_writes(3 * SECOND_US);
+    assert!(script.get_history().checkpoints.values().all(|checkpoint| !checkpoint.is_sealed));
+    script.ledger.is_available = false;
+    script.save_entry_at(A);
+    script.ledger.is_available = true;
+    set_ledger_late(&mut script, false);
+    script.wait_for_members([C, D, E]);
+    script.check_final_state();
+}

@@ -3,6 +3,7 @@
 mod activation;
 mod byzantine;
 mod failures;
+mod receipts;
 mod requests;
 
 use std::cell::Cell;
