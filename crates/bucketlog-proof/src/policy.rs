@@ -2,13 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::hash_tagged;
 use crate::error::check_limit;
 use crate::limits::MAX_POLICY_KEYS;
-use crate::{
-    BucketId, Digest, EntryHeader, EntryKind, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError,
-    decode,
-};
+use crate::{EntryHeader, EntryKind, PublicKey, VerifyError, decode};
 
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -65,31 +61,4 @@ impl EntryHeader {
     pub fn is_outdated_policy(&self, current_version: u64) -> bool {
         self.kind == EntryKind::Policy && (1..=current_version).contains(&self.get_policy_version())
     }
-}
-
-/// A reader's permission for one TLS session key to read a bucket.
-///
-/// It is valid only on a connection authenticated by that key, so a provider cannot replay it to another.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReadGrant {
-    pub reader: PublicKey,
-    pub signature: Signature,
-}
-
-impl ReadGrant {
-    pub fn sign(reader: &SigningKey, network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> Self {
-        Self { reader: reader.public_key(), signature: reader.sign_digest(&hash_grant(network, bucket, session_key)) }
-    }
-
-    pub fn to_signed_digest(&self, network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> SignedDigest {
-        SignedDigest {
-            signer: self.reader,
-            digest: hash_grant(network, bucket, session_key),
-            signature: self.signature,
-        }
-    }
-}
-
-fn hash_grant(network: &NetworkId, bucket: &BucketId, session_key: &PublicKey) -> Digest {
-    hash_tagged("bucketlog/read-grant/1", &(network, bucket, session_key))
 }

@@ -80,13 +80,24 @@ pub fn read_range(
     first_sequence: u64,
     max_count: u64,
 ) -> Result<FetchResponse, StorageError> {
+    read_limited_range(reader, bucket, first_sequence, max_count, MAX_RANGE_BYTES)
+}
+
+/// Like [`read_range`], but ends with the entry at which the blobs reach `max_bytes`.
+pub fn read_limited_range(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    first_sequence: u64,
+    max_count: u64,
+    max_bytes: usize,
+) -> Result<FetchResponse, StorageError> {
     let get_size = |signed: &Option<SignedCheckpoint>| signed.as_ref().map_or(0, |signed| signed.checkpoint.size);
     let mut checkpoint = reader.get_checkpoint(bucket)?;
     let end = first_sequence.saturating_add(max_count.min(MAX_RANGE_ENTRIES)).min(get_size(&checkpoint));
     if first_sequence >= end {
         return Ok(FetchResponse { checkpoint, range: None });
     }
-    let mut stored = reader.read_entries(bucket, first_sequence..end, MAX_RANGE_BYTES)?;
+    let mut stored = reader.read_entries(bucket, first_sequence..end, max_bytes.min(MAX_RANGE_BYTES))?;
     // A delete entry may have been committed since the checkpoint was read.
     if stored.iter().any(|stored| stored.deleted_by >= Some(get_size(&checkpoint))) {
         checkpoint = reader.get_checkpoint(bucket)?;

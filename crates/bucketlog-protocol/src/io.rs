@@ -8,6 +8,7 @@ use bucketlog_proof::{
 
 use crate::Message;
 use crate::api::{AppendReply, FetchRequest, FetchResponse, Refusal};
+use crate::relay::{RelayInput, RelayOutput};
 
 /// The current time on two clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,8 @@ pub enum Input {
     Settle { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
     /// A client's latest checkpoint, not yet verified. After its proposer has failed, no primary may have it.
     Checkpoint(Box<SignedCheckpoint>),
+    /// A step of a relayed fresh read.
+    Relay(RelayInput),
     /// A message from the authenticated provider `sender`.
     Message { sender: ProviderId, message: Message },
     /// The result of [`Output::Fetch`]: `None` if it failed.
@@ -75,6 +78,7 @@ pub enum Output {
         token: RequestToken,
         result: Result<(), Refusal>,
     },
+    Relay(RelayOutput),
     /// Sends a message. One that is not urgent may wait 25 ms for other traffic to `peer`, keeping its order.
     Send {
         peer: ProviderId,

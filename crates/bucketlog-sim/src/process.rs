@@ -258,7 +258,7 @@ impl Process {
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
             Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
             Output::Locate(bucket) => Some((Node::Ledger, Packet::Locate(bucket), 0)),
-            Output::Committed { .. } => None,
+            Output::Committed { .. } | Output::Relay(_) => None,
         }
     }
 }

@@ -52,6 +52,10 @@ impl Clients {
         }
     }
 
+    pub fn handle_relay_output(&self, output: bucketlog_protocol::relay::RelayOutput) {
+        tracing::debug!(?output, "no request waits for a relayed read");
+    }
+
     pub fn finish_settle(&self, token: RequestToken, result: Result<(), Refusal>) {
         if let Some(sender) = self.settles.values.lock().remove(&token.request_id) {
             sender.send(result).ok();

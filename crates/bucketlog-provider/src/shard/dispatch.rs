@@ -46,6 +46,7 @@ impl Dispatcher {
                     self.replies.entry(token.connection_id).or_default().push(response);
                 }
                 Output::Settled { token, result } => self.session.clients.finish_settle(token, result),
+                Output::Relay(output) => self.session.clients.handle_relay_output(output),
                 Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
                 Output::Fetch { peer, request, expected_bytes } => {
                     peer::start_fetch(&self.session, peer, request, expected_bytes)
