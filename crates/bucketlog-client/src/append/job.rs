@@ -117,9 +117,31 @@ impl Job {
         shared.examine_checkpoint(&self.bucket, saved.checkpoint.signed());
         self.progress.lock().finish_append();
         let prefix = Prefix::from_entry_proof(&saved.proof, checkpoint.size);
-        let result = self.bucket.known.lock().insert_checkpoint(checkpoint, prefix.as_slice());
-        if result.is_err() || !self.bucket.is_stored {
-            return self.deliver_result(result.map(|_| saved));
+        let mut known = self.bucket.known.lock();
+        let result = known.insert_checkpoint(checkpoint, prefix.as_slice());
+        let overlap = known.find_overlap(&checkpoint, saved.sequence);
+        drop(known);
+        if let Err(error) = result {
+            return self.deliver_result(Err(error));
+        }
+        let Some(known) = overlap else { return self.store_saved(saved, prefix, shared) };
+        // A repeated append has such a sequence number too, and only a consistency proof tells it from a fork.
+        let (job, bucket) = (self.clone(), crate::Client::create_background_handle(shared, &self.bucket));
+        tokio::spawn(async move {
+            match bucket.read_any_head().await {
+                Ok(_) => job.store_saved(saved, prefix, bucket.shared()),
+                Err(Error::Verification { .. }) => {
+                    job.deliver_result(Err(Error::Fork { known: Box::new(known), received: Box::new(checkpoint) }))
+                }
+                Err(error) => job.deliver_result(Err(error)),
+            }
+        });
+    }
+
+    fn store_saved(self: &Arc<Self>, saved: Saved, prefix: Option<Prefix>, shared: &Arc<Shared>) {
+        let checkpoint = *saved.checkpoint.checkpoint();
+        if !self.bucket.is_stored {
+            return self.deliver_result(Ok(saved));
         }
         let changes = vec![
             Change::InsertCheckpoint(checkpoint, prefix.into_iter().collect()),

@@ -51,6 +51,11 @@ impl KnownCheckpoints {
         std::iter::once(&self.highest).chain(&self.unlinked)
     }
 
+    /// Returns a checkpoint other than `checkpoint` that also assigns an entry to `sequence`.
+    pub fn find_overlap(&self, checkpoint: &Checkpoint, sequence: u64) -> Option<Checkpoint> {
+        self.list_checkpoints().find(|known| known.size > sequence && known.size != checkpoint.size).copied()
+    }
+
     /// Adds a verified checkpoint that is proven to extend `prefixes`. Returns true if the set changed.
     pub fn insert_checkpoint(&mut self, checkpoint: Checkpoint, prefixes: &[Prefix]) -> Result<bool, Error> {
         if let Some(known) = self.list_checkpoints().find(|known| is_conflicting(known, &checkpoint, prefixes)) {

@@ -151,6 +151,21 @@ async fn saved_reply_that_replaces_the_known_tree_is_a_fork() {
 }
 
 #[tokio::test]
+async fn saved_reply_at_a_sequence_number_that_is_taken_is_a_fork() {
+    let world = World::start();
+    let bucket = world.open_bucket(LONG_TIMEOUT).await;
+    bucket.append_batch((0..3).map(build_blob).collect()).await.unwrap();
+    // After a rollback of all primaries, the entry gets sequence number 1, and the log then outgrows the known one.
+    *world.log.lock() = Log::default();
+    world.append_entries(1);
+    let entry = bucket.sign_blob(generate_write_id(), build_blob(9)).unwrap();
+    world.open_bucket(LONG_TIMEOUT).await.submit(entry.clone()).await.unwrap().await.unwrap();
+    world.append_entries(3);
+    let result = bucket.submit(entry).await.unwrap().await;
+    assert!(matches!(&result, Err(Error::Fork { known, received }) if (known.size, received.size) == (3, 5)), "{result:?}");
+}
+
+#[tokio::test]
 async fn newer_checkpoint_does_not_mask_a_fork() {
     let world = World::start();
     let bucket = world.open_bucket(LONG_TIMEOUT).await;
