@@ -15,7 +15,7 @@ use crate::append::{Submission, start_appends};
 use crate::client::Shared;
 use crate::provider::Provider;
 use crate::state::BucketState;
-use crate::{AppendObserver, Client, Error, PendingAppend, Saved};
+use crate::{AppendObserver, Client, Error, InputError, PendingAppend, Saved};
 
 /// Returns a new write ID, which consists of the current time and 40 random bits.
 pub fn generate_write_id() -> WriteId {
@@ -173,8 +173,8 @@ impl Bucket {
 
 pub(crate) fn check_primary(provider: &ProviderId, record: &BucketRecord) -> Result<(), Error> {
     let BucketRecord { bucket, epoch, primaries, .. } = record;
-    let describe = || format!("provider {provider} is not a primary of bucket {bucket} in epoch {epoch}");
-    primaries.get_index(provider).map(drop).map_err(|_| Error::InvalidInput(describe()))
+    let error = InputError::NotPrimary { provider: *provider, bucket: *bucket, epoch: *epoch };
+    primaries.get_index(provider).map(drop).map_err(|_| error.into())
 }
 
 impl fmt::Debug for Bucket {

@@ -18,7 +18,7 @@ use crate::epoch::MAX_SPECULATIVE_CHECKS;
 use crate::open::OpenBuckets;
 use crate::provider::{Directory, Provider, run_directory_refresh};
 use crate::state::Persistence;
-use crate::{ClientConfig, Error, StateStore};
+use crate::{ClientConfig, Error, InputError, StateStore};
 
 /// The connections, provider directory and signature cache of one network. Clones share them.
 ///
@@ -56,7 +56,7 @@ impl Client {
     pub fn new(genesis: Genesis, config: ClientConfig, store: Arc<dyn StateStore>) -> Result<Self, Error> {
         config.validate()?;
         if genesis.ledger_nodes.is_empty() {
-            return Err(Error::InvalidInput("the genesis file lists no ledger nodes".to_owned()));
+            return Err(InputError::NoLedgerNodes.into());
         }
         let network = genesis.network_id();
         let identity = TlsIdentity::generate(network);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 
-use crate::Error;
+use crate::{Error, InputError};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -65,9 +65,10 @@ impl ClientConfig {
     }
 }
 
-fn check_range<T: PartialOrd + std::fmt::Debug>(name: &str, value: T, min: T, max: T) -> Result<(), Error> {
+fn check_range<T: PartialOrd + std::fmt::Debug>(name: &'static str, value: T, min: T, max: T) -> Result<(), Error> {
     if value >= min && value <= max {
         return Ok(());
     }
-    Err(Error::InvalidInput(format!("{name} is {value:?}, but must be from {min:?} to {max:?}")))
+    let [value, min, max] = [value, min, max].map(|value| format!("{value:?}"));
+    Err(InputError::Setting { name, value, min, max }.into())
 }

@@ -17,7 +17,7 @@ use crate::append::reroute_appends;
 use crate::client::Shared;
 use crate::failure::Failure;
 use crate::state::{BucketState, Change};
-use crate::{Bucket, Error};
+use crate::{Bucket, Error, InputError, VerificationCause};
 
 /// The most checks at a time that only silence or unrelated failures prompted. With `CHECK_COOLDOWN`, it limits the
 /// ledger reads that an outage of providers causes to 320 per second and client.
@@ -81,7 +81,7 @@ impl Bucket {
         {
             return Ok(proof);
         }
-        let missing = || Error::InvalidInput(format!("epoch {epoch} of bucket {} has never been active", self.id()));
+        let missing = || InputError::UnknownEpoch { bucket: self.id(), epoch };
         Ok(self.shared().fetch_epoch_record(self.id(), epoch).await?.ok_or_else(missing)?.1)
     }
 }
@@ -127,7 +127,7 @@ impl Shared {
         if !state.is_stored {
             self.adopt_record(state, entry.record);
         } else if !self.learn_epoch(state, entry.record.epoch).await? {
-            return Err(Error::Verification { reason: "the ledger does not prove its active epoch".to_owned() });
+            return Err(VerificationCause::ActivationMissing { epoch: entry.record.epoch }.into());
         }
         Ok(entry)
     }
@@ -147,8 +147,7 @@ impl Shared {
     pub fn verify_bucket_record(&self, bucket: BucketId, proof: &RecordProof) -> Result<BucketRecord, Error> {
         let record = proof.verify(&self.genesis, &self.signature_cache).map_err(Error::from_ledger_proof)?;
         let Record::Bucket(record) = *record else {
-            let reason = format!("ledger record {} is not a bucket record", proof.index);
-            return Err(Error::Verification { reason });
+            return Err(VerificationCause::LedgerMismatch.into());
         };
         check_field("bucket", bucket, record.bucket).map(|()| record).map_err(Error::from_ledger_proof)
     }

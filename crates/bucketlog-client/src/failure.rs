@@ -7,7 +7,7 @@ use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::ProviderError;
 use tokio::time::Instant;
 
-use crate::Error;
+use crate::{Error, VerificationCause};
 
 /// How long two primaries must keep refusing a key or an entry. One may lie while the other lacks the latest policy.
 const REFUSAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -17,8 +17,10 @@ const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// The reason for which one attempt at one primary failed.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum Failure {
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs)]
+pub enum Failure {
     #[error("{0}")]
     Unreachable(String),
     #[error("{0}")]
@@ -28,6 +30,20 @@ pub(crate) enum Failure {
     /// The answer cannot be verified until the ledger has named the primaries of this epoch.
     #[error("its answer is of epoch {0}, which the ledger has not confirmed")]
     UnknownEpoch(u32),
+}
+
+/// The latest failure of each provider that an operation tried. `{:#}` adds parentheses, unless there is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ProviderFailures(pub Vec<(ProviderId, Failure)>);
+
+impl std::fmt::Display for ProviderFailures {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let parts: Vec<_> = self.0.iter().map(|(id, failure)| format!("provider {id:.12}: {failure}")).collect();
+        match formatter.alternate() && !parts.is_empty() {
+            true => write!(formatter, " ({})", parts.join("; ")),
+            false => formatter.write_str(&parts.join("; ")),
+        }
+    }
 }
 
 /// The latest failure of each primary during one operation.
@@ -105,21 +121,12 @@ impl FailureLog {
         }
         match failure {
             Failure::Refused(refusal) => Err(Error::Refused { bucket, refusal }),
-            _ => Err(Error::Verification { reason: self.describe_failures() }),
+            _ => Err(VerificationCause::Providers(self.list_failures()).into()),
         }
     }
 
     pub fn get_last_failure_time(&self, provider: &ProviderId) -> Option<Instant> {
         self.entries.iter().find(|entry| entry.provider == *provider).map(|entry| entry.last_seen_at)
-    }
-
-    /// Returns the error for an operation that reached its deadline.
-    pub fn to_timeout_error(&self, summary: &str) -> Error {
-        let reason = match self.entries.is_empty() {
-            true => summary.to_owned(),
-            false => format!("{summary} ({})", self.describe_failures()),
-        };
-        Error::Unavailable { reason }
     }
 
     fn has_majority_repeated(&self, failure: &Failure, candidate_count: usize, period: Duration) -> bool {
@@ -129,9 +136,8 @@ impl FailureLog {
         self.entries.iter().filter(is_repeated).count() > candidate_count / 2
     }
 
-    fn describe_failures(&self) -> String {
-        let describe = |entry: &LoggedFailure| format!("provider {:.12}: {}", entry.provider, entry.failure);
-        self.entries.iter().map(describe).collect::<Vec<_>>().join("; ")
+    pub fn list_failures(&self) -> ProviderFailures {
+        ProviderFailures(self.entries.iter().map(|entry| (entry.provider, entry.failure.clone())).collect())
     }
 }
 

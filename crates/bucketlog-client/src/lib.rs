@@ -57,7 +57,11 @@ pub use bucketlog_protocol::api::Refusal;
 pub use client::{Client, ClientStatistics};
 pub use config::ClientConfig;
 pub use disputes::ReceiptOutcome;
-pub use error::{Error, ErrorKind};
+pub use error::{
+    DestinationConflict, Error, ErrorKind, InputError, MigrationStall, Source, StoreError, UnavailableCause,
+    VerificationCause,
+};
+pub use failure::{Failure, ProviderFailures};
 pub use market::{Goal, MigrationPlan, ProviderSet};
 pub use migration::Migrated;
 pub use provider::ProviderInfo;

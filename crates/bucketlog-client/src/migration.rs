@@ -1,6 +1,5 @@
 //! Moving a bucket to other primaries. The providers do the work, so the owner may go offline after its request.
 
-use std::fmt;
 use std::time::Duration;
 
 use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
@@ -15,7 +14,9 @@ use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::Failure;
-use crate::{Bucket, Client, CopyProgress, Error, ErrorKind};
+use crate::{
+    Bucket, Client, CopyProgress, Error, ErrorKind, InputError, MigrationStall, UnavailableCause, VerificationCause,
+};
 
 /// The most buckets of a batch whose ledger entries are read at a time.
 const MAX_CONCURRENT_BUCKETS: usize = 128;
@@ -119,12 +120,12 @@ impl Bucket {
     /// Returns a verified, self-contained proof that `epoch` started exactly where the epoch before it ended.
     pub async fn prove_continuity(&self, epoch: u32) -> Result<ContinuityFile, Error> {
         if epoch == 0 {
-            return Err(Error::InvalidInput("epoch 0 is a bucket's first, so no migration led to it".to_owned()));
+            return Err(InputError::FirstEpoch.into());
         }
         let target_proof = self.get_record_proof(epoch).await?;
         let activation = self.client.ledger().prove_record(target_proof.index + 1).await?.map(|proof| proof.record);
         let Some(Record::Migration(MigrationRecord::Activated { seal, first_checkpoint, .. })) = activation else {
-            return Err(Error::Verification { reason: format!("the ledger has no activation of epoch {epoch}") });
+            return Err(VerificationCause::ActivationMissing { epoch }.into());
         };
         let seal =
             EpochCheckpoint { bucket_record: self.get_record_proof(seal.checkpoint.epoch).await?, checkpoint: *seal };
@@ -136,7 +137,7 @@ impl Bucket {
 
     async fn fetch_owned_entry(&self) -> Result<BucketEntry, Error> {
         if self.key.public_key() != self.record().owner {
-            return Err(Error::InvalidInput(format!("only the owner of bucket {} can migrate it", self.id())));
+            return Err(InputError::NotOwner { bucket: self.id() }.into());
         }
         self.shared().fetch_bucket_entry(&self.state).await
     }
@@ -168,7 +169,6 @@ impl Bucket {
             }
             let reason = entry.migration.last_abort.filter(|(aborted, _)| *aborted == epoch).map(|(_, reason)| reason);
             if reason != Some(AbortReason::SealTimeout) || retry_count == MAX_RETRY_COUNT {
-                let reason = reason.map_or("a later request replaced it".to_owned(), |reason| reason.to_string());
                 return Err(Error::MigrationAborted { epoch, reason });
             }
             // The ledger has opened another epoch on the old primaries.
@@ -199,7 +199,7 @@ impl Bucket {
             let state = match self.shared().fetch_bucket_entry(&self.state).await {
                 Ok(entry) => match entry.migration.target.filter(|target| target.epoch == epoch) {
                     None => return Ok(entry),
-                    Some(_) if interval < MAX_POLL_INTERVAL => String::new(),
+                    Some(_) if interval < MAX_POLL_INTERVAL => MigrationStall::Copying(lags.0),
                     Some(target) => {
                         let copies = join_all(target.primaries.0.map(|provider| self.fetch_copied_counts(provider)));
                         // Without an answer, the known checkpoint is the best estimate of the total.
@@ -212,17 +212,15 @@ impl Bucket {
                         let (size, byte_count) = copies.into_iter().flatten().min().unwrap_or_default();
                         let (size, byte_count) = (size.min(total_size), byte_count.min(total_byte_count));
                         report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
-                        format!(" ({lags})")
+                        MigrationStall::Copying(lags.0)
                     }
                 },
-                Err(error) if error.kind() == ErrorKind::Unavailable => format!(" ({error})"),
+                Err(error) if error.kind() == ErrorKind::Unavailable => MigrationStall::Ledger(error),
                 Err(error) => return Err(error),
             };
             if Instant::now() >= deadline {
-                let reason = format!(
-                    "the migration to epoch {epoch} is still open, but made no progress for {stall_timeout:?}{state}"
-                );
-                return Err(Error::Unavailable { reason });
+                let (timeout, state) = (stall_timeout, Box::new(state));
+                return Err(UnavailableCause::MigrationStalled { epoch, timeout, state }.into());
             }
             sleep(interval).await;
             interval = MAX_POLL_INTERVAL.min(2 * interval);
@@ -255,13 +253,6 @@ impl CopyLags {
             *min_lag = size.map(|size| total_size.saturating_sub(size)).into_iter().chain(*min_lag).min();
         }
         self.0 != previous
-    }
-}
-
-impl fmt::Display for CopyLags {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let lags = self.0.map(|lag| lag.map_or("no answer".to_owned(), |lag| lag.to_string()));
-        write!(formatter, "entries that its primaries lack: {}", lags.join(", "))
     }
 }
 

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::client::Shared;
 use crate::disputes::watch_receipt;
 use crate::state::{BucketState, KnownCheckpoints};
-use crate::{Bucket, Client, Error};
+use crate::{Bucket, Client, Error, InputError};
 
 /// The number of bucket creation transactions in flight.
 const CREATION_PIPELINE_DEPTH: usize = 4;
@@ -70,7 +70,7 @@ impl Client {
         let bucket = self.open_bucket(id, owner).await?;
         let existing = bucket.record().primaries.0;
         if primaries.is_some_and(|primaries| !existing.iter().all(|provider| primaries.0.contains(provider))) {
-            return Err(Error::InvalidInput(format!("bucket {id} already exists with the primaries {existing:?}")));
+            return Err(InputError::BucketExists { bucket: id, primaries: Primaries(existing).into() }.into());
         }
         Ok(bucket)
     }

@@ -7,7 +7,7 @@ use bucketlog_rpc::provider::PolicyRequest;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use tokio::time::timeout;
 
-use crate::{Bucket, Error, Saved};
+use crate::{Bucket, Error, Saved, UnavailableCause, VerificationCause};
 
 /// How often a change is applied again because another device changed the policy concurrently.
 const MAX_CHANGE_ATTEMPTS: usize = 8;
@@ -58,7 +58,7 @@ impl Bucket {
                 result => return result,
             }
         }
-        Err(Error::Unavailable { reason: format!("the policy changed concurrently {MAX_CHANGE_ATTEMPTS} times") })
+        Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
     }
 
     /// Returns a fresh policy and its version.
@@ -103,7 +103,7 @@ impl Bucket {
             }
             if let Some(entry) = policy_entry {
                 let policy = Policy::from_blob(&entry.blob)
-                    .map_err(|error| Error::Verification { reason: error.to_string() })?;
+                    .map_err(|error| VerificationCause::Entry { sequence: entry.sequence, error })?;
                 return Ok((policy, entry.header.get_policy_version()));
             }
             (end, length) = (start, length.saturating_mul(2));

@@ -4,7 +4,7 @@ use bucketlog_proof::{BucketRecord, Operation, SigningKey, Transaction};
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
-use crate::{Client, Error};
+use crate::{Client, Error, VerificationCause};
 
 impl Client {
     pub(crate) async fn submit_operation(
@@ -47,5 +47,5 @@ impl Client {
 }
 
 pub(crate) fn report_mismatch() -> Error {
-    Error::Verification { reason: "the ledger's answer does not match the request".to_owned() }
+    VerificationCause::LedgerMismatch.into()
 }

@@ -8,7 +8,7 @@ mod progress;
 
 use std::process::ExitCode;
 
-use bucketlog_client::Error as ClientError;
+use bucketlog_client::{Error as ClientError, UnavailableCause};
 use bucketlog_proof::VerifyError;
 use bucketlog_proof::file::archive::ArchiveError;
 use bucketlog_protocol::api::Refusal;
@@ -54,8 +54,9 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
 /// Returns the next step after an SDK error, whose own message does not refer to the command line.
 fn get_hint(error: &ClientError) -> Option<&'static str> {
     match error {
-        // A shortage of offers names its own next step.
-        ClientError::Unavailable { reason } if reason.contains("`bucketlog ") => None,
+        ClientError::Unavailable(UnavailableCause::TooFewOperators { .. }) => {
+            Some("`bucketlog providers` lists the providers and their offers")
+        }
         ClientError::Unavailable { .. } => {
             Some("retry, or raise --timeout; a local cluster is resumed by `bucketlog cluster up`")
         }
@@ -66,9 +67,6 @@ fn get_hint(error: &ClientError) -> Option<&'static str> {
             Some("retry when another primary is up, or pass --allow-missing to export the entries before them")
         }
         ClientError::EntryNotFound { .. } => Some("sequence numbers start at 0; `bucketlog head` shows the size"),
-        // A rejection by the market names its own next step.
-        ClientError::LedgerRejected(reason) if reason.contains("; ") => None,
-        ClientError::LedgerRejected(_) => Some("`bucketlog providers` lists the registered providers and operators"),
         _ => None,
     }
 }

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{AuditOutcome, AuditScope, Bucket, Error, LogEntry, generate_write_id};
+use bucketlog_client::{
+    AuditOutcome, AuditScope, Bucket, Error, InputError, LogEntry, Source, UnavailableCause, generate_write_id,
+};
 use bucketlog_proof::{Checkpoint, Deletion};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
@@ -147,7 +149,7 @@ impl Generator {
         if kind == OperationKind::Migrate {
             match self.buckets.select_destination(destination, &bucket.record().primaries, random) {
                 Ok(primaries) => drop(tokio::spawn(run_migration(bucket, primaries, pending))),
-                Err(error) => pending.set_error(&Error::InvalidInput(error.to_string())),
+                Err(error) => pending.set_error(&InputError::Application(Source::new(error.to_string())).into()),
             }
             return true;
         }
@@ -186,7 +188,9 @@ async fn run_audit(bucket: Bucket, mut pending: PendingOperation) {
         match audit.outcome {
             AuditOutcome::Passed => {}
             AuditOutcome::Failed { .. } => outcome = Outcome::Evidence,
-            AuditOutcome::Inconclusive { reason } => return pending.set_error(&Error::Unavailable { reason }),
+            AuditOutcome::Inconclusive { reason } => {
+                return pending.set_error(&UnavailableCause::Application(Source::new(reason)).into());
+            }
         }
     }
     pending.set_success(outcome, report.checkpoint);

@@ -7,7 +7,7 @@ mod repair;
 mod report;
 mod scenario;
 
-use bucketlog_client::{Bucket, Error};
+use bucketlog_client::{Bucket, Error, Source, VerificationCause};
 use bucketlog_proof::{Checkpoint, Primaries};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -59,7 +59,8 @@ pub fn build_migration(time_us: u64, bucket_index: u32, destination: Option<[u16
 pub async fn run_migration(bucket: Bucket, primaries: Primaries, mut pending: PendingOperation) {
     match bucket.migrate(primaries, |_| ()).await {
         Ok(migrated) if !migrated.record.primaries.0.iter().all(|provider| primaries.0.contains(provider)) => {
-            pending.set_error(&Error::Verification { reason: format!("the bucket moved to {:?}", migrated.record) });
+            let reason = format!("the bucket moved to {:?}", migrated.record);
+            pending.set_error(&VerificationCause::Application(Source::new(reason)).into());
         }
         Ok(migrated) => {
             let first = migrated.continuity.map(|file| file.first.checkpoint.checkpoint);

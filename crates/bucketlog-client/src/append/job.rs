@@ -13,7 +13,7 @@ use super::{AppendObserver, Saved};
 use crate::client::Shared;
 use crate::disputes::watch_receipt;
 use crate::state::{BucketState, Change, Prefix};
-use crate::{Error, KeptReceipt};
+use crate::{Error, KeptReceipt, StoreError};
 
 pub(crate) struct Job {
     pub entry: SignedEntry,
@@ -151,9 +151,9 @@ impl Job {
         shared.persistence.queue_changes(checkpoint.bucket, changes, move |result| {
             job.deliver_result(match result {
                 Ok(()) => Ok(saved),
-                Err(Error::Store { reason }) => Err(Error::Store {
-                    reason: format!("{reason} (the entry is saved at sequence {})", saved.sequence),
-                }),
+                Err(Error::Store(cause)) => {
+                    Err(StoreError::AfterSave { sequence: saved.sequence, cause: cause.into() }.into())
+                }
                 Err(error) => Err(error),
             });
         });

@@ -25,7 +25,7 @@ pub(crate) use self::sweep::reroute_appends;
 use self::table::Table;
 use crate::client::Shared;
 use crate::state::BucketState;
-use crate::{Client, ClientConfig, Error};
+use crate::{Client, ClientConfig, Error, UnavailableCause};
 
 /// The most reply messages that wait for one verifier task. A full queue stops reading from the providers.
 const REPLY_QUEUE_CAPACITY: usize = 256;
@@ -166,9 +166,10 @@ impl Appender {
     }
 
     pub fn try_acquire_permits(&self, permit_count: usize) -> Result<OwnedSemaphorePermit, Error> {
-        self.capacity.clone().try_acquire_many_owned(permit_count as u32).map_err(|_| Error::Unavailable {
-            reason: "the client has reached max_pending_appends or max_pending_bytes".to_owned(),
-        })
+        self.capacity
+            .clone()
+            .try_acquire_many_owned(permit_count as u32)
+            .map_err(|_| UnavailableCause::ClientFull.into())
     }
 }
 

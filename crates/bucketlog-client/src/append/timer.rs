@@ -8,9 +8,9 @@ use tokio::time::{Instant, sleep};
 
 use super::failover::{Candidate, Timeouts, select_failover};
 use super::table::{PendingEntry, fail_append};
-use crate::Error;
 use crate::client::Shared;
 use crate::provider::{Fault, Health};
+use crate::{Error, UnavailableCause};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(15);
 /// The pause after a tick is this many times its duration, which limits the timer's share of a core.
@@ -107,7 +107,7 @@ fn handle_tick(shared: &Arc<Shared>, now: Instant) {
         drop(shard);
         fail_append(shared, append_id, |pending| {
             let timeout = shared.config.append_timeout;
-            pending.failures.to_timeout_error(&format!("the write was not confirmed as saved within {timeout:?}"))
+            UnavailableCause::AppendTimeout { timeout, failures: pending.failures.list_failures() }.into()
         });
     }
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use super::partial::{PartialArchive, check_replaceable};
 use super::{CopyProgress, run_blocking};
 use crate::client::get_unix_ms;
-use crate::{Bucket, Error, VerifiedHead};
+use crate::{Bucket, Error, UnavailableCause, VerifiedHead};
 
 /// The options of [`Bucket::export_archive`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,10 +58,10 @@ impl Bucket {
             // A blob was deleted during the export, so the archive must extend to the entry that deleted it.
             let previous = std::mem::replace(&mut head, bucket.read_any_head().await?);
             if head.checkpoint.size == previous.checkpoint.size {
-                let required = uncovered.map_or(format!("the {size} entries of the partial archive"), |sequence| {
-                    format!("the entry that deletes entry {sequence}")
-                });
-                return Err(Error::Unavailable { reason: format!("no reachable primary has {required}") });
+                return Err(Error::Unavailable(match uncovered {
+                    Some(sequence) => UnavailableCause::DeleteEntryMissing { sequence },
+                    None => UnavailableCause::PartialArchiveAhead { size },
+                }));
             }
         }
         let claims = ArchiveClaims {
@@ -114,7 +114,7 @@ impl Bucket {
             let (size, byte_count) = (partial.writer.log().size(), partial.writer.log().byte_count());
             let (total_size, total_byte_count) = (checkpoint.size, checkpoint.byte_count);
             report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
-            let page = pages.try_next().await.map_err(|error| error.with_context(&format!("entry {size}")))?;
+            let page = pages.try_next().await.map_err(|error| error.at_entry(size))?;
             let Some(entries) = page else { return Ok(partial) };
             partial = run_blocking(move || partial.write_entries(entries).map(|()| partial)).await?;
         }

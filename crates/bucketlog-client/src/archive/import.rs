@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Archive, CopyProgress, run_blocking};
-use crate::{Bucket, Client, EntryStream, Error, ErrorKind, LogEntry};
+use crate::{Bucket, Client, EntryStream, Error, ErrorKind, InputError, LogEntry, UnavailableCause};
 
 /// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
 /// of entries that follow in the archive, so an unfinished import is recognizable.
@@ -66,14 +66,8 @@ impl Client {
             signing = spawn_signing(remaining);
             for saved in bucket.submit_batch(group).await? {
                 if saved.sequence != size {
-                    return Err(Error::Unavailable {
-                        reason: format!(
-                            "entry {size} was saved as entry {} of bucket {:.12}, because a primary reordered writes \
-                             or another device wrote; a retry starts over in a new bucket",
-                            saved.sequence,
-                            bucket.id()
-                        ),
-                    });
+                    let (bucket, expected, actual) = (bucket.id(), size, saved.sequence);
+                    return Err(UnavailableCause::ImportReordered { bucket, expected, actual }.into());
                 }
                 size += 1;
             }
@@ -118,8 +112,7 @@ impl Client {
         let cost = self.quote_purchase(owner.public_key(), &purchase).await?;
         let max_cost = max_cost.unwrap_or(cost + cost / 50);
         if cost > max_cost {
-            let reason = format!("a month of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}");
-            return Err(Error::InvalidInput(reason));
+            return Err(InputError::CostTooHigh { byte_count, cost, max_cost }.into());
         }
         self.fund_buckets(owner, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
     }

@@ -13,7 +13,7 @@ use bucketlog_proof::file::archive::ArchiveError;
 pub use self::export::ExportOptions;
 pub use self::import::{ImportOptions, Imported};
 pub use self::reader::Archive;
-use crate::Error;
+use crate::{Error, Source, VerificationCause};
 
 /// The buffer of sequential reads and writes. Longer blobs bypass it.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -39,12 +39,12 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 fn to_file_error(path: &Path, error: io::Error) -> Error {
-    Error::File { reason: format!("{}: {error}", path.display()) }
+    Error::File { path: path.into(), error: Source::new(error) }
 }
 
 fn to_archive_error(path: &Path, error: ArchiveError) -> Error {
     match error {
         ArchiveError::Io(error) => to_file_error(path, error),
-        error => Error::Verification { reason: format!("{}: {error}", path.display()) },
+        error => VerificationCause::Archive { path: path.into(), error: Source::new(error) }.into(),
     }
 }

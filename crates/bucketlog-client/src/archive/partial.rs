@@ -9,7 +9,7 @@ use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummar
 use bucketlog_proof::{BucketId, Genesis};
 
 use super::{Archive, BUFFER_BYTES, to_archive_error, to_file_error};
-use crate::{Error, LogEntry};
+use crate::{DestinationConflict, Error, InputError, LogEntry, Source, VerificationCause};
 
 /// A background sync starts after this many bytes, so that the disk works while the next entries arrive.
 const SYNC_INTERVAL_BYTES: usize = 32 << 20;
@@ -63,7 +63,7 @@ impl PartialArchive {
         let Self { writer, partial_path, final_path } = self;
         let (mut output, summary) = writer.finish(trailer).map_err(|error| match error {
             ArchiveError::Io(error) => to_file_error(&partial_path, error),
-            error => Error::Verification { reason: format!("{error}; remove {} to restart", partial_path.display()) },
+            error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),
         })?;
         output.get_mut().sync_all().map_err(|error| to_file_error(&partial_path, error))?;
         let directory = final_path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
@@ -80,19 +80,19 @@ pub(super) fn check_replaceable(
     bucket: BucketId,
     max_size: Option<u64>,
 ) -> Result<(), Error> {
-    let refuse = |reason: &str| Error::InvalidInput(format!("{} {reason}; choose another file name", path.display()));
+    let refuse = |conflict| Error::from(InputError::Destination { path: path.into(), conflict });
     match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         Err(error) => return Err(to_file_error(path, error)),
-        Ok(metadata) if !metadata.is_file() => return Err(refuse("is not a regular file")),
+        Ok(metadata) if !metadata.is_file() => return Err(refuse(DestinationConflict::NotRegularFile)),
         Ok(metadata) if metadata.len() == 0 => return Ok(()),
         Ok(_) => {}
     }
     let file = File::open(path).map_err(|error| to_file_error(path, error))?;
-    let scanner = ArchiveScanner::new(file).map_err(|_| refuse("exists and is not an archive"))?;
+    let scanner = ArchiveScanner::new(file).map_err(|_| refuse(DestinationConflict::NotArchive))?;
     check_same_bucket(path, &scanner, genesis, bucket)?;
     if max_size.is_some_and(|size| !Archive::open(path).is_ok_and(|archive| archive.checkpoint().size <= size)) {
-        return Err(refuse("may hold entries that the reachable primaries lack"));
+        return Err(refuse(DestinationConflict::LongerArchive));
     }
     Ok(())
 }
@@ -107,10 +107,8 @@ fn check_same_bucket(
     if (other_bucket, other_network) == (bucket, genesis.network_id()) {
         return Ok(());
     }
-    Err(Error::InvalidInput(format!(
-        "{} holds bucket {other_bucket:.12} of network {other_network:.12}; choose another file name",
-        path.display()
-    )))
+    let conflict = DestinationConflict::OtherBucket { bucket: other_bucket, network: other_network };
+    Err(InputError::Destination { path: path.into(), conflict }.into())
 }
 
 pub(super) struct SyncingFile {

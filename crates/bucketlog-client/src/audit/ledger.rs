@@ -10,7 +10,7 @@ use bucketlog_proof::verdict::Fault;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint};
 use tokio::time::{Instant, sleep};
 
-use crate::{Bucket, Client, Error};
+use crate::{Bucket, Client, Error, InputError, UnavailableCause, VerificationCause};
 
 /// The longest wait for a verdict. A challenge takes longer behind others, or while its provider recovers.
 const VERDICT_TIMEOUT: Duration = Duration::from_millis(3 * CHALLENGE_DEADLINE_MS);
@@ -24,11 +24,10 @@ impl Client {
             Record::Verdict(verdict) if let Fault::FailedChallenge(failed) = &verdict.fault => {
                 (verdict.provider, failed.bucket_record_index)
             }
-            _ => return Err(Error::InvalidInput(format!("record {} is not a verdict on a challenge", verdict.index))),
+            _ => return Err(InputError::NotChallengeVerdict { index: verdict.index }.into()),
         };
         let bucket_record = self.ledger().prove_record(index).await?;
-        let bucket_record =
-            bucket_record.ok_or_else(|| Error::Verification { reason: format!("the ledger lacks record {index}") })?;
+        let bucket_record = bucket_record.ok_or(VerificationCause::LedgerRecordMissing { index })?;
         let evidence = FailedChallengeEvidence { provider, bucket_record, verdict };
         self.verify_evidence(Evidence::FailedChallenge(Box::new(evidence)))
     }
@@ -84,12 +83,12 @@ impl Bucket {
                 Some(Record::Verdict(_)) => return Ok(proof),
                 Some(Record::Audit(AuditRecord::ChallengePassed { .. })) => return Ok(None),
                 Some(Record::Audit(AuditRecord::ChallengeCancelled { .. })) => {
-                    return Err(Error::Unavailable { reason: "the bucket changed its primaries".to_owned() });
+                    return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
                 }
                 _ => sleep(interval).await,
             }
             interval = (2 * interval).min(MAX_POLL_INTERVAL);
         }
-        Err(Error::Unavailable { reason: format!("challenge {case:.12} is still open after {VERDICT_TIMEOUT:?}") })
+        Err(UnavailableCause::ChallengeOpen { case, timeout: VERDICT_TIMEOUT }.into())
     }
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 
 use self::direct::{CheckFailure, DirectCheck};
 use crate::failure::Failure;
-use crate::{Bucket, Error};
+use crate::{Bucket, Error, UnavailableCause};
 
 /// How much of a bucket an audit checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +84,7 @@ impl Bucket {
             return Ok(AuditReport { checkpoint: head.checkpoint, providers: record.primaries.0.map(pass).into() });
         };
         if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
-            return Err(Error::Unavailable { reason: format!("bucket {:.12} is changing its primaries", self.id()) });
+            return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
         let mut checks =
             record.primaries.0.map(|provider| DirectCheck::new(self, record.primaries, provider, &signed, scope));

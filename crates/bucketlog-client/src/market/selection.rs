@@ -8,7 +8,7 @@ use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
-use crate::{Client, Error};
+use crate::{Client, Error, UnavailableCause};
 
 const MAX_CONCURRENT_PROBES: usize = 64;
 /// A latency is the lowest of this many round trips, which removes most queueing delay.
@@ -134,13 +134,8 @@ fn select_set(candidates: &[Candidate]) -> Result<ProviderSet, Error> {
     let mut operators = HashSet::new();
     let distinct: Vec<&Candidate> =
         candidates.iter().filter(|item| operators.insert(item.listing.record.operator)).collect();
-    let selected = distinct.first_chunk::<3>().ok_or_else(|| Error::Unavailable {
-        reason: format!(
-            "a bucket needs 3 operators with an active provider that has an offer, a stake and free capacity, and \
-             there are {}; `bucketlog providers` lists them",
-            distinct.len()
-        ),
-    })?;
+    let selected =
+        distinct.first_chunk::<3>().ok_or(UnavailableCause::TooFewOperators { operator_count: distinct.len() })?;
     Ok(ProviderSet {
         primaries: Primaries(selected.map(|item| item.listing.id())),
         monthly_cost: selected.iter().map(|item| item.monthly_cost).sum(),

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Health, Provider};
 use crate::client::Shared;
-use crate::{Client, Error};
+use crate::{Client, Error, Failure, ProviderFailures, UnavailableCause};
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
@@ -54,10 +54,10 @@ impl Client {
                 provider.update_health(|health| health.record_read(latency));
                 return Ok(latency);
             }
-            Ok(Err(failure)) => failure.to_string(),
-            Err(_) => format!("no answer within {:?}", shared.config.read_timeout),
+            Ok(Err(failure)) => failure,
+            Err(_) => Failure::Unreachable(format!("no answer within {:?}", shared.config.read_timeout)),
         };
-        Err(Error::Unavailable { reason: format!("provider {:.12}: {cause}", provider.id) })
+        Err(UnavailableCause::Provider(ProviderFailures(vec![(provider.id, cause)])).into())
     }
 }
 

@@ -13,7 +13,7 @@ use super::{LogEntry, VerifiedHead};
 use crate::failure::Failure;
 use crate::provider::Provider;
 use crate::state::{Change, Prefix};
-use crate::{Bucket, Error};
+use crate::{Bucket, Error, UnavailableCause};
 
 /// The number of unlinked checkpoints at which an append starts a background read to link them.
 const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
@@ -145,8 +145,7 @@ impl Bucket {
             });
         }
         if unlinked_count >= MAX_UNLINKED_COUNT {
-            let reason = format!("{unlinked_count} checkpoints of bucket {:.12} await a consistency proof", self.id());
-            return Err(Error::Unavailable { reason });
+            return Err(UnavailableCause::UnlinkedCheckpoints { bucket: self.id(), count: unlinked_count }.into());
         }
         Ok(())
     }

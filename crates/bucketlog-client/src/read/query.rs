@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::bucket::check_primary;
 use crate::failure::{Failure, FailureLog, get_backoff};
 use crate::provider::{Fault, Provider};
-use crate::{Bucket, Error};
+use crate::{Bucket, Error, UnavailableCause};
 
 /// A request is late after this many times the provider's average read latency.
 const LATE_FACTOR: u32 = 4;
@@ -101,6 +101,6 @@ impl Bucket {
 
     pub(super) fn to_read_timeout_error(&self, failures: &FailureLog) -> Error {
         let timeout = self.shared().config.read_timeout;
-        failures.to_timeout_error(&format!("no verified answer for bucket {:.12} within {timeout:?}", self.id()))
+        UnavailableCause::ReadTimeout { bucket: self.id(), timeout, failures: failures.list_failures() }.into()
     }
 }

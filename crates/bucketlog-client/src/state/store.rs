@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use crate::Error;
+use crate::{Error, Source, StoreError};
 
 /// Computes a key's new value from its current one.
 pub type UpdateFunction<'a> = dyn FnMut(Option<&[u8]>) -> Result<Vec<u8>, Error> + 'a;
@@ -96,8 +96,8 @@ impl StateStore for DiskStore {
     }
 }
 
-fn to_store_error(action: &str, path: &Path, error: io::Error) -> Error {
-    Error::Store { reason: format!("cannot {action} {}: {error}", path.display()) }
+fn to_store_error(action: &'static str, path: &Path, error: io::Error) -> Error {
+    StoreError::File { action, path: path.into(), error: Source::new(error) }.into()
 }
 
 #[cfg(test)]

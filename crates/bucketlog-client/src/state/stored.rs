@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::epochs::MAX_EARLIER_EPOCH_COUNT;
 use super::{BucketState, KnownCheckpoints, Prefix};
 use crate::client::get_unix_ms;
-use crate::{Error, StateStore};
+use crate::{Error, Source, StateStore, StoreError};
 
 const FORMAT_VERSION: u8 = 1;
 /// The most entries per bucket whose receipts are kept.
@@ -65,7 +65,7 @@ pub(crate) enum Change {
 impl StoredBucket {
     pub fn into_state(self, key: SigningKey) -> Result<BucketState, Error> {
         let mut records = self.epochs.values().map(|(record, _)| *record);
-        let current = records.next_back().ok_or_else(|| Error::Store { reason: "a bucket has no epoch".to_owned() })?;
+        let current = records.next_back().ok_or_else(|| StoreError::Missing { key: "epochs".to_owned() })?;
         let state = BucketState::new(current, key, self.known, true);
         records.for_each(|record| _ = state.insert_record(record));
         Ok(state)
@@ -84,8 +84,7 @@ impl StoredBucket {
                 self.epochs.entry(epoch.0.epoch).or_insert_with(|| (**epoch).clone());
             }
             Change::KeepReceipt(_) if self.receipts.len() >= MAX_KEPT_ENTRY_COUNT => {
-                let reason = format!("receipts for {MAX_KEPT_ENTRY_COUNT} entries are kept, which is the limit");
-                return Err(Error::Store { reason });
+                return Err(StoreError::TooManyReceipts { limit: MAX_KEPT_ENTRY_COUNT }.into());
             }
             Change::KeepReceipt(kept) => {
                 let receipts = self.receipts.entry(kept.header.id()).or_default();
@@ -203,7 +202,7 @@ impl Namespace {
     ) -> Result<T, Error> {
         let namespace = self.clone();
         let result = tokio::task::spawn_blocking(move || function(&namespace)).await;
-        result.map_err(|error| Error::Store { reason: error.to_string() })?
+        result.map_err(|error| StoreError::Application(Source::new(error)))?
     }
 
     fn load_value<T: BorshDeserialize>(&self, key: &str) -> Result<Option<T>, Error> {
@@ -215,7 +214,7 @@ impl Namespace {
         let key = self.get_bucket_key(bucket);
         let mut results = vec![Ok(()); updates.len()];
         let write_result = self.store.update_value(&key, &mut |value| {
-            let value = value.ok_or_else(|| Error::Store { reason: format!("value {key} is missing") })?;
+            let value = value.ok_or_else(|| StoreError::Missing { key: key.clone() })?;
             let mut stored: StoredBucket = decode_value(&key, value)?;
             for (update, result) in updates.iter().zip(&mut results) {
                 *result = update.changes.iter().try_for_each(|change| stored.apply_change(change));
@@ -251,10 +250,10 @@ pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
 
 pub(crate) fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, Error> {
     let body = value.split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
-    let result = match body.and_then(|(_, body)| body.split_first()) {
-        Some((&FORMAT_VERSION, body)) => decode(body).map_err(|error| error.to_string()),
-        Some((version, _)) => Err(format!("its format version is {version}, expected {FORMAT_VERSION}")),
-        None => Err("its checksum does not match; remove it to rebuild it from the network".to_owned()),
-    };
-    result.map_err(|reason| Error::Store { reason: format!("cannot decode {key}: {reason}") })
+    let key = key.to_owned();
+    match body.and_then(|(_, body)| body.split_first()) {
+        Some((&FORMAT_VERSION, body)) => decode(body).map_err(|error| StoreError::Malformed { key, error }.into()),
+        Some((&version, _)) => Err(StoreError::Version { key, version }.into()),
+        None => Err(StoreError::Checksum { key }.into()),
+    }
 }

@@ -162,7 +162,10 @@ async fn saved_reply_at_a_sequence_number_that_is_taken_is_a_fork() {
     world.open_bucket(LONG_TIMEOUT).await.submit(entry.clone()).await.unwrap().await.unwrap();
     world.append_entries(3);
     let result = bucket.submit(entry).await.unwrap().await;
-    assert!(matches!(&result, Err(Error::Fork { known, received }) if (known.size, received.size) == (3, 5)), "{result:?}");
+    assert!(
+        matches!(&result, Err(Error::Fork { known, received }) if (known.size, received.size) == (3, 5)),
+        "{result:?}"
+    );
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_client::{Archive, Bucket, EntryStream, Error};
+use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError};
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
@@ -87,7 +87,7 @@ fn convert_entries(entries: EntryStream) -> BoxStream<'static, Result<StoredEntr
 }
 
 fn refuse_change<T: Send + 'static>() -> BoxFuture<'static, Result<T, Error>> {
-    future::err(Error::InvalidInput("an archive is read-only; import it to change its files".to_owned())).boxed()
+    future::err(InputError::ReadOnlyArchive.into()).boxed()
 }
 
 pub(super) async fn read_entry(log: &dyn EntryLog, sequence: u64) -> Result<StoredEntry, Error> {

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bucketlog_client::{Error, Refusal};
+use bucketlog_client::{Error, Refusal, Source, UnavailableCause};
 use bucketlog_proof::deletion::Deletion;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{BucketId, EntryKind, Policy, encode};
@@ -122,7 +122,7 @@ impl MemoryLog {
             control.has_paused_append |= !is_allowed;
         });
         if !is_allowed && !is_pausing {
-            return Err(Error::Unavailable { reason: "injected failure".to_owned() });
+            return Err(UnavailableCause::Application(Source::new("injected failure")).into());
         }
         self.control.subscribe().wait_for(|control| is_allowed || !control.is_pausing).await.unwrap();
         Ok(())

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Archive, Error, ExportOptions, ImportOptions};
+use bucketlog_client::{Archive, Error, ExportOptions, ImportOptions, Source, VerificationCause};
 use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use serde_json::json;
@@ -91,7 +91,7 @@ pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
          network {network:.12}",
         path.display()
     );
-    ensure!(is_trusted, Error::Verification { reason });
+    ensure!(is_trusted, Error::Verification(VerificationCause::Application(Source::new(reason))));
     Ok(ArchiveSession { archive, access, phrase })
 }
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context as _, Result};
-use bucketlog_client::{AuditOutcome, AuditScope, Bucket, Error, ProviderAudit};
+use bucketlog_client::{
+    AuditOutcome, AuditScope, Bucket, Error, ProviderAudit, Source, UnavailableCause, VerificationCause,
+};
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{BucketId, NetworkId, ProviderId};
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
@@ -87,10 +89,13 @@ pub async fn audit_bucket(context: &Context, options: AuditOptions) -> Result<()
         |is_counted: fn(&&ProviderSummary) -> bool| summary.providers.iter().filter(is_counted).count();
     match (count_providers(|provider| provider.evidence.is_some()), count_providers(|provider| !provider.passed)) {
         (0, 0) => Ok(()),
-        (0, count) => Err(Error::Unavailable { reason: format!("{count} of 3 primaries could not be audited") }.into()),
+        (0, count) => {
+            let reason = format!("{count} of 3 primaries could not be audited");
+            Err(Error::Unavailable(UnavailableCause::Application(Source::new(reason))).into())
+        }
         (count, _) => {
             let reason = format!("{count} of 3 primaries failed the audit; `bucketlog verify` checks the evidence");
-            Err(Error::Verification { reason }.into())
+            Err(Error::Verification(VerificationCause::Application(Source::new(reason))).into())
         }
     }
 }

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bucketlog_client::{Source, UnavailableCause};
 use bucketlog_vault::Keys;
 use bucketlog_vault::files::{Conflict, FileError, Skipped, Vault, VaultOptions, VaultPath};
 use clap::Subcommand;
@@ -158,7 +159,9 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
 pub fn convert_error(error: FileError) -> anyhow::Error {
     match error {
         FileError::Client(error) => error.into(),
-        FileError::ConcurrentCollection => bucketlog_client::Error::Unavailable { reason: error.to_string() }.into(),
+        FileError::ConcurrentCollection => {
+            bucketlog_client::Error::Unavailable(UnavailableCause::Application(Source::new(error))).into()
+        }
         error => error.into(),
     }
 }

@@ -1,8 +1,15 @@
 //! Errors, grouped by the caller's next step.
 
+mod causes;
+
+use std::path::PathBuf;
+
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, Checkpoint, VerifyError};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::LedgerError;
+
+pub use self::causes::*;
 
 /// What the caller should do about an [`Error`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,11 +27,11 @@ pub enum ErrorKind {
 #[allow(missing_docs, reason = "the messages describe the fields")]
 pub enum Error {
     /// No verified answer arrived in time. An append may or may not be saved; submitting the same entry again is safe.
-    #[error("unavailable, retry later: {reason}")]
-    Unavailable { reason: String },
+    #[error("unavailable, retry later: {0}")]
+    Unavailable(UnavailableCause),
     /// Two primaries, the pinned primary or the ledger sent answers that fail verification.
-    #[error("verification failed: {reason}")]
-    Verification { reason: String },
+    #[error("verification failed: {0}")]
+    Verification(VerificationCause),
     /// Two co-signed checkpoints conflict, which takes at least two faulty primaries.
     #[error(
         "bucket {} has forked: the checkpoint of round {} (size {}, root {}) conflicts with the known checkpoint of \
@@ -45,20 +52,23 @@ pub enum Error {
     #[error("entries {first_sequence} to {} are saved, but no reachable primary has them", size - 1)]
     MissingEntries { first_sequence: u64, size: u64 },
     /// The ledger aborted a migration. The bucket continues on its previous primaries.
-    #[error("the migration to epoch {epoch} was aborted: {reason}")]
-    MigrationAborted { epoch: u32, reason: String },
+    #[error(
+        "the migration to epoch {epoch} was aborted: {}",
+        reason.map_or("a later request replaced it".to_owned(), |reason| reason.to_string())
+    )]
+    MigrationAborted { epoch: u32, reason: Option<AbortReason> },
     /// An archive file cannot be read or written.
-    #[error("cannot access {reason}")]
-    File { reason: String },
+    #[error("cannot access {}: {error}", path.display())]
+    File { path: PathBuf, error: Source },
     /// An argument or setting is invalid.
     #[error("{0}")]
-    InvalidInput(String),
+    InvalidInput(InputError),
     /// The ledger rejected a transaction.
     #[error("the ledger rejected the request: {0}")]
     LedgerRejected(String),
     /// The [`crate::StateStore`] failed or holds damaged data.
-    #[error("client state store: {reason}")]
-    Store { reason: String },
+    #[error("client state store: {0}")]
+    Store(StoreError),
 }
 
 impl Error {
@@ -82,24 +92,25 @@ impl Error {
         }
     }
 
-    /// Names `subject` in the reason of a failed request.
-    pub(crate) fn with_context(mut self, subject: &str) -> Self {
-        if let Self::Unavailable { reason } | Self::Verification { reason } = &mut self {
-            *reason = format!("{subject}: {reason}");
+    /// Names entry `sequence` in the cause of a failed request.
+    pub(crate) fn at_entry(self, sequence: u64) -> Self {
+        match self {
+            Self::Unavailable(cause) => UnavailableCause::AtEntry { sequence, cause: cause.into() }.into(),
+            Self::Verification(cause) => VerificationCause::AtEntry { sequence, cause: cause.into() }.into(),
+            error => error,
         }
-        self
     }
 
     pub(crate) fn from_input(error: VerifyError) -> Self {
-        Self::InvalidInput(error.to_string())
+        InputError::Format(error).into()
     }
 
     pub(crate) fn from_ledger_proof(error: VerifyError) -> Self {
-        Self::Verification { reason: format!("ledger record: {error}") }
+        VerificationCause::LedgerRecord(error).into()
     }
 
     pub(crate) fn from_shutdown() -> Self {
-        Self::Unavailable { reason: "the client has shut down".to_owned() }
+        UnavailableCause::Shutdown.into()
     }
 }
 
@@ -107,7 +118,31 @@ impl From<LedgerError> for Error {
     fn from(error: LedgerError) -> Self {
         match error {
             LedgerError::Rejected(reason) => Self::LedgerRejected(reason),
-            error => Self::Unavailable { reason: error.to_string() },
+            error => UnavailableCause::Ledger(error).into(),
         }
+    }
+}
+
+impl From<UnavailableCause> for Error {
+    fn from(cause: UnavailableCause) -> Self {
+        Self::Unavailable(cause)
+    }
+}
+
+impl From<VerificationCause> for Error {
+    fn from(cause: VerificationCause) -> Self {
+        Self::Verification(cause)
+    }
+}
+
+impl From<InputError> for Error {
+    fn from(cause: InputError) -> Self {
+        Self::InvalidInput(cause)
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(cause: StoreError) -> Self {
+        Self::Store(cause)
     }
 }

@@ -1,0 +1,208 @@
+//! The causes that an [`crate::Error`] carries.
+#![allow(missing_docs, reason = "the messages describe the variants and their fields")]
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{BucketId, Credits, Digest, NetworkId, Primaries, ProviderId, VerifyError};
+
+use crate::{Error, ProviderFailures};
+
+/// Why an operation is worth retrying.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum UnavailableCause {
+    #[error("the write was not confirmed as saved within {timeout:?}{failures:#}")]
+    AppendTimeout { timeout: Duration, failures: ProviderFailures },
+    #[error("no verified answer for bucket {bucket:.12} within {timeout:?}{failures:#}")]
+    ReadTimeout { bucket: BucketId, timeout: Duration, failures: ProviderFailures },
+    /// A request to one named provider failed.
+    #[error("{0}")]
+    Provider(ProviderFailures),
+    #[error(transparent)]
+    Ledger(bucketlog_rpc::LedgerError),
+    #[error("the client has reached max_pending_appends or max_pending_bytes")]
+    ClientFull,
+    #[error("the client has shut down")]
+    Shutdown,
+    #[error("{count} checkpoints of bucket {bucket:.12} await a consistency proof")]
+    UnlinkedCheckpoints { bucket: BucketId, count: usize },
+    #[error("the policy changed concurrently {attempt_count} times")]
+    PolicyContention { attempt_count: usize },
+    #[error("bucket {bucket:.12} is changing its primaries")]
+    ChangingPrimaries { bucket: BucketId },
+    #[error(
+        "a bucket needs 3 operators with an active provider that has an offer, a stake and free capacity, and there \
+         are {operator_count}"
+    )]
+    TooFewOperators { operator_count: usize },
+    #[error("the migration to epoch {epoch} is still open, but made no progress for {timeout:?} ({state})")]
+    MigrationStalled { epoch: u32, timeout: Duration, state: Box<MigrationStall> },
+    #[error("challenge {case:.12} is still open after {timeout:?}")]
+    ChallengeOpen { case: Digest, timeout: Duration },
+    #[error("no reachable primary has the {size} entries of the partial archive")]
+    PartialArchiveAhead { size: u64 },
+    #[error("no reachable primary has the entry that deletes entry {sequence}")]
+    DeleteEntryMissing { sequence: u64 },
+    #[error(
+        "entry {expected} was saved as entry {actual} of bucket {bucket:.12}, because a primary reordered writes or \
+         another device wrote; a retry starts over in a new bucket"
+    )]
+    ImportReordered { bucket: BucketId, expected: u64, actual: u64 },
+    #[error("entry {sequence}: {cause}")]
+    AtEntry { sequence: u64, cause: Box<Self> },
+    /// A failure of code that is built on the SDK. The SDK itself never returns it.
+    #[error(transparent)]
+    Application(Source),
+}
+
+/// What a migration that makes no progress was last seen waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MigrationStall {
+    /// For each new primary, the fewest entries that it has lacked, or `None` if it never answered.
+    #[error(
+        "entries that its primaries lack: {}",
+        .0.map(|lag| lag.map_or("no answer".to_owned(), |lag| lag.to_string())).join(", ")
+    )]
+    Copying([Option<u64>; 3]),
+    #[error(transparent)]
+    Ledger(Error),
+}
+
+/// What failed verification.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum VerificationCause {
+    /// Two primaries, or the pinned one, sent invalid answers.
+    #[error("{0}")]
+    Providers(ProviderFailures),
+    #[error("ledger record: {0}")]
+    LedgerRecord(VerifyError),
+    #[error("the ledger's answer does not match the request")]
+    LedgerMismatch,
+    #[error("the ledger lacks record {index}")]
+    LedgerRecordMissing { index: u64 },
+    #[error("the ledger does not prove the activation of epoch {epoch}")]
+    ActivationMissing { epoch: u32 },
+    #[error("entry {sequence}: {error}")]
+    Entry { sequence: u64, error: VerifyError },
+    #[error("{}: {error}", path.display())]
+    Archive { path: PathBuf, error: Source },
+    #[error("{error}; remove {} to restart", path.display())]
+    PartialArchive { path: PathBuf, error: Source },
+    #[error("entry {sequence}: {cause}")]
+    AtEntry { sequence: u64, cause: Box<Self> },
+    /// A failure of code that is built on the SDK. The SDK itself never returns it.
+    #[error(transparent)]
+    Application(Source),
+}
+
+/// Which argument or setting is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum InputError {
+    /// An entry, a policy or a deletion breaks a rule of its format.
+    #[error(transparent)]
+    Format(VerifyError),
+    #[error("{name} is {value}, but must be from {min} to {max}")]
+    Setting { name: &'static str, value: String, min: String, max: String },
+    #[error("the genesis file lists no ledger nodes")]
+    NoLedgerNodes,
+    #[error("bucket {bucket} already exists with the primaries {:?}", primaries.0)]
+    BucketExists { bucket: BucketId, primaries: Box<Primaries> },
+    #[error("provider {provider} is not a primary of bucket {bucket} in epoch {epoch}")]
+    NotPrimary { provider: ProviderId, bucket: BucketId, epoch: u32 },
+    #[error("only the owner of bucket {bucket} can migrate it")]
+    NotOwner { bucket: BucketId },
+    #[error("epoch {epoch} of bucket {bucket} has never been active")]
+    UnknownEpoch { bucket: BucketId, epoch: u32 },
+    #[error("epoch 0 is a bucket's first, so no migration led to it")]
+    FirstEpoch,
+    #[error("record {index} is not a verdict on a challenge")]
+    NotChallengeVerdict { index: u64 },
+    #[error("a month of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}")]
+    CostTooHigh { byte_count: u64, cost: Credits, max_cost: Credits },
+    #[error("{} {conflict}; choose another file name", path.display())]
+    Destination { path: PathBuf, conflict: DestinationConflict },
+    #[error("an archive is read-only; import it to change its files")]
+    ReadOnlyArchive,
+    /// A failure of code that is built on the SDK. The SDK itself never returns it.
+    #[error(transparent)]
+    Application(Source),
+}
+
+/// Why an export may not replace a file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum DestinationConflict {
+    #[error("is not a regular file")]
+    NotRegularFile,
+    #[error("exists and is not an archive")]
+    NotArchive,
+    #[error("may hold entries that the reachable primaries lack")]
+    LongerArchive,
+    #[error("holds bucket {bucket:.12} of network {network:.12}")]
+    OtherBucket { bucket: BucketId, network: NetworkId },
+}
+
+/// How the [`crate::StateStore`] failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum StoreError {
+    #[error("cannot {action} {}: {error}", path.display())]
+    File { action: &'static str, path: PathBuf, error: Source },
+    #[error("cannot decode {key}: its checksum does not match; remove it to rebuild it from the network")]
+    Checksum { key: String },
+    #[error("cannot decode {key}: its format version is {version}, which this program does not read")]
+    Version { key: String, version: u8 },
+    #[error("cannot decode {key}: {error}")]
+    Malformed { key: String, error: VerifyError },
+    #[error("value {key} is missing")]
+    Missing { key: String },
+    #[error("receipts for {limit} entries are kept, which is the limit")]
+    TooManyReceipts { limit: usize },
+    /// The append succeeded, but its result is not stored.
+    #[error("{cause} (the entry is saved at sequence {sequence})")]
+    AfterSave { sequence: u64, cause: Box<Self> },
+    /// A failure of a store that the application implements.
+    #[error(transparent)]
+    Application(Source),
+}
+
+/// An error of another library, such as an [`std::io::Error`]. Clones share it, and equal messages compare equal.
+#[derive(Clone, Debug)]
+pub struct Source(Arc<dyn std::error::Error + Send + Sync>);
+
+impl Source {
+    /// Wraps an error or a message.
+    pub fn new(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Self {
+        Self(error.into().into())
+    }
+
+    /// Returns the wrapped error if it has the type `E`.
+    pub fn downcast_ref<E: std::error::Error + 'static>(&self) -> Option<&E> {
+        self.0.downcast_ref()
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for Source {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        self.0.source()
+    }
+}
+
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_string() == other.to_string()
+    }
+}
+
+impl Eq for Source {}
