@@ -12,6 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::SigningKey;
+use bucketlog_proof::random::generate_bytes;
 use bytes::Bytes;
 use futures::TryStreamExt;
 
@@ -26,7 +27,7 @@ async fn main() -> anyhow::Result<()> {
     let genesis = serde_json::from_slice(&genesis_json).context("NETWORK_FILE is not a genesis file")?;
     // An application keeps its key, and uses a `DiskStore` so that it detects a rollback after a restart.
     let client = Client::new(genesis, ClientConfig::default(), Arc::new(MemoryStore::default()))?;
-    let bucket = client.create_bucket(&SigningKey::from_seed(&rand::random()), 0, None).await?;
+    let bucket = client.create_bucket(&SigningKey::from_seed(&generate_bytes()), 0, None).await?;
 
     // The SDK does not encrypt. `bucketlog-vault` does.
     let saved = bucket.append("ciphertext").await?;

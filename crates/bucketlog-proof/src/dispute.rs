@@ -167,5 +167,5 @@ pub fn is_revoked_by(entry: &EntryHeader, policy: &Entry) -> bool {
     let owner: &PublicKey = &policy.header.writer;
     let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());
     policy.header.kind == EntryKind::Policy
-        && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_write(owner, &entry.writer)))
+        && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_append(owner, entry)))
 }

@@ -3,25 +3,23 @@
 //! Verification follows ZIP-215, under which batch and single verification accept the same signatures. It also
 //! rejects small-order public keys, for which anyone can sign. `journal/signatures.md` compares the libraries.
 
+#[cfg(feature = "simd-verifier")]
+mod simd;
+
 use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing as simd;
-use commonware_parallel::Sequential;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use hex_literal::hex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 
+use crate::random::{create_generator, generate_bytes};
 use crate::{Digest, PublicKey, Signature, VerifyError};
 
 /// A batch needs 10 KB of tables per signature, so a larger one evicts the CPU's cache and is no cheaper per signature.
 const MAX_BATCH_SIGNATURES: usize = 31;
-/// The SIMD verifier works on 8 points at once, so it is the slower one for fewer signatures than this.
-const MIN_SIMD_SIGNATURES: usize = 5;
 const CACHE_SHARD_COUNT: usize = 8;
 /// A signed message starts with this text's length in one byte and the text, as the SIMD verifier requires.
 const NAMESPACE: &[u8] = b"bucketlog";
@@ -62,7 +60,7 @@ impl SigningKey {
     }
 
     pub fn generate() -> Self {
-        Self::from_seed(&rand::random())
+        Self::from_seed(&generate_bytes())
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -175,42 +173,16 @@ pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
     if signatures.iter().any(|signed| signed.signer.is_small_order()) {
         return false;
     }
-    if signatures.len() >= MIN_SIMD_SIGNATURES && has_avx512_ifma() {
-        return is_simd_batch_valid(signatures);
+    #[cfg(feature = "simd-verifier")]
+    if simd::is_simd_faster(signatures.len()) {
+        return simd::is_simd_batch_valid(signatures);
     }
     let mut verifier = batch::Verifier::new();
     for signed in signatures {
         let signature = ed25519_zebra::Signature::from(signed.signature.0);
         verifier.queue((VerificationKeyBytes::from(signed.signer.0), signature, &encode_message(&signed.digest)));
     }
-    verifier.verify(rand::rng()).is_ok()
-}
-
-/// With these instructions the SIMD verifier takes a third of the other's time, and without them half as long again.
-fn has_avx512_ifma() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
-        _ => false,
-    }
-}
-
-fn is_simd_batch_valid(signatures: &[SignedDigest]) -> bool {
-    let decode = |signed: &SignedDigest| {
-        let key = simd::VerifyingKey::decode(Copying(&signed.signer.0[..])).ok()?;
-        Some((key, simd::Signature::decode(Copying(&signed.signature.0[..])).ok()?, signed.digest))
-    };
-    let Some(items) = signatures.iter().map(decode).collect::<Option<Vec<_>>>() else { return false };
-    simd::VerifyingKey::verify_batch(
-        &mut rand::rng(),
-        &items,
-        |_, (public_key, signature, digest)| BatchEntry {
-            namespace: NAMESPACE,
-            message: &digest.0,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
+    verifier.verify(create_generator()).is_ok()
 }
 
 #[cfg(test)]
@@ -224,12 +196,13 @@ mod tests {
     }
 
     /// `is_batch_valid` reaches this verifier only on some CPUs.
+    #[cfg(feature = "simd-verifier")]
     #[test]
     fn simd_verifier_checks_the_same_message() {
         let mut signatures = sign_digests(9);
-        assert!(is_simd_batch_valid(&signatures));
+        assert!(simd::is_simd_batch_valid(&signatures));
         signatures[8].digest.0[0] ^= 1;
-        assert!(!is_simd_batch_valid(&signatures));
+        assert!(!simd::is_simd_batch_valid(&signatures));
     }
 
     #[test]

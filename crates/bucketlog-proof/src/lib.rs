@@ -22,6 +22,7 @@ pub mod migration;
 pub mod mmr;
 pub mod policy;
 pub mod proposal;
+pub mod random;
 pub mod range;
 pub mod record;
 pub mod statement;

@@ -1,25 +1,47 @@
 //! Who may write and read a bucket.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::check_limit;
 use crate::limits::MAX_POLICY_KEYS;
-use crate::{EntryHeader, EntryKind, PublicKey, VerifyError, decode};
+use crate::{BucketId, EntryHeader, EntryKind, PublicKey, VerifyError, decode};
+
+/// Starts a version 2 encoding. Version 1 starts with the number of writers, which is never this high.
+const VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
 
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+///
+/// It has one encoding: that of version 1 if it has neither deleters nor a successor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Policy {
     /// Keys that may append and read blobs.
     pub writers: Vec<PublicKey>,
     /// Keys that may read blobs.
     pub readers: Vec<PublicKey>,
+    /// Those of `writers` that may also delete blobs.
+    pub deleters: Vec<PublicKey>,
+    /// Set once an import has replaced the bucket, which then accepts no blobs.
+    pub successor: Option<Box<Successor>>,
+}
+
+/// The owner's bucket that replaces another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Successor {
+    /// An import copies policy entries, and the copy has no effect in any other bucket than this one.
+    pub replaced_bucket: BucketId,
+    pub bucket_index: u32,
 }
 
 /// What a key other than the owner's may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyAccess {
+    /// Append and read.
     Write,
     Read,
+    /// Append, read and permanently delete.
+    Delete,
 }
 
 impl Policy {
@@ -27,18 +49,39 @@ impl Policy {
     pub fn from_blob(blob: &[u8]) -> Result<Self, VerifyError> {
         let policy: Self = decode(blob)?;
         check_limit("policy key count", policy.writers.len() + policy.readers.len(), MAX_POLICY_KEYS)?;
+        check_limit("policy deleter count", policy.deleters.len(), MAX_POLICY_KEYS)?;
         Ok(policy)
     }
 
     /// Replaces the access of `key`. `None` revokes it.
     pub fn set_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
-        self.writers.retain(|writer| *writer != key);
-        self.readers.retain(|reader| *reader != key);
-        match access {
-            Some(KeyAccess::Write) => self.writers.push(key),
-            Some(KeyAccess::Read) => self.readers.push(key),
-            None => {}
+        for keys in [&mut self.writers, &mut self.readers, &mut self.deleters] {
+            keys.retain(|listed| *listed != key);
         }
+        self.writers.extend(matches!(access, Some(KeyAccess::Write | KeyAccess::Delete)).then_some(key));
+        self.readers.extend((access == Some(KeyAccess::Read)).then_some(key));
+        self.deleters.extend((access == Some(KeyAccess::Delete)).then_some(key));
+    }
+
+    /// Returns true if the header's writer may append an entry of its kind. It does not apply to saved entries.
+    pub fn may_append(&self, owner: &PublicKey, header: &EntryHeader) -> bool {
+        match header.kind {
+            EntryKind::Blob => {
+                self.may_write(owner, &header.writer) && self.get_successor_index(&header.bucket).is_none()
+            }
+            EntryKind::Delete => self.may_delete(owner, &header.writer),
+            EntryKind::Policy => header.writer == *owner,
+        }
+    }
+
+    /// Returns the index of the owner's bucket that replaces `bucket`, whose policy this is.
+    pub fn get_successor_index(&self, bucket: &BucketId) -> Option<u32> {
+        let successor = self.successor.as_ref().filter(|successor| successor.replaced_bucket == *bucket);
+        successor.map(|successor| successor.bucket_index)
+    }
+
+    pub fn may_delete(&self, owner: &PublicKey, key: &PublicKey) -> bool {
+        key == owner || (self.writers.contains(key) && self.deleters.contains(key))
     }
 
     pub fn may_write(&self, owner: &PublicKey, key: &PublicKey) -> bool {
@@ -47,6 +90,34 @@ impl Policy {
 
     pub fn may_read(&self, owner: &PublicKey, key: &PublicKey) -> bool {
         self.may_write(owner, key) || self.readers.contains(key)
+    }
+}
+
+impl BorshSerialize for Policy {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { writers, readers, deleters, successor } = self;
+        if deleters.is_empty() && successor.is_none() {
+            (writers, readers).serialize(writer)
+        } else {
+            (VERSION_2_PREFIX, writers, readers, deleters, successor).serialize(writer)
+        }
+    }
+}
+
+impl BorshDeserialize for Policy {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        if prefix != VERSION_2_PREFIX {
+            let (writers, readers) = BorshDeserialize::deserialize_reader(&mut prefix.as_slice().chain(reader))?;
+            return Ok(Self { writers, readers, ..Self::default() });
+        }
+        let (writers, readers, deleters, successor) = BorshDeserialize::deserialize_reader(reader)?;
+        let policy = Self { writers, readers, deleters, successor };
+        if policy.deleters.is_empty() && policy.successor.is_none() {
+            let reason = "a policy without deleters and successor must have the encoding of version 1";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        Ok(policy)
     }
 }
 

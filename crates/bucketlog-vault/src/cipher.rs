@@ -5,6 +5,7 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest};
 
 use crate::keys::{derive_first_bucket, derive_key};
@@ -57,7 +58,7 @@ impl BlobCipher {
         }
         let mut blob = Vec::with_capacity(plaintext.len() + ENVELOPE_OVERHEAD_BYTES);
         blob.push(VERSION);
-        blob.extend(rand::random::<[u8; SALT_BYTES]>());
+        blob.extend(generate_bytes::<SALT_BYTES>());
         blob.extend(plaintext);
         let (header, body) = blob.split_at_mut(HEADER_BYTES);
         let (key, nonce) = self.derive_blob_key(&header[1..]);

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bip39::{Language, Mnemonic};
+use bucketlog_proof::random::generate_bytes;
 
 const WORD_COUNT: usize = 24;
 
@@ -24,7 +25,7 @@ pub enum PhraseError {
 
 impl RecoveryPhrase {
     pub fn generate() -> Self {
-        Self(Mnemonic::from_entropy(&rand::random::<[u8; 32]>()).expect("256 bits is a valid entropy length"))
+        Self(Mnemonic::from_entropy(&generate_bytes::<32>()).expect("256 bits is a valid entropy length"))
     }
 
     /// Returns the words in lowercase, separated by single spaces.

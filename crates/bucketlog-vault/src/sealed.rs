@@ -2,6 +2,7 @@
 
 use aws_lc_rs::digest::{SHA512, digest};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, PublicKey};
 use curve25519_dalek::MontgomeryPoint;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -26,7 +27,7 @@ impl SealedKey {
     /// Returns `None` if `recipient` is not a valid Ed25519 public key.
     pub fn seal(key: &DataKey, recipient: &PublicKey) -> Option<Self> {
         let point = CompressedEdwardsY(recipient.0).decompress().filter(|point| !point.is_small_order())?;
-        let ephemeral_secret = rand::random();
+        let ephemeral_secret = generate_bytes();
         let ephemeral_key = MontgomeryPoint::mul_base_clamped(ephemeral_secret).0;
         let cipher = derive_cipher(&point.to_montgomery().mul_clamped(ephemeral_secret), &ephemeral_key, recipient);
         Some(Self { ephemeral_key, ciphertext: cipher.encrypt_blob(&key.0).expect("a key fits in one blob") })

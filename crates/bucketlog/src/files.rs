@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, create_file};
 use hex::FromHex;
@@ -83,7 +84,7 @@ pub fn load_key(path: &Path) -> Result<SigningKey> {
 /// Loads the key at `path`, after generating it with mode 0600 if the file does not exist.
 pub fn load_or_create_key(path: &Path) -> Result<SigningKey> {
     if !path.exists() {
-        let text = hex::encode(rand::random::<[u8; 32]>()) + "\n";
+        let text = hex::encode(generate_bytes::<32>()) + "\n";
         create_file(path, text.as_bytes(), PRIVATE_MODE)
             .with_context(|| format!("cannot create {}", path.display()))?;
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, MAX_SAMPLE_COUNT};
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
 use bucketlog_rpc::provider::SampleRequest;
@@ -74,7 +75,7 @@ impl<'a> DirectCheck<'a> {
         let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
         let request =
             ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0, vote: None };
-        let challenge = Challenge { request, primaries: self.primaries, seed: Digest(rand::random()) };
+        let challenge = Challenge { request, primaries: self.primaries, seed: Digest(generate_bytes()) };
         let request_samples = || async {
             let connections = shared.directory.get_provider(&provider).get_connections(shared).await?;
             let request = SampleRequest { grant: self.bucket.get_read_grant(), challenge: challenge.clone() };

@@ -6,6 +6,7 @@ use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
     Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
 };
+use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey};
 use bucketlog_rpc::LedgerError;
 
@@ -44,7 +45,7 @@ impl Client {
     pub async fn execute_action(&self, sender: &SigningKey, action: MarketAction) -> Result<(), Error> {
         let mut nonce = self.get_account(sender.public_key()).await?.nonce;
         loop {
-            let operation = MarketOperation { nonce, request_id: rand::random(), action: action.clone() };
+            let operation = MarketOperation { nonce, request_id: generate_u64(), action: action.clone() };
             let rejection = match self.submit_operation(Operation::Market(operation), sender).await {
                 Err(rejection @ LedgerError::Rejected(_)) => rejection,
                 result => return Ok(result.map(drop)?),

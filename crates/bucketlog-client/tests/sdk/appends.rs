@@ -165,7 +165,7 @@ async fn policy_changes_keep_other_keys() {
     world.append_entries(150);
     tokio::try_join!(bucket.grant_writer(second), other_device.grant_reader(third)).unwrap();
     bucket.revoke_key(first).await.unwrap();
-    let expected = Ok(Policy { writers: vec![second], readers: vec![third] });
+    let expected = Ok(Policy { writers: vec![second], readers: vec![third], ..Policy::default() });
     assert_eq!(bucket.get_policy().await, expected);
     for index in 0..3 {
         world.set_all_behaviors(Behavior::Honest);

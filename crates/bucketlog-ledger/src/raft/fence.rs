@@ -5,6 +5,7 @@
 
 use std::io;
 
+use bucketlog_proof::random::generate_u64;
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard};
 
@@ -21,13 +22,13 @@ pub struct FenceState {
 
 impl Fence {
     pub fn new() -> Self {
-        Self(RwLock::new(FenceState { id: rand::random(), min_term: 0 }))
+        Self(RwLock::new(FenceState { id: generate_u64(), min_term: 0 }))
     }
 
     /// Returns once no request that the new fence would refuse is in progress.
     pub async fn raise_fence(&self, min_term: u64) {
         let mut state = self.0.write().await;
-        *state = FenceState { id: rand::random(), min_term: min_term.max(state.min_term) };
+        *state = FenceState { id: generate_u64(), min_term: min_term.max(state.min_term) };
     }
 
     /// The caller holds the guard until Raft has handled its request.

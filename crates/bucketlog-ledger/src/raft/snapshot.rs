@@ -5,6 +5,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{decode, encode};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -42,7 +43,7 @@ pub async fn send_snapshot(network: &Network, peer: &Peer, vote: Vote, snapshot:
     };
     // The first chunk has one row, because the receiver may be down.
     let mut chunk = read_chunk(cursor, 1).await?;
-    let (transfer_id, mut chunk_index) = (rand::random(), 0);
+    let (transfer_id, mut chunk_index) = (generate_u64(), 0);
     loop {
         let (compressed_rows, is_last, cursor) = chunk;
         let request = Request::Snapshot(SnapshotChunk { vote, transfer_id, chunk_index, compressed_rows });

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use bucketlog_proof::encode;
+use bucketlog_proof::random::generate_u64;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Guard, SeqNo, SequenceNumberCounter};
@@ -98,7 +99,7 @@ impl TreeDirectory {
 
     /// Creates an empty tree, which is deleted on drop unless [`TreeStore::make_current`] is called.
     pub fn create_tree(&self) -> Result<TreeStore, StoreError> {
-        self.open_tree(rand::random(), false)
+        self.open_tree(generate_u64(), false)
     }
 
     fn open_tree(&self, number: u64, is_current: bool) -> Result<TreeStore, StoreError> {

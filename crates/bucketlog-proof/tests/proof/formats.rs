@@ -198,9 +198,52 @@ fn read_grant_is_bound_to_network_bucket_and_session() {
 #[test]
 fn policy_grants_only_listed_access() {
     let keys @ [owner, writer, reader, _] = [1, 2, 3, 4].map(|seed| derive_key(seed).public_key());
-    let policy = Policy::from_blob(&encode(&Policy { writers: vec![writer], readers: vec![reader] })).unwrap();
+    let policy =
+        Policy::from_blob(&encode(&Policy { writers: vec![writer], readers: vec![reader], ..Policy::default() }))
+            .unwrap();
     assert_eq!(keys.map(|key| policy.may_write(&owner, &key)), [true, true, false, false]);
     assert_eq!(keys.map(|key| policy.may_read(&owner, &key)), [true, true, true, false]);
+}
+
+#[test]
+fn policy_keeps_its_version_1_encoding_and_has_no_second_one() {
+    let key = derive_key(1).public_key();
+    let version_1 = encode(&(vec![key], Vec::<PublicKey>::new()));
+    let mut policy = Policy::from_blob(&version_1).unwrap();
+    assert_eq!(encode(&policy), version_1);
+    assert!(!policy.may_delete(&derive_key(2).public_key(), &key));
+    assert!(Policy::from_blob(&[&[2, 0xff, 0xff, 0xff], &version_1[..], &[0; 5]].concat()).is_err());
+    policy.set_access(key, Some(policy::KeyAccess::Delete));
+    assert_eq!(decode(&encode(&(&policy, 7_u8))), Ok((policy, 7_u8)));
+}
+
+/// A primary that refuses an entry after its receipt needs the policy as its defense.
+#[test]
+fn policy_is_a_defense_for_exactly_the_entries_that_it_refuses() {
+    let keys @ [owner, deleter, writer, reader] = [1, 2, 3, 4].map(|seed| derive_key(seed).public_key());
+    let [bucket, other_bucket] = [0, 1].map(|index| BucketId::derive(&owner, index));
+    for replaced_bucket in [None, Some(bucket), Some(other_bucket)] {
+        let successor =
+            replaced_bucket.map(|replaced_bucket| policy::Successor { replaced_bucket, bucket_index: 2 }.into());
+        let policy = Policy {
+            writers: vec![deleter, writer],
+            readers: vec![reader],
+            deleters: vec![deleter, reader],
+            successor,
+        };
+        let create_entry = |kind, key| Entry::new(bucket, kind, WriteId([0; 16]), key, encode(&policy).into()).unwrap();
+        let accepts_blobs = replaced_bucket != Some(bucket);
+        for (kind, expected) in [
+            (EntryKind::Blob, [accepts_blobs, accepts_blobs, accepts_blobs, false]),
+            (EntryKind::Delete, [true, true, false, false]),
+            (EntryKind::Policy, [true, false, false, false]),
+        ] {
+            let headers = keys.map(|key| create_entry(kind, key).header);
+            assert_eq!(headers.each_ref().map(|header| policy.may_append(&owner, header)), expected);
+            let policy_entry = create_entry(EntryKind::Policy, owner);
+            assert_eq!(headers.map(|header| !dispute::is_revoked_by(&header, &policy_entry)), expected);
+        }
+    }
 }
 
 #[test]
@@ -210,7 +253,7 @@ fn limits_are_inclusive() {
     for (excess, is_allowed) in [(0, true), (1, false)] {
         let blob = vec![0; MAX_BLOB_BYTES + excess].into();
         assert_eq!(Entry::new(record.bucket, EntryKind::Blob, WriteId([0; 16]), key, blob).is_ok(), is_allowed);
-        let policy = Policy { writers: vec![key; MAX_POLICY_KEYS], readers: vec![key; excess] };
+        let policy = Policy { writers: vec![key; MAX_POLICY_KEYS], readers: vec![key; excess], ..Policy::default() };
         assert_eq!(Policy::from_blob(&encode(&policy)).is_ok(), is_allowed);
         let entries = vec![entries[0].clone(); MAX_ENTRIES_PER_SIGNATURE + excess];
         assert_eq!(

@@ -47,6 +47,15 @@ fn list_small_order_encodings() -> Vec<[u8; 32]> {
     encodings
 }
 
+fn add_group_order(signature: &mut Signature) {
+    // Adds the group order, as (order - 1) + 1.
+    let mut carry = 1;
+    for (byte, addend) in signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        carry += u16::from(*byte) + u16::from(addend);
+        (*byte, carry) = (carry as u8, carry >> 8);
+    }
+}
+
 fn assert_validity(signed: SignedDigest, is_valid: bool) {
     assert_eq!(DirectVerifier.verify_signature(&signed).is_ok(), is_valid, "{signed:#?}");
     assert_eq!(is_batch_valid(&[signed; 2]), is_valid, "{signed:#?}");
@@ -102,12 +111,7 @@ fn small_order_and_non_canonical_nonce_points_are_accepted() {
 #[test]
 fn non_canonical_scalar_is_rejected() {
     let mut signed = sign_valid(200);
-    // Adds the group order, as (order - 1) + 1.
-    let mut carry = 1;
-    for (byte, addend) in signed.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
-        carry += u16::from(*byte) + u16::from(addend);
-        (*byte, carry) = (carry as u8, carry >> 8);
-    }
+    add_group_order(&mut signed.signature);
     assert_validity(signed, false);
 }
 
@@ -161,4 +165,31 @@ fn cached_signature_does_not_validate_another_digest_or_signer() {
     assert_eq!(verifier.verify_signature(&signed), Ok(()));
     assert!(verifier.verify_signature(&SignedDigest { digest: DIGEST, ..signed }).is_err());
     assert!(verifier.verify_signature(&SignedDigest { signer: sign_valid(2).signer, ..signed }).is_err());
+}
+
+/// `examples/test_verify_file.py` checks the Python verifier against the same file.
+#[test]
+fn stored_edge_cases_have_the_stated_validity() {
+    let mut points: Vec<_> = (0..8).map(|torsion_index| encode_point(3, torsion_index)).collect();
+    points.extend(list_small_order_encodings().into_iter().map(|encoding| (Scalar::ZERO, encoding)));
+    points.push((Scalar::ONE, Scalar::from(2u8).to_bytes()));
+    let mut text = String::new();
+    for point in points {
+        let signed = sign_raw(point, encode_point(5, 1));
+        let (mut altered, mut unreduced) = (signed, signed);
+        altered.signature.0[32] ^= 1;
+        add_group_order(&mut unreduced.signature);
+        for case in [
+            sign_raw(point, encode_point(5, 0)),
+            sign_raw(encode_point(5, 0), point),
+            sign_raw(point, point),
+            signed,
+            altered,
+            unreduced,
+        ] {
+            let is_valid = DirectVerifier.verify_signature(&case).is_ok();
+            text += &format!("{} {} {is_valid}\n", case.signer, hex::encode(case.signature.0));
+        }
+    }
+    assert_eq!(text, include_str!("../data/signatures.txt"));
 }

@@ -18,12 +18,8 @@ use crate::{Storage, StorageError};
 impl Bucket {
     /// Returns true if the current policy lets the header's writer append it.
     pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
-        match header.kind {
-            EntryKind::Blob | EntryKind::Delete => self.info.policy.may_write(&self.info.record.owner, &header.writer),
-            EntryKind::Policy => {
-                header.writer == self.info.record.owner && !header.is_outdated_policy(self.info.policy_version)
-            }
-        }
+        self.info.policy.may_append(&self.info.record.owner, header)
+            && !header.is_outdated_policy(self.info.policy_version)
     }
 
     /// Checks what does not depend on the log: the bucket, the blob and the writer's signature.

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{ByteRange, MAX_SAMPLE_COUNT};
+use bucketlog_proof::random::{create_generator, generate_bytes};
 use bucketlog_proof::{BucketId, Digest, ProviderId};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::{BucketState, Role};
 use foldhash::HashMap;
+use rand::RngExt;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -53,7 +55,7 @@ pub(super) async fn audit_peers(session: Arc<Session>) -> Result<(), SessionErro
     }
     let (slots, escalations) = (Arc::new(Semaphore::new(MAX_AUDITS_IN_PROGRESS)), Arc::new(Escalations::default()));
     // A provider that restarts often would otherwise audit only the start of its list.
-    let (mut ticker, mut cursor) = (create_ticker(), Some(BucketId(rand::random())));
+    let (mut ticker, mut cursor) = (create_ticker(), Some(BucketId(generate_bytes())));
     loop {
         ticker.tick().await;
         let store = session.store.clone();
@@ -78,7 +80,7 @@ pub(super) async fn audit_peers(session: Arc<Session>) -> Result<(), SessionErro
 
 /// Returns a Poisson-distributed number of samples for each bucket, in audits of at most [`MAX_SAMPLE_COUNT`].
 fn distribute_samples(page: &[(BucketId, u64)], samples_per_byte: f64) -> Vec<(BucketId, usize)> {
-    let draw_distance = || -(1.0 - rand::random::<f64>()).ln();
+    let draw_distance = || -(1.0 - create_generator().random::<f64>()).ln();
     let (mut audits, mut distance) = (Vec::new(), draw_distance());
     for &(bucket, live_bytes) in page {
         distance -= live_bytes as f64 * samples_per_byte;
@@ -112,7 +114,9 @@ async fn audit_bucket(session: &Arc<Session>, bucket: BucketId, sample_count: us
 
 fn draw_live_entry(session: &Session, BucketState { checkpoint, .. }: &BucketState) -> Result<Option<u64>, ReadError> {
     for _ in 0..if checkpoint.byte_count > 0 { MAX_DRAW_COUNT } else { 0 } {
-        let sequence = session.store.find_entry_at_offset(checkpoint, rand::random_range(0..checkpoint.byte_count))?;
+        let sequence = session
+            .store
+            .find_entry_at_offset(checkpoint, create_generator().random_range(0..checkpoint.byte_count))?;
         if !session.store.is_entry_deleted(&checkpoint.bucket, sequence)? {
             return Ok(Some(sequence));
         }
@@ -127,7 +131,7 @@ impl PreparedAudit {
         if !matches!(state.info.role, Role::Active { .. }) || checkpoint.epoch != record.epoch || checkpoint.is_sealed {
             return Err(Refusal::CatchingUp.into());
         }
-        let nonce = Digest(rand::random());
+        let nonce = Digest(generate_bytes());
         let mut audit = PeerAudit { bucket: record.bucket, min_round: checkpoint.round, nonce, sequences: Vec::new() };
         let (mut entry_bytes, mut expected_hashes) = (Vec::new(), HashMap::<_, Vec<_>>::default());
         for sequence in sequences {

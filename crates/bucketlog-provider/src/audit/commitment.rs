@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{MAX_SAMPLE_COUNT, SignedVote};
+use bucketlog_proof::random::create_generator;
 use bucketlog_proof::{DirectVerifier, ProviderId, RoundValue, SignedCheckpoint};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
@@ -50,7 +52,7 @@ pub(super) async fn find_failure_under_vote(
     peer: ProviderId,
 ) -> Option<(AuditFailure, SignedVote)> {
     let mut votes = session.peers.list_sampled_votes(&peer);
-    votes.shuffle(&mut rand::rng());
+    votes.shuffle(&mut create_generator());
     for vote in votes {
         sleep(VOTE_AUDIT_INTERVAL).await;
         if vote.verify(&session.identity.network, &DirectVerifier).is_ok()
@@ -69,7 +71,7 @@ async fn audit_before_round(session: &Arc<Session>, peer: ProviderId, vote: &Sig
         let size =
             find_round_start(&session.store, &bucket, round, if is_same_epoch { state.checkpoint.size } else { 0 })?;
         let count = size.min(MAX_SAMPLE_COUNT.into());
-        let first_sequence = rand::random_range(0..=size - count);
+        let first_sequence = create_generator().random_range(0..=size - count);
         PreparedAudit::new(session, &state, (first_sequence..first_sequence + count).collect())
     };
     let prepared = session.reader.background_threads.read_with_repair(session, bucket, prepare).await.ok()?;

@@ -119,7 +119,7 @@ async fn subscription_delivers_entries_in_order_until_its_reader_is_revoked() {
     let bucket = Bucket::create(&cluster).await;
     let (client, reader) = (cluster.connect_provider(2), SigningKey::generate());
     let set_readers = async |readers| {
-        let policy = encode(&Policy { writers: Vec::new(), readers });
+        let policy = encode(&Policy { writers: Vec::new(), readers, ..Policy::default() });
         bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, policy)).await
     };
     set_readers(vec![reader.public_key()]).await;

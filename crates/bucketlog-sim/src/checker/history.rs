@@ -21,7 +21,7 @@ pub struct History {
     /// The target of the open migration.
     pub target: Option<BucketRecord>,
     pub latest_epoch: u32,
-    writers: Vec<PublicKey>,
+    policy: Policy,
 }
 
 impl History {
@@ -111,10 +111,16 @@ impl History {
     fn append_entry(&mut self, entry: &Entry, owner: &PublicKey) {
         let header = &entry.header;
         assert!(self.find_entry(entry).is_none(), "duplicate: the log contains {header:?} twice");
-        let is_guest_allowed = header.kind != EntryKind::Policy && self.writers.contains(&header.writer);
+        let is_guest_allowed = self.policy.writers.contains(&header.writer)
+            && (header.kind == EntryKind::Blob
+                || header.kind == EntryKind::Delete && self.policy.deleters.contains(&header.writer));
+        assert!(
+            header.kind != EntryKind::Blob || self.policy.successor.is_none(),
+            "invalid entry: {header:?} follows a successor"
+        );
         assert!(header.writer == *owner || is_guest_allowed, "invalid entry: {header:?} is not authorized");
         if header.kind == EntryKind::Policy {
-            self.writers = borsh::from_slice::<Policy>(&entry.blob).expect("invalid entry: malformed policy").writers;
+            self.policy = borsh::from_slice(&entry.blob).expect("invalid entry: malformed policy");
         }
         self.entries.push(entry.clone());
     }

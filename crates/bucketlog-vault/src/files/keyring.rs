@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Policy, PublicKey, decode, encode};
 
 use super::envelope::Header;
@@ -111,7 +112,7 @@ impl Keyring {
             let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
             return Err(FileError::InvalidInput(message));
         }
-        let key = DataKey(rand::random());
+        let key = DataKey(generate_bytes());
         let earlier_keys = encode(&self.keys.values().map(|key| key.0).collect::<Vec<_>>());
         Ok(Some(KeyShare {
             key: derive_key_id(&key),

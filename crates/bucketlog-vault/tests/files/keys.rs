@@ -17,12 +17,12 @@ async fn revoked_device_cannot_decrypt_later_files() {
     let [writer_key, revoked_key, late_key] = phrases.each_ref().map(get_public_key);
     let open_device = async |index: usize| bucket.open_device_with(&phrases[index], tempfile::tempdir().unwrap()).await;
     let (writer, revoked) = (open_device(0).await, open_device(1).await);
-    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![revoked_key] });
+    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![revoked_key], ..Policy::default() });
     writer.vault.write_file(&parse_path("before"), "before").await.unwrap();
     assert_eq!(revoked.read_remote("before").await, b"before");
 
     // The owner only changes the policy. The next writer replaces the key.
-    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![PublicKey([0; 32])] });
+    bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![PublicKey([0; 32])], ..Policy::default() });
     writer.vault.write_file(&parse_path("after"), "after").await.unwrap();
     let result = revoked.vault.list_tree(&VaultPath::default(), None).await;
     assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
@@ -32,7 +32,7 @@ async fn revoked_device_cannot_decrypt_later_files() {
     owner.vault.write_file(&parse_path("last"), "last").await.unwrap();
     assert!(matches!(writer.vault.list_tree(&VaultPath::default(), None).await, Err(FileError::MissingKey { .. })));
 
-    bucket.set_policy(&Policy { writers: Vec::new(), readers: vec![late_key] });
+    bucket.set_policy(&Policy { writers: Vec::new(), readers: vec![late_key], ..Policy::default() });
     owner.vault.share_file_key().await.unwrap();
     let entry_count = bucket.entries.lock().len();
     owner.vault.share_file_key().await.unwrap();
@@ -48,7 +48,7 @@ async fn revoked_device_cannot_decrypt_later_files() {
 #[tokio::test]
 async fn revocation_replaces_the_key_even_if_the_grant_is_hidden() {
     let (bucket, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
-    bucket.set_policy(&Policy { writers: vec![get_public_key(&phrase)], readers: Vec::new() });
+    bucket.set_policy(&Policy { writers: vec![get_public_key(&phrase)], readers: Vec::new(), ..Policy::default() });
     let revoked = bucket.open_device_with(&phrase, tempfile::tempdir().unwrap()).await;
     revoked.vault.list_tree(&VaultPath::default(), None).await.unwrap();
     bucket.entries.lock()[0].kind = EntryKind::Blob;

@@ -138,7 +138,7 @@ fn unconfirmed_grant_cannot_be_appended_after_a_revocation() {
         block_on(async {
             let client = create_client(&cluster);
             let bucket = client.open_owned_bucket(owner_key, 0).await.unwrap();
-            let blob = encode(&Policy { writers: vec![key], readers: Vec::new() }).into();
+            let blob = encode(&Policy { writers: vec![key], readers: Vec::new(), ..Policy::default() }).into();
             let write_id = WriteId::from_time(version, rand::random());
             let entry = Entry::new(bucket.id(), EntryKind::Policy, write_id, owner_key.public_key(), blob).unwrap();
             let signed = SignedEntry::sign_entries(vec![entry], owner_key, client.network_id()).remove(0);
