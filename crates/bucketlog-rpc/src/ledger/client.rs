@@ -4,8 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bucketlog_proof::error::check_field;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
-use bucketlog_proof::{BucketId, Digest, Genesis, ProviderId, ProviderRecord, RecordProof, Transaction, VerifyError};
+use bucketlog_proof::{
+    BucketId, BucketLookup, Digest, Genesis, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
+    Transaction, VerifyError,
+};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
@@ -110,6 +114,30 @@ impl LedgerClient {
     pub async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
         let request = proto::ProveEpochRequest { bucket: encode_bytes(&bucket), epoch };
         decode_proof(self.call(request, |mut node, request| async move { node.prove_epoch(request).await }).await?)
+    }
+
+    /// Returns unverified proofs of the active epoch's record and of its primaries' records. Linearizable.
+    pub async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
+        let request = proto::BucketKey { bucket: encode_bytes(&bucket) };
+        let response = self.call(request, |mut node, request| async move { node.lookup_bucket(request).await }).await?;
+        decode_optional(response.lookup).map_err(report_malformed)
+    }
+
+    /// Proves the provider's latest record. Linearizable.
+    pub async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
+        let request = proto::ProviderKey { provider: encode_bytes(&provider) };
+        decode_proof(self.call(request, |mut node, request| async move { node.prove_provider(request).await }).await?)
+    }
+
+    /// Returns an unverified answer to each query, or `None` if its bucket does not exist. Linearizable.
+    ///
+    /// The caller must be a registered provider, and sends at most [`bucketlog_proof::lookup::MAX_PROGRESS_QUERIES`].
+    pub async fn prove_progress(&self, queries: &[ProgressQuery]) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
+        let request = proto::ProveProgressRequest { queries: encode_bytes(&queries) };
+        let response =
+            self.call(request, |mut node, request| async move { node.prove_progress(request).await }).await?;
+        let answers: Vec<_> = bucketlog_proof::decode(&response.answers).map_err(report_malformed)?;
+        check_field("answer count", queries.len(), answers.len()).map(|()| answers).map_err(report_malformed)
     }
 
     pub async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
