@@ -32,9 +32,34 @@ pub enum FileError {
     /// A writer of the bucket stored an entry that does not match its description.
     #[error("entry {sequence} is not valid file data: {reason}; `bucketlog history` lists other versions")]
     Malformed { sequence: u64, reason: String },
+    /// A file is larger than the rest of the quota or of the write allowance.
+    #[error(
+        "the file needs {needed_bytes} bytes, and the bucket has {free_bytes} left of its quota and write allowance; \
+         free space with `bucketlog rm` or `bucketlog gc --unfinished`, or raise them with `bucketlog fund`"
+    )]
+    ExceedsFreeSpace { needed_bytes: u64, free_bytes: u64 },
     /// Other devices repeatedly moved or deleted chunks that the operation uses.
     #[error("another device freed space concurrently in each of {MAX_ATTEMPTS} attempts; retry when it has finished")]
     ConcurrentCollection,
+}
+
+/// One cause can fail many paths. The copy of an I/O error has only its kind and message.
+impl Clone for FileError {
+    fn clone(&self) -> Self {
+        match *self {
+            Self::Client(ref error) => Self::Client(error.clone()),
+            Self::Io { ref path, ref source } => {
+                Self::Io { path: path.clone(), source: io::Error::new(source.kind(), source.to_string()) }
+            }
+            Self::InvalidInput(ref message) => Self::InvalidInput(message.clone()),
+            Self::NotFound { ref path } => Self::NotFound { path: path.clone() },
+            Self::ContentDeleted { ref path, version } => Self::ContentDeleted { path: path.clone(), version },
+            Self::MissingKey { sequence } => Self::MissingKey { sequence },
+            Self::Malformed { sequence, ref reason } => Self::Malformed { sequence, reason: reason.clone() },
+            Self::ExceedsFreeSpace { needed_bytes, free_bytes } => Self::ExceedsFreeSpace { needed_bytes, free_bytes },
+            Self::ConcurrentCollection => Self::ConcurrentCollection,
+        }
+    }
 }
 
 impl FileError {

@@ -38,8 +38,12 @@ pub(super) fn read_frames<T: BorshDeserialize>(file: &mut File, offset: &mut u64
 }
 
 pub(super) fn append_frame(file: &mut File, value: &impl BorshSerialize) -> io::Result<()> {
+    file.write_all(&encode_frame(value))
+}
+
+pub(super) fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
     let payload = encode(value);
-    file.write_all(&[&(payload.len() as u64).to_le_bytes()[..], blake3::hash(&payload).as_bytes(), &payload].concat())
+    [&(payload.len() as u64).to_le_bytes()[..], blake3::hash(&payload).as_bytes(), &payload].concat()
 }
 
 fn parse_frame<T: BorshDeserialize>(bytes: &[u8]) -> Option<(T, &[u8])> {

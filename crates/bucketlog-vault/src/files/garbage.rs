@@ -112,6 +112,7 @@ impl Vault {
             self.0.state.read().catalog.list_tree(path, None)?;
         }
         let sequence = self.append_freeing_record(operations).await?;
+        self.clear_put_state(path).await;
         let catalog = &self.0.state.read().catalog;
         Ok(catalog.walk_tree(path).filter(|(_, versions)| versions.iter().any(|item| item.number == sequence)).count())
     }

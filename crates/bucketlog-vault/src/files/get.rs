@@ -1,6 +1,5 @@
-//! Restores files and trees.
+//! Reads single files into memory or a stream.
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
@@ -8,30 +7,12 @@ use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::error::{FileError, IoContext, Result, retry_after_collection};
-use super::local::{Overwrite, PathMapping};
 use super::packs::Pack;
 use super::vault::Shared;
 use super::window::run_transfers;
 use super::{Content, Item, Vault, VaultPath, Version};
 
-/// What [`Vault::get_tree`] restored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct GetReport {
-    /// Regular files and symbolic links.
-    pub file_count: usize,
-    /// Their total length.
-    pub byte_count: u64,
-}
-
 impl Vault {
-    /// Restores the file or tree `remote` as `local`, as of the version number `version` or now.
-    ///
-    /// A file goes into `local` if that is a directory. Files of the same names are replaced, each one atomically, and
-    /// other local files stay. Nothing is written outside `local`, except its missing ancestors and a temporary file.
-    pub async fn get_tree(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<GetReport> {
-        retry_after_collection(|| self.try_get_tree(remote, local, version)).await
-    }
-
     /// Returns the contents of the regular file `path`, as of the version number `version` or now.
     pub async fn read_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<u8>> {
         let mut contents = Vec::new();
@@ -62,27 +43,6 @@ impl Vault {
         }
         output.flush().await.with_path(output_name)?;
         self.mark_downloaded(path, log_size).await
-    }
-
-    async fn try_get_tree(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<GetReport> {
-        let (items, log_size) = self.list_download(remote, version).await?;
-        let is_directory = remote.is_root() || items[0].node.is_directory();
-        let mut mapping = PathMapping { local: local.into(), remote: remote.clone() };
-        if is_directory {
-            mapping = PathMapping::create_directory(local, remote)?;
-        } else if local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/") {
-            mapping.local.push(remote.name());
-        }
-        if let Some(parent) = mapping.local.parent() {
-            fs::create_dir_all(parent).with_path(parent)?;
-        }
-        let report = GetReport {
-            file_count: items.iter().filter(|item| !item.node.is_directory()).count(),
-            byte_count: items.iter().map(|item| item.node.size()).sum(),
-        };
-        self.restore_items(&mapping, items.into_iter().map(|item| (item, Overwrite::Always)).collect()).await?;
-        self.mark_downloaded(remote, log_size).await?;
-        Ok(report)
     }
 
     /// Returns the items, and the log size below which they include every change.

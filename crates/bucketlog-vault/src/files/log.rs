@@ -36,6 +36,11 @@ pub trait EntryLog: Send + Sync + 'static {
 
     /// Deletes the blobs of `ranges`.
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>>;
+
+    /// Returns the length of the blobs that the bucket's limits still allow, or `u64::MAX` if that is unknown.
+    fn fetch_free_bytes(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        future::ok(u64::MAX).boxed()
+    }
 }
 
 impl EntryLog for Bucket {
@@ -57,6 +62,15 @@ impl EntryLog for Bucket {
 
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {
         self.delete(ranges).map_ok(drop).boxed()
+    }
+
+    fn fetch_free_bytes(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        async {
+            let (agreement, head) = futures::try_join!(self.client().get_agreement(self.id()), self.head())?;
+            let free_quota_bytes = agreement.limits.quota_bytes.saturating_sub(head.checkpoint.live_byte_count);
+            Ok(free_quota_bytes.min(agreement.limits.write_limit_bytes.saturating_sub(head.checkpoint.byte_count)))
+        }
+        .boxed()
     }
 }
 

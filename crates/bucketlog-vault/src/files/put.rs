@@ -1,6 +1,5 @@
-//! Stores files and trees.
+//! Stores single files from memory.
 
-use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -8,103 +7,20 @@ use bytes::Bytes;
 use super::catalog::Catalog;
 use super::commit::Change;
 use super::envelope::PACK_BYTES;
-use super::error::{FileError, IoContext, Result, retry_after_collection};
-use super::local::{LocalTree, PathMapping};
+use super::error::{FileError, Result, retry_after_collection};
 use super::packs::{ClaimedChunks, PackBuilder};
 use super::record::Operation;
 use super::seen::SeenVersions;
-use super::upload::ReadMode;
 use super::vault::Shared;
-use super::{Conflict, Content, Node, Skipped, Timestamp, Vault, VaultPath};
+use super::{Content, Node, PutReport, Timestamp, Vault, VaultPath};
 
-/// The most operations in a record. A change of fewer paths is atomic.
-const MAX_RECORD_OPERATIONS: usize = 250_000;
 const NEW_FILE_MODE: u32 = 0o644;
 
-/// What [`Vault::put_tree`] or [`Vault::write_file`] did.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PutReport {
-    /// Where the file or tree is stored.
-    pub path: VaultPath,
-    /// The number of the new versions, or `None` if nothing changed.
-    pub version: Option<u64>,
-    /// Regular files and symbolic links, whether changed or not.
-    pub file_count: usize,
-    /// Their total length.
-    pub byte_count: u64,
-    /// The compressed length of the chunks that the vault lacked.
-    pub uploaded_bytes: u64,
-    /// Paths that have a new version.
-    pub changed_count: usize,
-    /// Paths that were removed because the local tree lacks them. Their history stays.
-    pub removed_count: usize,
-    /// Paths that the local tree lacks, and that stay because this profile has not seen their current version.
-    pub unseen_count: usize,
-    /// Versions of other devices that this profile had not seen, and that were kept under another name.
-    pub conflicts: Vec<Conflict>,
-    /// Local paths that were not stored.
-    pub skipped: Vec<Skipped>,
-}
-
 impl Vault {
-    /// Makes `remote` equal to the file or tree `local`. A file goes into `remote` if that is a directory.
-    ///
-    /// Nothing is visible until all contents are saved. After an interruption, a new call reuses the saved chunks.
-    pub async fn put_tree(&self, local: &Path, remote: &VaultPath) -> Result<PutReport> {
-        retry_after_collection(|| self.try_put_tree(local, remote)).await
-    }
-
     /// Stores `contents` as the regular file `path`, and creates its missing ancestors.
     pub async fn write_file(&self, path: &VaultPath, contents: impl Into<Bytes>) -> Result<PutReport> {
         let contents = contents.into();
         retry_after_collection(|| self.try_write_file(path, contents.clone())).await
-    }
-
-    /// Appends `operations` in as few records as possible. Returns the last one's sequence number, and all conflicts.
-    pub(super) async fn append_operations(&self, operations: Vec<Operation>) -> Result<(Option<u64>, Vec<Conflict>)> {
-        let (mut last_sequence, mut all_conflicts) = (None, Vec::new());
-        let mut operations = operations.into_iter();
-        while operations.len() > 0 {
-            let batch = operations.by_ref().take(MAX_RECORD_OPERATIONS).collect();
-            let (sequence, conflicts) = self.append_record(batch).await?;
-            last_sequence = Some(sequence);
-            all_conflicts.extend(conflicts);
-        }
-        Ok((last_sequence, all_conflicts))
-    }
-
-    pub(super) async fn scan_tree(&self, mapping: PathMapping) -> Result<LocalTree> {
-        self.run_blocking(move |shared| LocalTree::scan(&mapping, shared.options.excluded_directory.as_deref())).await
-    }
-
-    async fn try_put_tree(&self, local: &Path, remote: &VaultPath) -> Result<PutReport> {
-        self.refresh().await?;
-        let mut remote = remote.clone();
-        if !local.metadata().with_path(local)?.is_dir() && self.0.state.read().catalog.is_directory(&remote) {
-            remote = remote.join(local.file_name().unwrap_or_default().as_encoded_bytes())?;
-        }
-        let mut tree = self.scan_tree(PathMapping { local: local.into(), remote: remote.clone() }).await?;
-        let has_descendants = self.0.state.read().catalog.has_children(&remote);
-        if tree.items.len() == 1 && has_descendants {
-            return Err(FileError::InvalidInput(format!(
-                "{} is empty, but {remote} is not; check that its disk is mounted, or delete the files with `bucketlog rm`",
-                local.display()
-            )));
-        }
-        let paths: Vec<VaultPath> = tree.items.keys().cloned().collect();
-        let upload = self.read_files(&mut tree, &paths, ReadMode::Upload).await?;
-        let report = PutReport {
-            path: remote,
-            uploaded_bytes: upload.byte_count,
-            skipped: tree.list_skipped(),
-            ..PutReport::default()
-        };
-        upload.refusal.map_or(Ok(()), |refusal| Err(refusal.clone_refusal()))?;
-        self.commit_plan(upload.operations, report, |plan| {
-            plan.remove_missing_paths(&tree);
-            tree.items.into_iter().for_each(|(path, item)| plan.write_node(path, item.node));
-        })
-        .await
     }
 
     async fn try_write_file(&self, path: &VaultPath, contents: Bytes) -> Result<PutReport> {
@@ -166,20 +82,6 @@ struct PutPlan<'a> {
 }
 
 impl PutPlan<'_> {
-    fn remove_missing_paths(&mut self, tree: &LocalTree) {
-        for (path, _) in self.catalog.walk_tree(&tree.mapping.remote).rev() {
-            let is_missing = !tree.items.contains_key(path) && !tree.is_skipped(path);
-            match self.catalog.get_current(path).filter(|_| is_missing) {
-                Some((current, _)) if self.seen.contains(path, current) => {
-                    self.operations.push(Change::Remove { path: path.clone(), base: current.number });
-                    self.report.removed_count += 1;
-                }
-                Some(_) => self.report.unseen_count += 1,
-                None => {}
-            }
-        }
-    }
-
     /// Counts `node`, and writes it unless it is the current version.
     fn write_node(&mut self, path: VaultPath, node: Node) {
         self.report.file_count += usize::from(!node.is_directory());

@@ -21,6 +21,7 @@ use super::error::{FileError, IoContext, Result};
 use super::keyring::Keyring;
 use super::record::{Operation, Record};
 use super::seen::SeenVersions;
+use super::tree::StateStore;
 use super::{Conflict, EntryLog, Item, Timestamp, VaultPath, Version};
 use crate::atomic_file::create_private_directory;
 use crate::{BlobCipher, BucketAccess, Keys};
@@ -41,6 +42,9 @@ pub struct VaultOptions {
     pub state_directory: Option<PathBuf>,
     /// A directory that `put` and `sync` skip, such as the profile with its recovery phrase.
     pub excluded_directory: Option<PathBuf>,
+    /// The directory for the state of `put`, `get` and `sync`, by default in `state_directory`. A bucket and its imports
+    /// should share it, so that local directories continue without conflicts.
+    pub tree_state_directory: Option<PathBuf>,
 }
 
 /// The file bytes that a [`Vault`] has processed and planned since it was opened.
@@ -55,6 +59,7 @@ pub struct Progress {
 pub(super) struct Shared {
     pub log: Box<dyn EntryLog>,
     pub options: VaultOptions,
+    pub tree_states: StateStore,
     pub header_cipher: BlobCipher,
     pub state: RwLock<State>,
     pub completed_bytes: AtomicU64,
@@ -96,9 +101,10 @@ impl Vault {
         let keyring = Keyring::new(keys, access);
         let vault = Self(Arc::new(Shared {
             log: Box::new(log),
+            tree_states: StateStore::new(&options),
             header_cipher: keyring.create_header_cipher(),
             seen: Mutex::new(SeenVersions::new(
-                options.state_directory.as_ref().map(|directory| directory.join("seen")),
+                options.state_directory.as_ref().map(|directory| directory.join("read-versions")),
             )),
             state: RwLock::new(State {
                 log_size: 0,

@@ -71,7 +71,11 @@ impl TestBucket {
     pub async fn open_device_with(&self, phrase: &RecoveryPhrase, home: TempDir) -> Device {
         let log = MemoryLog { entries: self.entries.clone(), control: watch::Sender::default() };
         let profile = home.path().join("profile");
-        let options = VaultOptions { state_directory: Some(profile.clone()), excluded_directory: Some(profile) };
+        let options = VaultOptions {
+            state_directory: Some(profile.clone()),
+            excluded_directory: Some(profile),
+            ..Default::default()
+        };
         let vault = Vault::open(log.clone(), &Keys::derive(phrase), &self.get_access(), options).await.unwrap();
         Device { vault, log, home }
     }

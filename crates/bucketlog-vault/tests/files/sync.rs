@@ -106,10 +106,10 @@ async fn wrong_clocks_cause_no_conflict_and_change_no_order() {
 
 /// Joplin issue 661.
 #[tokio::test]
-async fn empty_directory_or_bucket_causes_no_removal() {
+async fn replaced_directory_or_empty_bucket_causes_no_removal() {
     let bucket = TestBucket::new();
     let devices = create_devices(&bucket, &["a", "b"]).await;
-    ["sync/a", "sync/b"].into_iter().for_each(|name| fs::remove_file(devices[0].get_path(name)).unwrap());
+    fs::remove_dir_all(devices[0].get_path("sync")).unwrap();
     assert_eq!(converge_devices(&devices).await, to_set(&["a", "b"]));
 
     // An unmounted disk leaves another directory of the same name.

@@ -98,7 +98,10 @@ async fn put_keeps_versions_that_the_device_has_not_seen() {
     assert_eq!(first.read_remote("tree/added").await, b"added");
 
     first.write_local("tree/note.md", "edit after reading");
-    assert_eq!(first.put_path("tree/note.md").await.conflicts, []);
+    assert_eq!(first.put_path("tree/note.md").await.conflicts.len(), 1);
+    second.get_path_as("tree/note.md", "tree/note.md").await;
+    second.write_local("tree/note.md", "edit after a restore");
+    assert_eq!(second.put_path("tree/note.md").await.conflicts, []);
 }
 
 #[tokio::test]
@@ -153,7 +156,7 @@ async fn damaged_local_state_is_rebuilt() {
         device.vault.write_file(&parse_path(&index.to_string()), "text").await.unwrap();
     }
     for divisor in [2, 3, usize::MAX] {
-        for name in ["profile/metadata", "profile/seen"] {
+        for name in ["profile/metadata", "profile/read-versions"] {
             let mut bytes = fs::read(device.get_path(name)).unwrap();
             let index = bytes.len() / divisor;
             bytes[index] ^= 1;

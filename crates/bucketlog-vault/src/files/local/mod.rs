@@ -1,26 +1,28 @@
 //! The local side of a transfer. Everything here blocks.
 
+mod disk;
+mod identity;
+mod ignore;
 mod scan;
-mod target;
+mod staging;
 
 use std::fmt;
-use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-pub(super) use self::scan::{LocalItem, LocalTree};
-pub(super) use self::target::{Overwrite, PartialFile, create_directory, create_symlink, remove_item, set_attributes};
+pub(super) use self::disk::{
+    OWNER_ACCESS, check_fault, flush_paths, remove_item, rename_path, restore_mode, set_mode, set_modified,
+};
+pub(super) use self::identity::{DirectoryId, Fingerprint};
+pub(super) use self::scan::{LocalItem, LocalTree, Selection};
+pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item};
+use super::VaultPath;
 use super::error::{FileError, IoContext, Result};
-use super::{Timestamp, VaultPath};
-
-/// The start of the name of a file that is being restored. Scans ignore such files.
-const PARTIAL_FILE_PREFIX: &str = ".bucketlog-partial-";
 
 /// A local path and the vault path that it corresponds to.
 #[derive(Clone)]
 pub(super) struct PathMapping {
+    /// Absolute, and no ancestor is a symbolic link.
     pub local: PathBuf,
     pub remote: VaultPath,
 }
@@ -40,30 +42,15 @@ impl PathMapping {
     pub fn to_local(&self, path: &VaultPath) -> PathBuf {
         if *path == self.remote { self.local.clone() } else { self.local.join(path.strip_ancestor(&self.remote)) }
     }
-}
 
-/// Attributes of which at least one changes whenever a file's contents do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Fingerprint {
-    inode: u64,
-    size: u64,
-    modified: Timestamp,
-    /// The time of the last change of the contents or attributes, which programs cannot set.
-    pub changed: Timestamp,
-}
-
-impl Fingerprint {
-    pub fn new(metadata: &Metadata) -> Self {
-        Self {
-            inode: metadata.ino(),
-            size: metadata.len(),
-            modified: Timestamp { seconds: metadata.mtime(), nanoseconds: metadata.mtime_nsec() as u32 },
-            changed: Timestamp { seconds: metadata.ctime(), nanoseconds: metadata.ctime_nsec() as u32 },
-        }
+    /// Returns the mapping of the parents, if it maps `self.local` to `self.remote`.
+    pub fn parent(&self) -> Option<Self> {
+        let parent = Self { local: self.local.parent()?.into(), remote: self.remote.parent()? };
+        (self.local.file_name() == Some(self.remote.name())).then_some(parent)
     }
 }
 
-/// A local path that was not stored. The vault's version of it, and of everything below it, stays as it is.
+/// A local path that was not transferred. It and everything below it stay as they are on both sides.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Skipped {
     /// The local path.
@@ -72,7 +59,7 @@ pub struct Skipped {
     pub reason: SkipReason,
 }
 
-/// Why a local path was not stored.
+/// Why a path was not transferred.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SkipReason {
     /// It is a socket, pipe or device.
@@ -83,12 +70,20 @@ pub enum SkipReason {
     Changing,
     /// Reading it failed, with this message.
     Unreadable(String),
+    /// Its files were on another file system than the one that is there now.
+    Unmounted,
+    /// `put` found it unchanged, and the vault has a later version or has removed it.
+    Outdated,
+    /// It equals a version that was deleted from the vault, in a directory that never synchronized that version.
+    Deleted,
+    /// Its upload or download failed, with this message.
+    Failed(String),
 }
 
 impl SkipReason {
-    /// Returns true if the path holds data that the user expects to be stored.
+    /// Returns true if the path holds data that the user expects to be transferred.
     pub fn is_failure(&self) -> bool {
-        matches!(self, Self::Changing | Self::Unreadable(_))
+        matches!(self, Self::Changing | Self::Unreadable(_) | Self::Unmounted | Self::Failed(_))
     }
 }
 
@@ -98,7 +93,15 @@ impl fmt::Display for SkipReason {
             Self::UnsupportedType => "it is not a file, directory or symbolic link",
             Self::Excluded => "it is the profile directory, which holds the keys",
             Self::Changing => "it changed while it was being read",
-            Self::Unreadable(message) => message,
+            Self::Unmounted => {
+                "its files were on another file system; mount that, restore them with `bucketlog get`, or delete them \
+                 with `bucketlog rm`"
+            }
+            Self::Outdated => {
+                "it is unchanged, and was replaced or removed in the bucket; `bucketlog sync` updates the local copy"
+            }
+            Self::Deleted => "it was deleted from the bucket; remove it, or store it again with `bucketlog put`",
+            Self::Unreadable(message) | Self::Failed(message) => message,
         })
     }
 }

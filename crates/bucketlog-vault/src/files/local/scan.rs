@@ -1,111 +1,203 @@
-//! Lists a local tree without following the symbolic links in it.
+//! Lists a local tree without following symbolic links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use super::{Fingerprint, PARTIAL_FILE_PREFIX, PathMapping, SkipReason, Skipped};
-use crate::files::error::{FileError, IoContext, Result};
+use super::identity::Mount;
+use super::ignore::{IGNORE_FILE_NAME, IgnoreRules};
+use super::staging::is_staging_name;
+use super::{DirectoryId, Fingerprint, PathMapping, SkipReason, Skipped};
+use crate::files::error::{IoContext, Result};
 use crate::files::record::MODE_MASK;
-use crate::files::{Content, Node, VaultPath};
+use crate::files::{Content, Node, Timestamp, VaultPath};
 
 #[derive(Clone)]
 pub(in crate::files) struct LocalItem {
     /// A regular file's list of chunks is empty until the file is read.
     pub node: Node,
     pub fingerprint: Fingerprint,
+    /// True for a regular file that cannot change without a new fingerprint, once it is flushed.
+    pub is_cacheable: bool,
+    /// Set for a mount point.
+    pub mount: Option<Box<DirectoryId>>,
+}
+
+impl LocalItem {
+    /// Returns `None` for a socket, pipe or device.
+    pub fn read(path: &Path, metadata: &Metadata) -> io::Result<Option<Self>> {
+        let content = if metadata.is_file() {
+            Content::File { size: metadata.len(), chunks: Vec::new() }
+        } else if metadata.is_dir() {
+            Content::Directory
+        } else if metadata.is_symlink() {
+            Content::Symlink { target: fs::read_link(path)?.into_os_string().into_vec() }
+        } else {
+            return Ok(None);
+        };
+        let fingerprint = Fingerprint::new(metadata);
+        let node = Node { content, mode: metadata.mode() & MODE_MASK, modified: fingerprint.modified };
+        Ok(Some(Self { node, fingerprint, is_cacheable: false, mount: None }))
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.node.size() > 0 && self.node.chunks().is_empty()
+    }
+}
+
+/// The paths that a scan lists.
+pub(in crate::files) enum Selection {
+    /// All that no ignore rule matches.
+    Unignored {
+        includes_editor_rules: bool,
+    },
+    Paths(BTreeSet<VaultPath>),
 }
 
 pub(in crate::files) struct LocalTree {
     pub mapping: PathMapping,
     pub items: BTreeMap<VaultPath, LocalItem>,
-    skipped: BTreeMap<VaultPath, SkipReason>,
+    /// The staging directories of running or killed downloads.
+    pub staging_paths: Vec<PathBuf>,
+    /// The roots of the subtrees whose state is unknown. An ignored path has no reason.
+    skipped: BTreeMap<VaultPath, Option<SkipReason>>,
+    selection: Selection,
+    rules: IgnoreRules,
 }
 
 impl LocalTree {
-    /// Lists `mapping.local`, which is followed if it is a link, and everything below it.
-    pub fn scan(mapping: &PathMapping, excluded_directory: Option<&Path>) -> Result<Self> {
-        let local = fs::canonicalize(&mapping.local).with_path(&mapping.local)?;
-        let root_metadata = fs::metadata(&local).with_path(&local)?;
-        let get_identity = |metadata: &Metadata| (metadata.dev(), metadata.ino());
-        let excluded = excluded_directory.and_then(|path| fs::metadata(path).ok()).as_ref().map(get_identity);
-        let mapping = PathMapping { local, remote: mapping.remote.clone() };
-        let mut pending = vec![(mapping.remote.clone(), root_metadata)];
-        let mut tree = Self { mapping, items: BTreeMap::new(), skipped: BTreeMap::new() };
-        while let Some((path, metadata)) = pending.pop() {
-            let result = match Some(get_identity(&metadata)) == excluded {
-                true => Err(SkipReason::Excluded),
-                false => tree.scan_path(&path, &metadata, &mut pending),
-            };
-            match result {
-                Ok(node) => drop(tree.items.insert(path, LocalItem { node, fingerprint: Fingerprint::new(&metadata) })),
-                Err(reason) if path == tree.mapping.remote => {
-                    return Err(FileError::InvalidInput(format!(
-                        "cannot store {}: {reason}",
-                        tree.mapping.local.display()
-                    )));
-                }
-                Err(reason) => tree.skip_path(path, reason),
+    /// Lists `mapping.local`, if it exists, and the selected paths below it.
+    pub fn scan(mapping: &PathMapping, selection: Selection, excluded_directory: Option<&Path>) -> Result<Self> {
+        let mut rules = IgnoreRules::default();
+        rules.includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
+        let (items, skipped, root) = (BTreeMap::new(), BTreeMap::new(), &mapping.local);
+        let mut scan = Scan {
+            tree: Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules },
+            excluded: excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino())),
+            start_time: Timestamp::now(),
+            items: Vec::new(),
+            directories: Vec::new(),
+        };
+        let parent_mount = Mount::read(root.parent().unwrap_or(root), None).with_path(root)?;
+        scan.add_entry(mapping.remote.clone(), root, root.symlink_metadata(), parent_mount);
+        while let Some((path, item, parent_mount)) = scan.directories.pop() {
+            match scan.list_directory(&path, parent_mount) {
+                Ok(mount) => scan.items.push((path, LocalItem { mount, ..item })),
+                Err(error) => scan.tree.skip_path(path, SkipReason::from(error)),
             }
         }
+        let mut tree = Self { items: scan.items.into_iter().collect(), ..scan.tree };
+        tree.skip_changed_mounts();
         Ok(tree)
     }
 
+    /// Removes `path` and its descendants, and marks their state as unknown.
     pub fn skip_path(&mut self, path: VaultPath, reason: SkipReason) {
         self.items.remove(&path);
-        self.skipped.insert(path, reason);
+        self.items.extract_if(path.get_descendant_range(), |_, _| true).for_each(drop);
+        self.skipped.insert(path, Some(reason));
     }
 
-    /// Returns true if the local state of `path` is unknown, because it or an ancestor was skipped.
-    pub fn is_skipped(&self, path: &VaultPath) -> bool {
-        !self.skipped.is_empty() && path.list_ancestors().any(|path| self.skipped.contains_key(&path))
+    /// Returns true if the scan shows that `path`, which is not among the items, does not exist and is not ignored.
+    pub fn is_known_absent(&self, path: &VaultPath, is_directory: bool) -> bool {
+        let is_missing = |ancestor: &VaultPath| ancestor == path || !self.items.contains_key(ancestor);
+        !path.list_ancestors().take_while(is_missing).any(|ancestor| {
+            self.skipped.contains_key(&ancestor) || !self.is_selected(&ancestor, is_directory || ancestor != *path)
+        })
+    }
+
+    pub fn get_skip_reason(&self, path: &VaultPath) -> Option<&SkipReason> {
+        self.skipped.get(path)?.as_ref()
     }
 
     pub fn list_skipped(&self) -> Vec<Skipped> {
-        let to_skipped =
-            |(path, reason): (_, &SkipReason)| Skipped { path: self.mapping.to_local(path), reason: reason.clone() };
-        self.skipped.iter().map(to_skipped).collect()
-    }
-
-    /// Returns the node of `path`, and adds its children to `pending`.
-    fn scan_path(
-        &self,
-        path: &VaultPath,
-        metadata: &Metadata,
-        pending: &mut Vec<(VaultPath, Metadata)>,
-    ) -> Result<Node, SkipReason> {
-        let to_reason = |error: io::Error| SkipReason::Unreadable(error.to_string());
-        let content = if metadata.is_file() {
-            Content::File { size: metadata.len(), chunks: Vec::new() }
-        } else if metadata.is_dir() {
-            pending.extend(self.list_children(path).map_err(to_reason)?);
-            Content::Directory
-        } else if metadata.is_symlink() {
-            let target = fs::read_link(self.mapping.to_local(path)).map_err(to_reason)?;
-            Content::Symlink { target: target.into_os_string().into_vec() }
-        } else {
-            return Err(SkipReason::UnsupportedType);
+        let to_skipped = |(path, reason): (_, &Option<SkipReason>)| {
+            Some(Skipped { reason: reason.clone()?, path: self.mapping.to_local(path) })
         };
-        Ok(Node { content, mode: metadata.mode() & MODE_MASK, modified: Fingerprint::new(metadata).modified })
+        self.skipped.iter().filter_map(to_skipped).collect()
     }
 
-    fn list_children(&self, path: &VaultPath) -> io::Result<Vec<(VaultPath, Metadata)>> {
+    /// The root and its ancestors sort first, and are always selected.
+    fn is_selected(&self, path: &VaultPath, is_directory: bool) -> bool {
+        *path <= self.mapping.remote
+            || match &self.selection {
+                Selection::Unignored { .. } => !self.rules.is_ignored(path, is_directory),
+                Selection::Paths(paths) => paths.contains(path),
+            }
+    }
+
+    /// A file system that was unmounted during the scan would appear partly deleted.
+    fn skip_changed_mounts(&mut self) {
+        let has_changed = |(path, item): &(&VaultPath, &LocalItem)| {
+            item.mount.as_ref().is_some_and(|id| DirectoryId::read(&self.mapping.to_local(path)).ok() != Some(**id))
+        };
+        let paths: Vec<VaultPath> = self.items.iter().filter(has_changed).map(|(path, _)| path.clone()).collect();
+        paths.into_iter().for_each(|path| self.skip_path(path, SkipReason::Changing));
+    }
+}
+
+impl From<io::Error> for SkipReason {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Self::Changing,
+            _ => Self::Unreadable(error.to_string()),
+        }
+    }
+}
+
+struct Scan {
+    tree: LocalTree,
+    /// The device and inode numbers of the excluded directory.
+    excluded: Option<(u64, u64)>,
+    start_time: Timestamp,
+    items: Vec<(VaultPath, LocalItem)>,
+    /// The directories that are not listed yet, each with the mount of its parent.
+    directories: Vec<(VaultPath, LocalItem, Mount)>,
+}
+
+impl Scan {
+    /// Adds the children of `path`. Returns its ID if it is a mount point.
+    fn list_directory(&mut self, path: &VaultPath, parent_mount: Mount) -> io::Result<Option<Box<DirectoryId>>> {
+        let directory = self.tree.mapping.to_local(path);
+        let mount = Mount::read(&directory, Some(parent_mount))?;
+        let id = if mount.id == parent_mount.id { None } else { Some(Box::new(DirectoryId::read(&directory)?)) };
         let mut children = Vec::new();
-        for entry in fs::read_dir(self.mapping.to_local(path))? {
+        for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let name = entry.file_name();
-            if name.as_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()) {
-                continue;
+            if name == IGNORE_FILE_NAME && matches!(self.tree.selection, Selection::Unignored { .. }) {
+                self.tree.rules.load_file(path, &entry.path())?;
             }
-            match entry.metadata() {
-                Ok(metadata) => children.push((path.join(name.as_bytes()).map_err(io::Error::other)?, metadata)),
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+            match is_staging_name(&name) {
+                true => self.tree.staging_paths.push(entry.path()),
+                false => children.push((path.join(name.as_bytes()).map_err(io::Error::other)?, entry)),
             }
         }
-        Ok(children)
+        children.into_iter().for_each(|(child, entry)| self.add_entry(child, &entry.path(), entry.metadata(), mount));
+        Ok(id)
+    }
+
+    fn add_entry(&mut self, path: VaultPath, local_path: &Path, metadata: io::Result<Metadata>, mount: Mount) {
+        if !self.tree.is_selected(&path, metadata.as_ref().is_ok_and(Metadata::is_dir)) {
+            self.tree.skipped.insert(path, None);
+            return;
+        }
+        if metadata.as_ref().is_ok_and(|metadata| Some((metadata.dev(), metadata.ino())) == self.excluded) {
+            return self.tree.skip_path(path, SkipReason::Excluded);
+        }
+        match metadata.and_then(|metadata| LocalItem::read(local_path, &metadata)) {
+            Ok(Some(item)) if item.node.is_directory() => self.directories.push((path, item, mount)),
+            Ok(Some(item)) => {
+                let is_recent = item.fingerprint.changed.is_within_resolution(self.start_time);
+                let is_cacheable = item.is_unread() && mount.has_writeback && !is_recent;
+                self.items.push((path, LocalItem { is_cacheable, ..item }));
+            }
+            Ok(None) => self.tree.skip_path(path, SkipReason::UnsupportedType),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => self.tree.skip_path(path, error.into()),
+        }
     }
 }

@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use super::SignalGuard;
 use super::archive::{ArchiveSession, open_archive};
 use crate::context::{Context, Session};
-use crate::output::print_diagnostic;
+use crate::output::{format_count, print_diagnostic};
 use crate::progress::create_byte_bar;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -100,7 +100,11 @@ pub enum FileCommand {
 }
 
 fn create_path_parser() -> impl TypedValueParser<Value = VaultPath> {
-    OsStringValueParser::new().try_map(|text: OsString| VaultPath::parse(text))
+    OsStringValueParser::new().try_map(|text: OsString| -> Result<VaultPath> {
+        // An unset shell variable must not select the whole bucket.
+        ensure!(!text.is_empty(), "the path is empty; `/` is the bucket's root");
+        Ok(VaultPath::parse(text)?)
+    })
 }
 
 pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
@@ -151,6 +155,7 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
     let options = VaultOptions {
         state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
         excluded_directory: Some(session.profile.directory().into()),
+        tree_state_directory: Some(session.profile.directory().join("trees")),
     };
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
 }
@@ -220,8 +225,13 @@ fn report_skipped(skipped: &[Skipped]) -> Value {
     skipped.iter().map(report).collect()
 }
 
-fn check_skipped(skipped: &[Skipped]) -> Result<()> {
+/// Fails if a path was not transferred. `error` is the transfer's first, and selects the exit code and the hint.
+fn check_skipped(skipped: &[Skipped], error: Option<FileError>) -> Result<()> {
     let failure_count = skipped.iter().filter(|skipped| skipped.reason.is_failure()).count();
-    ensure!(failure_count == 0, "{failure_count} paths were not stored; fix the causes above and repeat the command");
+    let message = format!("{} failed", format_count(failure_count, "path"));
+    if let Some(error) = error {
+        return Err(convert_error(error).context(message));
+    }
+    ensure!(failure_count == 0, "{message}; fix the causes above and repeat the command");
     Ok(())
 }

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::Error as ClientError;
-use bucketlog_vault::files::{FileError, SyncReport, Vault, VaultPath};
+use bucketlog_client::{Error as ClientError, ErrorKind};
+use bucketlog_vault::files::{FileError, SyncReport, SyncSession, Transfer, Vault, VaultPath};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -21,18 +21,20 @@ const SCAN_INTERVAL_FACTOR: u32 = 10;
 const MAX_LISTED_PATHS: usize = 20;
 
 pub async fn sync_once(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
-    let report = show_progress(vault, "Syncing", vault.sync_directory(directory, remote)).await?;
+    let mut session = SyncSession::new(vault, directory, remote, false);
+    let Transfer { report, error } = show_progress(vault, "Syncing", session.run_sync()).await?;
     print_report(context, &report)?;
-    check_skipped(&report.skipped)
+    check_skipped(&report.skipped, error)
 }
 
-/// Prints the first pass and each later one that changes something. It retries while the network is unavailable.
+/// Prints the first pass and each later one that changes something. Each pass retries the paths that failed.
 pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
+    let mut session = SyncSession::new(vault, directory, remote, true);
     let mut idle_report = None;
     loop {
         let start = Instant::now();
         let mut scan_interval = MIN_SCAN_INTERVAL;
-        match show_progress(vault, "Syncing", vault.sync_directory(directory, remote)).await {
+        match show_progress(vault, "Syncing", session.run_sync()).await.map(|transfer| transfer.report) {
             Ok(report) if idle_report.as_ref() == Some(&report) => {
                 scan_interval = (start.elapsed() * SCAN_INTERVAL_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
             }
@@ -59,10 +61,10 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
     }
 }
 
-/// Returns true for an outage, and for a path that the user removed during the pass.
+/// Returns true for an outage, and for a local disk that is full, absent or inaccessible.
 fn is_transient(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. }))
-        || matches!(error.downcast_ref(), Some(FileError::Io { source, .. }) if source.kind() == std::io::ErrorKind::NotFound)
+    error.downcast_ref().is_some_and(|error: &ClientError| error.kind() == ErrorKind::Unavailable)
+        || matches!(error.downcast_ref(), Some(FileError::Io { .. }))
 }
 
 fn print_report(context: &Context, report: &SyncReport) -> Result<()> {

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Error as ClientError, Refusal};
-use bucketlog_vault::files::{FileError, GarbageOptions, GarbageReport, Vault, VaultPath};
+use bucketlog_vault::files::{
+    FileError, GarbageOptions, GarbageReport, LocalCopy, PutReport, Transfer, Vault, VaultPath,
+};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
@@ -25,18 +27,30 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
             )?
         }
     };
-    let report = show_progress(vault, "Storing", vault.put_tree(local, &remote)).await.map_err(|error| match error
-        .downcast_ref()
-    {
+    let Transfer { report, error } =
+        show_progress(vault, "Storing", vault.run_put(local, &remote)).await.map_err(explain_resumption)?;
+    let skipped = report_skipped(&report.skipped);
+    if error.is_none() || report.version.is_some() {
+        print_put_report(context, &report, skipped)?;
+    }
+    check_skipped(&report.skipped, error).map_err(explain_resumption)
+}
+
+fn explain_resumption(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
         Some(ClientError::Unavailable { .. }) => error.context("the upload stopped; the same command resumes it"),
         Some(ClientError::Refused { refusal: Refusal::Limit(_), .. }) => error.context(
-            "the upload stopped; the same command resumes it, and `bucketlog gc --unfinished` deletes its data",
+            "the upload is incomplete; the same command resumes it, and `bucketlog gc --unfinished` deletes its data",
         ),
         _ => error,
-    })?;
+    }
+}
+
+fn print_put_report(context: &Context, report: &PutReport, skipped: Value) -> Result<()> {
     let (path, size) = (format_path(&report.path), HumanBytes(report.byte_count));
     let files = format_count(report.file_count, "file");
     let mut text = match report.version {
+        None if !report.skipped.is_empty() => format!("Nothing changed in {path}: {files}, {size}."),
         None => format!("{path} is up to date: {files}, {size}."),
         Some(version) => format!(
             "Saved {path} as version {version}: {files}, {size}. {} changed, {} removed, {} uploaded.",
@@ -47,7 +61,7 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
     };
     if report.unseen_count > 0 {
         text += &format!(
-            "\nKept {} that another device stored; `bucketlog get` downloads them.",
+            "\nKept {} that the local tree never had; `bucketlog get` downloads them.",
             format_count(report.unseen_count, "path")
         );
     }
@@ -62,10 +76,9 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
         "removed_count": report.removed_count,
         "unseen_count": report.unseen_count,
         "conflicts": conflicts,
-        "skipped": report_skipped(&report.skipped),
+        "skipped": skipped,
     });
-    context.print_result(json, &(text + &conflict_text))?;
-    check_skipped(&report.skipped)
+    context.print_result(json, &(text + &conflict_text))
 }
 
 pub async fn get_tree(
@@ -78,9 +91,23 @@ pub async fn get_tree(
     if local == Path::new("-") {
         return print_file(vault, remote, version).await;
     }
-    let report = show_progress(vault, "Restoring", vault.get_tree(remote, local, version)).await?;
-    let text = format!("Restored {}, {}.", format_count(report.file_count, "file"), HumanBytes(report.byte_count));
-    context.print_result(json!({ "file_count": report.file_count, "byte_count": report.byte_count }), &text)
+    let Transfer { report, error } = show_progress(vault, "Restoring", vault.run_get(remote, local, version)).await?;
+    let mut text = format!("Restored {}, {}.", format_count(report.file_count, "file"), HumanBytes(report.byte_count));
+    let mut copies = Vec::new();
+    for LocalCopy { path, copy } in &report.copies {
+        text += &format!("\nConflict: the local version of {path:?} is kept as {copy:?}");
+        copies.push(json!({ "path": path.to_string_lossy(), "copy": copy.to_string_lossy() }));
+    }
+    let json = json!({
+        "file_count": report.file_count,
+        "byte_count": report.byte_count,
+        "conflicts": copies,
+        "skipped": report_skipped(&report.skipped),
+    });
+    if error.is_none() || report.file_count > 0 {
+        context.print_result(json, &text)?;
+    }
+    check_skipped(&report.skipped, error)
 }
 
 pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, keeps_history: bool) -> Result<()> {

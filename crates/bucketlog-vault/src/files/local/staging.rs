@@ -1,0 +1,145 @@
+//! Downloads are built in a private directory on the destination's mount, and renamed when they are complete.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+use super::disk::{set_file_mode, to_timestamps};
+use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
+use crate::atomic_file::PRIVATE_MODE;
+use crate::files::{Content, Node};
+
+const STAGING_PREFIX: &str = ".bucketlog-partial-";
+/// An aligned block of this many zeros becomes a hole.
+const BLOCK_BYTES: usize = 4096;
+
+/// Returns true for the name of a staging directory, or of a partial file of sync state version 1.
+pub(super) fn is_staging_name(name: &OsStr) -> bool {
+    let suffix = name.as_bytes().strip_prefix(STAGING_PREFIX.as_bytes());
+    suffix.is_some_and(|suffix| suffix.len() == 16 && suffix.iter().all(u8::is_ascii_hexdigit))
+}
+
+fn generate_staging_name() -> String {
+    format!("{STAGING_PREFIX}{:016x}", rand::random::<u64>())
+}
+
+/// A locked staging directory. Dropping it removes everything but the `pending_paths`.
+pub(in crate::files) struct StagingDirectory {
+    pub path: PathBuf,
+    /// The staged paths that the stored sync state names. One that is missing counts as renamed.
+    pub pending_paths: BTreeSet<PathBuf>,
+    _lock: File,
+}
+
+impl StagingDirectory {
+    pub fn create(parent: &Path) -> io::Result<Self> {
+        let path = parent.join(generate_staging_name());
+        check_fault()?;
+        DirBuilder::new().mode(OWNER_ACCESS).create(&path)?;
+        Self::open(path)
+    }
+
+    /// Fails if a running download uses `path`.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let lock = LocalItem::open(&path)?;
+        match lock.try_lock() {
+            Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
+            // NFS cannot lock a directory.
+            _ => Ok(Self { path, pending_paths: BTreeSet::new(), _lock: lock }),
+        }
+    }
+
+    fn remove_files(&self) -> io::Result<()> {
+        let remove_path = |path: &Path| fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
+        check_fault()?;
+        if self.pending_paths.is_empty() {
+            // Another profile's state may name a staged path. A partly removed directory would show it as renamed.
+            let unused_path = self.path.with_file_name(generate_staging_name());
+            return fs::rename(&self.path, &unused_path).and_then(|()| remove_path(&unused_path));
+        }
+        let paths = self.path.read_dir()?.flatten().map(|entry| entry.path());
+        paths.filter(|path| !self.pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
+    }
+}
+
+impl Drop for StagingDirectory {
+    fn drop(&mut self) {
+        if let Err(error) = self.remove_files() {
+            tracing::debug!(%error, path = %self.path.display(), "cannot remove the staging directory");
+        }
+    }
+}
+
+/// A regular file whose chunks are written in any order. It holds no file descriptor between writes.
+pub(in crate::files) struct StagedFile {
+    pub path: PathBuf,
+    /// `None` once the file is discarded.
+    written_bytes: Mutex<Option<u64>>,
+}
+
+impl StagedFile {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, written_bytes: Mutex::new(Some(0)) }
+    }
+
+    /// Writes one chunk of `node`. Returns true if that completed the file.
+    pub fn write_chunk(&self, node: &Node, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        // The kernel serializes writes to one file with a spinning lock, so threads wait here instead.
+        let Some(written_bytes) = &mut *self.written_bytes.lock() else { return Ok(false) };
+        check_fault()?;
+        let file = File::options().write(true).create_new(*written_bytes == 0).mode(PRIVATE_MODE).open(&self.path)?;
+        write_sparse(&file, offset, bytes, node.size())?;
+        *written_bytes += bytes.len() as u64;
+        if *written_bytes < node.size() {
+            return Ok(false);
+        }
+        set_file_mode(&file, node.mode)?;
+        rustix::fs::futimens(&file, &to_timestamps(node.modified))?;
+        Ok(true)
+    }
+
+    /// Frees the file's space, and makes later writes do nothing.
+    pub fn discard(&self) {
+        if self.written_bytes.lock().take().is_some() {
+            fs::remove_file(&self.path).ok();
+        }
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.written_bytes.try_lock().is_some_and(|written_bytes| written_bytes.is_none())
+    }
+}
+
+/// Writes the blocks of `bytes` that are not all zeros, into a file whose final length is `size`.
+fn write_sparse(file: &File, offset: u64, bytes: &[u8], size: u64) -> io::Result<()> {
+    let holes: Vec<bool> = bytes.chunks(BLOCK_BYTES).map(|block| *block == [0; BLOCK_BYTES]).collect();
+    let mut start = 0;
+    for run in holes.chunk_by(PartialEq::eq) {
+        let end = bytes.len().min(start + run.len() * BLOCK_BYTES);
+        if !run[0] {
+            file.write_all_at(&bytes[start..end], offset + start as u64)?;
+        } else if offset + end as u64 == size {
+            file.set_len(size)?;
+        }
+        start = end;
+    }
+    Ok(())
+}
+
+/// Creates a link, an empty file, or a directory whose mode includes [`OWNER_ACCESS`].
+pub(in crate::files) fn create_chunkless_item(path: &Path, node: &Node) -> io::Result<()> {
+    check_fault()?;
+    match &node.content {
+        Content::File { .. } => StagedFile::new(path.into()).write_chunk(node, 0, &[]).map(drop),
+        Content::Directory => fs::create_dir(path).and_then(|()| set_mode(path, node.mode | OWNER_ACCESS)),
+        Content::Symlink { target } => {
+            std::os::unix::fs::symlink(OsStr::from_bytes(target), path).and_then(|()| set_modified(path, node.modified))
+        }
+    }
+}

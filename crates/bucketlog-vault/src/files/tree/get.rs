@@ -1,0 +1,127 @@
+//! Restores files and trees.
+
+use std::path::{Path, PathBuf};
+
+use super::pass::{Pass, Trees};
+use super::plan::plan_restore;
+use super::{Command, MAX_PASS_COUNT, Transfer};
+use crate::files::error::{FileError, IoContext, Result};
+use crate::files::local::{PathMapping, Selection};
+use crate::files::{Conflict, Skipped, Vault, VaultPath};
+
+/// What [`Vault::get_tree`] restored.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GetReport {
+    /// Regular files and symbolic links that now equal the vault's.
+    pub file_count: usize,
+    /// Their total length.
+    pub byte_count: u64,
+    /// The replaced local files whose contents the vault lacks.
+    pub copies: Vec<LocalCopy>,
+    /// Paths that were not restored.
+    pub skipped: Vec<Skipped>,
+}
+
+/// A local file that a restore has renamed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LocalCopy {
+    /// The path of the restored file.
+    pub path: PathBuf,
+    /// The new path of the file that was there.
+    pub copy: PathBuf,
+}
+
+impl Vault {
+    /// Restores the file or tree `remote` as `local`, as of the version number `version` or now.
+    ///
+    /// A file goes into `local` if that is a directory. Files of the same names are replaced, or renamed if the vault
+    /// lacks their contents, and other local files stay. Nothing is written outside `local`, except its missing
+    /// ancestors, and a temporary directory and a renamed copy beside a single file. If a path fails, it restores the
+    /// others and returns the first error.
+    pub async fn get_tree(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<GetReport> {
+        self.run_get(remote, local, version).await?.into_result()
+    }
+
+    /// Runs [`Self::get_tree`], and also returns the report if some paths failed.
+    pub async fn run_get(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<Transfer<GetReport>> {
+        let mut copies = Vec::new();
+        for _ in 1..MAX_PASS_COUNT {
+            match self.run_get_pass(remote, local, version, copies).await? {
+                (transfer, true) => copies = transfer.report.copies,
+                (transfer, false) => return Ok(transfer),
+            }
+        }
+        Ok(self.run_get_pass(remote, local, version, copies).await?.0)
+    }
+
+    /// `copies` is from earlier passes. Also returns [`Trees::needs_next_pass`].
+    async fn run_get_pass(
+        &self,
+        remote: &VaultPath,
+        local: &Path,
+        version: Option<u64>,
+        copies: Vec<LocalCopy>,
+    ) -> Result<(Transfer<GetReport>, bool)> {
+        if version.is_some() {
+            self.refresh_history().await?
+        } else {
+            self.refresh().await?
+        };
+        let items = self.0.state.read().list_tree(remote, version)?;
+        let is_directory = remote.is_root() || items[0].node.is_directory();
+        let (is_new, is_link) = (!local.exists(), local.is_symlink() && !local.is_dir());
+        let mapping =
+            if is_directory { PathMapping::create_directory(local, remote)? } else { map_file(remote, local)? };
+        let command = if version.is_some() { Command::GetVersion } else { Command::Get };
+        let selection = Selection::Paths(items.iter().map(|item| item.path.clone()).collect());
+        let pass = Pass::start(self, command, mapping, is_directory, selection).await?;
+        pass.prepare_trees().await?;
+        let mut plan = pass
+            .run_step(|trees, shared| {
+                plan_restore(&shared.state.read().catalog, &trees.local, &trees.state.tree, items)
+            })
+            .await;
+        // `local` may be a link such as `/dev/stdout`.
+        if is_link && plan.downloads.iter().any(|download| download.keeps_copy) {
+            let message = format!("{} is a symbolic link; name its target, or `-` for stdout", local.display());
+            return Err(FileError::InvalidInput(message));
+        }
+        if is_directory {
+            pass.trees.lock().check_root()?;
+        }
+        if let Some((item, mode)) = plan.local_attributes.last_mut().filter(|_| is_new) {
+            *mode = item.node.mode;
+        }
+        pass.pull_changes(plan).await?;
+        pass.run_step(|trees, _| Ok((trees.finish_get(copies)?, trees.needs_next_pass))).await
+    }
+}
+
+/// Returns the mapping of the file `remote`, after creating the ancestors of its local path.
+fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
+    let absolute = std::path::absolute(local).with_path(local)?;
+    let is_directory = local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/");
+    let (parent, name) =
+        absolute.parent().zip(absolute.file_name()).filter(|_| !is_directory).unwrap_or((&absolute, remote.name()));
+    let mut mapping = PathMapping::create_directory(parent, remote)?;
+    mapping.local.push(name);
+    Ok(mapping)
+}
+
+impl Trees {
+    fn finish_get(&mut self, copies: Vec<LocalCopy>) -> Result<Transfer<GetReport>> {
+        let (report, error) = self.finish(Vec::new())?;
+        let nodes = report.downloaded.iter().filter_map(|path| Some(&self.local.items.get(path)?.node));
+        let to_copy = |Conflict { path, copy }: &Conflict| {
+            let path = self.local.mapping.to_local(path);
+            LocalCopy { copy: path.with_file_name(copy.name()), path }
+        };
+        let report = GetReport {
+            file_count: nodes.clone().filter(|node| !node.is_directory()).count(),
+            byte_count: nodes.map(|node| node.size()).sum(),
+            copies: copies.into_iter().chain(report.conflicts.iter().map(to_copy)).collect(),
+            skipped: report.skipped,
+        };
+        Ok(Transfer { report, error })
+    }
+}

@@ -1,0 +1,84 @@
+//! Converts version 1 of the sync state: one file per synchronized directory, and the file `seen` for `put`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{Digest, decode, encode};
+
+use super::state::SyncState;
+use super::synced::Base;
+use crate::files::catalog::Catalog;
+use crate::files::frames::{open_locked, read_frames};
+use crate::files::local::{Fingerprint, PathMapping};
+use crate::files::packs::hash_chunk;
+use crate::files::{Timestamp, VaultPath};
+
+/// The file is the BLAKE3 hash of this value, and then the value.
+#[derive(BorshDeserialize)]
+struct DirectoryState {
+    inode: u64,
+    created: Option<Timestamp>,
+    /// The version, node hash and fingerprint of each path.
+    items: BTreeMap<VaultPath, (Option<u64>, Digest, Option<Fingerprint>)>,
+}
+
+#[derive(BorshDeserialize)]
+enum SeenFrame {
+    /// The profile has seen the versions with this device ID.
+    Device(u64),
+    /// The profile downloaded the tree at this log size.
+    Tree(VaultPath, u64),
+}
+
+/// Returns the file of version 1 that the new `state` replaces, if there is one.
+pub(super) fn find_version_1_file(state_directory: &Path, state: &SyncState) -> Option<PathBuf> {
+    let PathMapping { local, remote } = &state.root.mapping;
+    let hash = hash_chunk(&encode(&(local.as_os_str().as_encoded_bytes(), remote)));
+    let path = state_directory.join(if state.is_put_state() { "seen".to_owned() } else { format!("sync-{hash:.32}") });
+    (state.is_new && path.exists()).then_some(path)
+}
+
+/// Adds the bases of the file at `path` to `state`. A damaged file, or that of a replaced directory, has none.
+pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalog) -> io::Result<()> {
+    let versions =
+        if state.is_put_state() { list_seen_versions(path, catalog)? } else { list_synced_versions(path, state)? };
+    for (path, version) in versions {
+        let summary = catalog.list_summaries(&path).into_iter().rfind(|summary| summary.number == version);
+        state.tree.set_base(&path, summary.and_then(|summary| Some(Base::from_version(version, summary.node?))));
+    }
+    Ok(())
+}
+
+fn list_synced_versions(path: &Path, state: &SyncState) -> io::Result<Vec<(VaultPath, u64)>> {
+    let bytes = std::fs::read(path)?;
+    let payload = bytes.split_first_chunk().filter(|(hash, payload)| hash_chunk(payload).0 == **hash);
+    let id = state.root.directory_id;
+    let is_same_directory = |stored: &DirectoryState| {
+        id.inode.is_none_or(|inode| inode == stored.inode) && (id.created.is_none() || id.created == stored.created)
+    };
+    let stored = payload.and_then(|(_, payload)| decode(payload).ok()).filter(is_same_directory);
+    let items = stored.into_iter().flat_map(|stored| stored.items);
+    Ok(items.filter_map(|(path, (version, ..))| Some((path, version?))).collect())
+}
+
+fn list_seen_versions(path: &Path, catalog: &Catalog) -> io::Result<Vec<(VaultPath, u64)>> {
+    let (mut device, mut log_sizes) = (None, BTreeMap::<VaultPath, u64>::new());
+    for frame in read_frames(&mut open_locked(path)?, &mut 0)? {
+        match frame {
+            SeenFrame::Device(id) => device = Some(id),
+            SeenFrame::Tree(root, log_size) => {
+                let stored = log_sizes.entry(root).or_default();
+                *stored = log_size.max(*stored);
+            }
+        }
+    }
+    let mut seen = Vec::new();
+    for (path, versions) in catalog.walk_tree(&VaultPath::default()) {
+        let log_size = path.list_ancestors().filter_map(|root| log_sizes.get(&root).copied()).max().unwrap_or(0);
+        let version = versions.iter().rfind(|version| Some(version.device) == device || version.number < log_size);
+        seen.extend(version.map(|version| (path.clone(), version.number)));
+    }
+    Ok(seen)
+}

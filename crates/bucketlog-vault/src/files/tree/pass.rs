@@ -1,0 +1,195 @@
+//! Builds the local and synced trees of one pass.
+
+use std::collections::BTreeMap;
+use std::error::Error as _;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::bases::{check_mounts, infer_bases, remove_unknown_bases, resolve_intents};
+use super::migration::{find_version_1_file, migrate_state};
+use super::plan::{Plan, plan_changes};
+use super::read::ReadMode;
+use super::state::SyncState;
+use super::synced::Update;
+use super::{Command, SyncReport};
+use crate::files::error::{FileError, IoContext, Result};
+use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, flush_paths};
+use crate::files::vault::Shared;
+use crate::files::{SkipReason, Skipped, Vault, VaultPath};
+
+pub(super) struct Pass {
+    pub vault: Vault,
+    /// Blocking tasks share it, so a cancelled pass holds the state's lock until they have ended.
+    pub trees: Arc<Mutex<Trees>>,
+}
+
+/// The local and synced trees of a pass, and its results so far.
+pub(super) struct Trees {
+    pub command: Command,
+    pub local: LocalTree,
+    /// By the root of their mount.
+    pub staging_directories: BTreeMap<PathBuf, StagingDirectory>,
+    pub state: SyncState,
+    pub report: SyncReport,
+    /// The first error of an upload or download.
+    pub error: Option<FileError>,
+    /// True if a side has changed during the pass, so that another pass has work to do.
+    pub needs_next_pass: bool,
+}
+
+impl Pass {
+    /// Opens the state and scans `mapping.local`. The catalog must be fresh.
+    pub async fn start(
+        vault: &Vault,
+        command: Command,
+        mapping: PathMapping,
+        is_directory: bool,
+        selection: Selection,
+    ) -> Result<Self> {
+        let root = mapping.clone();
+        let open_state = move |shared: &Shared| SyncState::open(&shared.tree_states, &root, is_directory, command);
+        let mut state = vault.run_blocking(open_state).await?;
+        let version_1_file =
+            vault.0.options.state_directory.as_ref().and_then(|path| find_version_1_file(path, &state));
+        // Another process may have advanced the state while this one waited for its lock.
+        if version_1_file.is_some() || state.tree.first_unsynced_version() > vault.0.state.read().log_size {
+            let log_size = vault.refresh_history().await?;
+            state.tree.add_update(Update::FirstUnsyncedVersion(log_size.min(state.tree.first_unsynced_version())));
+        }
+        let scan_tree = move |shared: &Shared| {
+            if let Some(path) = version_1_file {
+                migrate_state(&path, &mut state, &shared.state.read().catalog).with_path(&path)?;
+                state.save()?;
+                std::fs::remove_file(&path).ok();
+            }
+            let pending_paths = state.recover_downloads()?;
+            let local = LocalTree::scan(&mapping, selection, shared.options.excluded_directory.as_deref())?;
+            state.root.check_identity()?;
+            let (staging_directories, report) = Default::default();
+            let mut trees =
+                Trees { command, local, staging_directories, state, report, error: None, needs_next_pass: false };
+            if command != Command::Put {
+                trees.remove_abandoned_staging(pending_paths)?;
+            }
+            Ok::<_, FileError>(trees)
+        };
+        Ok(Self { vault: vault.clone(), trees: Arc::new(Mutex::new(vault.run_blocking(scan_tree).await?)) })
+    }
+
+    pub async fn run_step<T: Send + 'static>(&self, step: impl FnOnce(&mut Trees, &Shared) -> T + Send + 'static) -> T {
+        let trees = self.trees.clone();
+        self.vault.run_blocking(move |shared| step(&mut trees.lock(), shared)).await
+    }
+
+    /// Reads the local files that may equal a version, and corrects the synced tree. Planning can follow.
+    pub async fn prepare_trees(&self) -> Result<()> {
+        if self.run_step(|trees, shared| trees.needs_history(shared)).await {
+            self.vault.refresh_history().await?;
+        }
+        let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
+        self.read_files(paths, ReadMode::Hash).await?;
+        self.run_step(|trees, shared| trees.correct_bases(shared)).await;
+        Ok(())
+    }
+
+    /// Plans `sync` or `put`, and records the paths that are equal on both sides.
+    pub async fn plan_changes(&self) -> Plan {
+        self.run_step(|trees, shared| {
+            let mut plan = plan_changes(&shared.state.read().catalog, &trees.local, &trees.state.tree, trees.command);
+            plan.bases.drain(..).for_each(|(path, base)| trees.state.tree.set_base(&path, base));
+            plan
+        })
+        .await
+    }
+}
+
+impl Trees {
+    /// Leaves `path` and its descendants as they are for the rest of the pass.
+    pub fn fail_path(&mut self, path: &VaultPath, error: FileError) {
+        let message = match (&error, error.source()) {
+            (FileError::Io { source, .. }, _) => source.to_string(),
+            (_, Some(source)) => format!("{error}: {source}"),
+            (_, None) => error.to_string(),
+        };
+        self.local.skip_path(path.clone(), SkipReason::Failed(message));
+        // Another device may have replaced and collected the version during its download.
+        self.needs_next_pass |= matches!(error, FileError::ContentDeleted { .. });
+        self.error.get_or_insert(error);
+    }
+
+    /// Saves the state, and returns the results. `skipped` is from the last plan.
+    pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
+        self.state.save()?;
+        self.report.skipped = self.local.list_skipped();
+        let to_skipped = |(path, reason)| Skipped { path: self.local.mapping.to_local(&path), reason };
+        self.report.skipped.extend(skipped.into_iter().rev().map(to_skipped));
+        Ok((std::mem::take(&mut self.report), self.error.take()))
+    }
+
+    /// Fails if the scan could not list the root.
+    pub fn check_root(&self) -> Result<()> {
+        let PathMapping { local, remote } = &self.local.mapping;
+        if self.local.items.contains_key(remote) {
+            return Ok(());
+        }
+        let reason = self.local.get_skip_reason(remote).unwrap_or(&SkipReason::Changing);
+        match reason.is_failure() {
+            true => Err(std::io::Error::other(reason.to_string())).with_path(local),
+            false => Err(FileError::InvalidInput(format!("cannot store {}: {reason}", local.display()))),
+        }
+    }
+
+    /// Returns false if there is nothing to compare with old versions, as in the first download of a new device.
+    fn needs_history(&self, shared: &Shared) -> bool {
+        let root = &self.local.mapping.remote;
+        let has_remote_tree = root.is_root() || shared.state.read().catalog.get_current(root).is_some();
+        let has_local_item = self.local.items.iter().any(|(path, item)| path != root || !item.node.is_directory());
+        self.state.tree.walk_tree(root).next().is_some() || has_remote_tree && has_local_item
+    }
+
+    /// Applies the cached contents, and lists the other files whose paths have a history. A file at a new path is an
+    /// edit whatever it contains, so only its upload reads it.
+    fn list_files_to_hash(&mut self, shared: &Shared) -> Result<Vec<VaultPath>> {
+        if self.command == Command::Sync {
+            self.apply_cache()?;
+        }
+        let catalog = &shared.state.read().catalog;
+        let needs_hash =
+            |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && !catalog.list_summaries(path).is_empty();
+        Ok(self.local.items.iter().filter(needs_hash).map(|(path, _)| path.clone()).collect())
+    }
+
+    /// Also flushes the files that this pass will add to the cache.
+    fn apply_cache(&mut self) -> Result<()> {
+        let Self { local: LocalTree { mapping, items, .. }, state, .. } = self;
+        let mut outdated_paths = Vec::new();
+        for (path, path_state) in state.tree.walk_tree(&mapping.remote) {
+            let Some((fingerprint, content)) = &path_state.cache else { continue };
+            match items.get_mut(path).filter(|item| item.is_cacheable && item.fingerprint == *fingerprint) {
+                Some(item) => item.node.content = content.clone(),
+                None => outdated_paths.push(path.clone()),
+            }
+        }
+        outdated_paths.iter().for_each(|path| state.tree.set_cache(path, None));
+        let uncached = items.iter().filter(|(_, item)| item.is_cacheable && item.is_unread());
+        flush_paths(&uncached.map(|(path, _)| mapping.to_local(path)).collect::<Vec<_>>()).with_path(&mapping.local)
+    }
+
+    fn correct_bases(&mut self, shared: &Shared) {
+        let (remote, local, synced) = (&shared.state.read().catalog, &mut self.local, &mut self.state.tree);
+        let root = local.mapping.remote.clone();
+        resolve_intents(remote, local, synced);
+        remove_unknown_bases(remote, &root, synced);
+        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
+        match self.command {
+            Command::Put if !has_remote_tree => synced.clear_tree(&root),
+            Command::Put | Command::Sync if has_remote_tree => {
+                let copies = check_mounts(remote, local, synced, self.command);
+                infer_bases(remote, local, synced, self.command, &copies);
+            }
+            _ => {}
+        }
+    }
+}

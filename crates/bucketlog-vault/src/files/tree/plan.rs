@@ -1,0 +1,299 @@
+//! The decisions of `sync`, `put` and `get`, as a pure function of the remote, local and synced trees.
+//!
+//! A side has changed a path if its contents differ from the base. Attributes never decide which contents win.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::{EitherOrBoth, merge_join_by};
+
+use super::Command;
+use super::bases::find_summary;
+use super::synced::{Base, SyncedTree};
+use crate::files::catalog::{Catalog, VersionSummary};
+use crate::files::commit::Change;
+use crate::files::local::{LocalItem, LocalTree, OWNER_ACCESS};
+use crate::files::record::MODE_MASK;
+use crate::files::{Content, Item, Node, SkipReason, VaultPath};
+
+/// All lists have children before their parents.
+#[derive(Default)]
+pub(super) struct Plan {
+    /// The new bases of the paths whose contents are equal on both sides.
+    pub bases: Vec<(VaultPath, Option<Base>)>,
+    pub uploads: Vec<PlannedUpload>,
+    /// Removals and changes of attributes.
+    pub remote_changes: Vec<Change>,
+    /// Files that are equal on both sides, and of which the vault has lost chunks.
+    pub repairs: Vec<VaultPath>,
+    pub downloads: Vec<PlannedDownload>,
+    pub local_removals: Vec<VaultPath>,
+    /// Items whose contents are equal on both sides, each with the mode that the local one gets.
+    pub local_attributes: Vec<(Item, u32)>,
+    pub skipped: Vec<(VaultPath, SkipReason)>,
+    /// The remote paths that `put` keeps, although the local tree lacks them.
+    pub unseen_count: usize,
+}
+
+pub(super) struct PlannedUpload {
+    pub path: VaultPath,
+    pub base: Option<u64>,
+    pub mode: u32,
+    /// The removal of the conflict copy that holds the base, which this edit supersedes.
+    pub copy_removal: Option<Change>,
+}
+
+pub(super) struct PlannedDownload {
+    pub item: Item,
+    /// True if the local contents are stored nowhere else, and so must stay under another name.
+    pub keeps_copy: bool,
+    /// True if the local contents lost the name in a conflict.
+    pub follows_conflict: bool,
+}
+
+/// One path in the three trees.
+struct Row<'a> {
+    path: &'a VaultPath,
+    remote: Option<(u64, &'a Arc<Node>)>,
+    local: Option<&'a LocalItem>,
+    base: Option<&'a Base>,
+}
+
+/// Plans `sync` or `put`. A local file must have been read if its path has a base or a history.
+pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedTree, command: Command) -> Plan {
+    let root = &local.mapping.remote;
+    let mut planner = Planner { remote, root, command, plan: Plan::default() };
+    // The directories with a child that will exist remotely, and those with a child that is uploaded.
+    let (mut remote_parents, mut upload_parents) = (BTreeSet::new(), BTreeSet::new());
+    for row in list_rows(remote, local, synced) {
+        let is_directory = row.remote.is_some_and(|(_, node)| node.is_directory());
+        let effect = match row.local.is_some() || local.is_known_absent(row.path, is_directory) {
+            true => {
+                let [has_remote_child, has_uploaded_child] =
+                    [&mut remote_parents, &mut upload_parents].map(|parents| parents.remove(row.path.as_bytes()));
+                planner.plan_path(&row, has_remote_child, has_uploaded_child)
+            }
+            false => RemoteEffect::Kept,
+        };
+        let bytes = row.path.as_bytes();
+        let parent = &bytes[..(bytes.len() - row.path.name().len()).saturating_sub(1)];
+        if effect == RemoteEffect::Written {
+            upload_parents.insert(parent);
+        }
+        if effect == RemoteEffect::Written || effect == RemoteEffect::Kept && row.remote.is_some() {
+            remote_parents.insert(parent);
+        }
+    }
+    planner.plan
+}
+
+/// Plans the `get` of `items`, which lists parents first.
+pub(super) fn plan_restore(remote: &Catalog, local: &LocalTree, synced: &SyncedTree, items: Vec<Item>) -> Plan {
+    let mut plan = Plan::default();
+    for item in items.into_iter().rev() {
+        let local_node = local.items.get(&item.path).map(|local| &local.node);
+        if let Some(node) = local_node.filter(|node| node.content == item.node.content) {
+            let mode = if node.is_directory() { intersect_modes(item.node.mode, node.mode) } else { item.node.mode };
+            plan.local_attributes.push((item, mode));
+            continue;
+        }
+        let is_stored = |node: &Node| {
+            let content_id = node.content.compute_id();
+            let has_content = |summary: &VersionSummary| summary.node.is_some_and(|node| node.content_id == content_id);
+            synced.get_base(&item.path).is_some_and(|base| base.content_id == content_id && !base.is_inferred)
+                || remote.list_summaries(&item.path).iter().any(|summary| summary.is_restorable && has_content(summary))
+        };
+        let keeps_copy = !local_node.is_none_or(is_stored);
+        plan.downloads.push(PlannedDownload { item, keeps_copy, follows_conflict: false });
+    }
+    plan
+}
+
+/// Joins the three trees, with children before their parents. The vault's root has no versions, and is left out.
+fn list_rows<'a>(remote: &'a Catalog, local: &'a LocalTree, synced: &'a SyncedTree) -> impl Iterator<Item = Row<'a>> {
+    let root = &local.mapping.remote;
+    let remote_items = remote.walk_tree(root).rev().filter_map(|(path, versions)| {
+        let version = versions.last()?;
+        Some((path, (version.number, version.node()?)))
+    });
+    let rows = join_descending(join_descending(remote_items, local.items.iter().rev()), synced.walk_bases(root).rev());
+    rows.filter(|(path, _)| !path.is_root()).map(|(path, (sides, base))| {
+        let (remote, local) = sides.unwrap_or_default();
+        Row { path, remote, local, base }
+    })
+}
+
+fn join_descending<'a, Left, Right>(
+    left: impl Iterator<Item = (&'a VaultPath, Left)>,
+    right: impl Iterator<Item = (&'a VaultPath, Right)>,
+) -> impl Iterator<Item = (&'a VaultPath, (Option<Left>, Option<Right>))> {
+    merge_join_by(left, right, |left, right| right.0.cmp(left.0)).map(|pair| match pair {
+        EitherOrBoth::Both((path, left), (_, right)) => (path, (Some(left), Some(right))),
+        EitherOrBoth::Left((path, left)) => (path, (Some(left), None)),
+        EitherOrBoth::Right((path, right)) => (path, (None, Some(right))),
+    })
+}
+
+/// Returns `remote_mode` without the group's and others' permissions that `local_mode` denies.
+fn intersect_modes(remote_mode: u32, local_mode: u32) -> u32 {
+    remote_mode & (local_mode | OWNER_ACCESS)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RemoteEffect {
+    Kept,
+    Written,
+    Removed,
+}
+
+struct Planner<'a> {
+    remote: &'a Catalog,
+    root: &'a VaultPath,
+    command: Command,
+    plan: Plan,
+}
+
+impl Planner<'_> {
+    fn plan_path(&mut self, row: &Row<'_>, has_remote_child: bool, has_uploaded_child: bool) -> RemoteEffect {
+        let local_content = row.local.map(|item| &item.node.content);
+        if local_content == row.remote.map(|(_, node)| &node.content) {
+            self.merge_attributes(row);
+            return RemoteEffect::Kept;
+        }
+        // `sync` creates its root directory itself, so that is no change by the user.
+        let is_sync_root = self.command == Command::Sync && row.path == self.root;
+        let is_changed = local_content.map(Content::compute_id) != row.base.map(|base| base.content_id);
+        match (row.local, row.remote) {
+            _ if (is_sync_root || !is_changed) && !has_uploaded_child => self.accept_remote(row, false),
+            (Some(item), _) if has_remote_child && !item.node.is_directory() && self.command == Command::Sync => {
+                self.accept_remote(row, true);
+            }
+            (Some(item), _) => {
+                self.upload_item(row, item);
+                return RemoteEffect::Written;
+            }
+            (None, Some((version, _))) if !has_remote_child && self.find_remote_edit(row).is_none() => {
+                self.plan.remote_changes.push(Change::Remove { path: row.path.clone(), base: version });
+                return RemoteEffect::Removed;
+            }
+            (None, _) => self.accept_remote(row, false),
+        }
+        RemoteEffect::Kept
+    }
+
+    /// Returns the number of the first version after the base that has other contents or is a removal.
+    fn find_remote_edit(&self, row: &Row<'_>) -> Option<u64> {
+        let base = row.base.filter(|base| row.remote.is_none_or(|(version, _)| version != base.version))?;
+        let is_edit = |summary: &VersionSummary| {
+            summary.number > base.version && summary.node.is_none_or(|node| node.content_id != base.content_id)
+        };
+        self.remote.list_summaries(row.path).into_iter().find(is_edit).map(|summary| summary.number)
+    }
+
+    /// Returns the path and version of the unchanged conflict copy to which a concurrent edit has moved the base.
+    fn find_conflict_copy(&self, row: &Row<'_>) -> Option<(VaultPath, u64)> {
+        let version = self.find_remote_edit(row)?;
+        let path = row.path.to_conflict_path(&version.to_string());
+        let (current, node) = self.remote.get_current(&path)?;
+        (current.number == version && node.content.compute_id() == row.base?.content_id).then_some((path, version))
+    }
+
+    fn upload_item(&mut self, row: &Row<'_>, item: &LocalItem) {
+        let base = match (row.base, row.remote) {
+            (Some(_), Some((version, _))) if self.find_remote_edit(row).is_none() => Some(version),
+            (base, _) => base.map(|base| base.version),
+        };
+        let is_mode_unchanged = row.base.is_some_and(|base| base.local_mode == item.node.mode);
+        let remote = row.remote.filter(|(_, node)| is_mode_unchanged && has_same_type(node, &item.node));
+        self.plan.uploads.push(PlannedUpload {
+            path: row.path.clone(),
+            base,
+            mode: remote.map_or(item.node.mode, |(_, node)| node.mode),
+            copy_removal: self.find_conflict_copy(row).map(|(path, base)| Change::Remove { path, base }),
+        });
+    }
+
+    /// Plans a path whose contents are equal on both sides.
+    fn merge_attributes(&mut self, row: &Row<'_>) {
+        let path = row.path;
+        let (Some(item), Some((version, node))) = (row.local, row.remote) else {
+            return self.plan.bases.push((path.clone(), None));
+        };
+        if !self.remote.can_reuse_content(node) {
+            self.plan.repairs.push(path.clone());
+        }
+        let (local_mode, remote_mode, is_put) = (item.node.mode, node.mode & MODE_MASK, self.command == Command::Put);
+        let base = row.base.filter(|_| self.find_remote_edit(row).is_none());
+        let (is_local_mode_changed, is_remote_mode_changed) = match base {
+            _ if local_mode == remote_mode || matches!(node.content, Content::Symlink { .. }) => (false, false),
+            Some(base) => (local_mode != base.local_mode, node.mode != base.remote_mode),
+            None => (true, !is_put),
+        };
+        if is_remote_mode_changed && !is_put {
+            let mode = if is_local_mode_changed { intersect_modes(remote_mode, local_mode) } else { remote_mode };
+            return self.plan.local_attributes.push((Item { path: path.clone(), version, node: node.clone() }, mode));
+        }
+        // File systems round times and shift them by time zones, so only `put` stores a new time of equal contents.
+        let is_time_changed = is_put && base.is_none_or(|base| base.local_modified != item.node.modified);
+        let mode = if is_local_mode_changed { local_mode } else { node.mode };
+        let modified = if is_time_changed { item.node.modified } else { node.modified };
+        if (mode, modified) != (node.mode, node.modified) {
+            let change = Change::SetAttributes { path: path.clone(), base: version, mode, modified };
+            return self.plan.remote_changes.push(change);
+        }
+        let mut new_base = Base::new(version, node.to_summary(), item);
+        match base {
+            Some(base) if !is_put => new_base.local_modified = base.local_modified,
+            Some(base) if is_remote_mode_changed => new_base.remote_mode = base.remote_mode,
+            _ => {}
+        }
+        if let Some(base) = base.filter(|_| path == self.root) {
+            new_base.mount.clone_from(&base.mount);
+        }
+        if row.base != Some(&new_base) {
+            self.plan.bases.push((path.clone(), Some(new_base)));
+        }
+    }
+
+    /// Lets the remote side win. The local item is unchanged, unless `is_local_edit`.
+    fn accept_remote(&mut self, row: &Row<'_>, is_local_edit: bool) {
+        let path = row.path.clone();
+        let has_local_file = row.local.is_some_and(|item| !item.node.is_directory());
+        if self.command == Command::Put {
+            self.plan.unseen_count += usize::from(row.local.is_none());
+            return self.plan.skipped.extend(has_local_file.then_some((path, SkipReason::Outdated)));
+        }
+        // A directory without a recorded base may be a backup, with the last copy of a discarded version.
+        let is_discarded = |base| !find_summary(self.remote, row.path, base).is_some_and(|item| item.is_restorable);
+        let is_last_copy = has_local_file && row.base.is_some_and(|base| base.is_inferred && is_discarded(base));
+        let Some((version, node)) = row.remote else {
+            match is_last_copy {
+                true => self.plan.skipped.push((path, SkipReason::Deleted)),
+                false => self.plan.local_removals.extend((path != *self.root).then_some(path)),
+            }
+            return;
+        };
+        if let (Some(item), Some(base)) = (row.local, row.base)
+            && has_same_type(node, &item.node)
+            && node.mode == base.remote_mode
+            && ![base.local_mode, node.mode].contains(&item.node.mode)
+        {
+            let (mode, modified) = (item.node.mode, node.modified);
+            self.plan.remote_changes.push(Change::SetAttributes { path: path.clone(), base: version, mode, modified });
+        }
+        let keeps_copy = is_local_edit || is_last_copy;
+        // A rename cannot replace a directory with a file, or the reverse.
+        if !keeps_copy && row.local.is_some_and(|item| item.node.is_directory() != node.is_directory()) {
+            self.plan.local_removals.push(path.clone());
+        }
+        self.plan.downloads.push(PlannedDownload {
+            item: Item { path, version, node: node.clone() },
+            keeps_copy,
+            follows_conflict: has_local_file && self.find_conflict_copy(row).is_some(),
+        });
+    }
+}
+
+fn has_same_type(left: &Node, right: &Node) -> bool {
+    std::mem::discriminant(&left.content) == std::mem::discriminant(&right.content)
+}

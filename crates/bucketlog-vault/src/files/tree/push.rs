@@ -1,0 +1,188 @@
+//! Executes the remote part of a plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::bases::resolve_intents;
+use super::pass::{Pass, Trees};
+use super::plan::{Plan, PlannedUpload};
+use super::read::ReadMode;
+use super::synced::{Base, Intent};
+use crate::files::commit::{Change, Commit, Outcome};
+use crate::files::envelope::PACK_BYTES;
+use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
+use crate::files::local::Fingerprint;
+use crate::files::packs::Upload;
+use crate::files::vault::Shared;
+use crate::files::{Node, VaultPath};
+
+/// The free space comes from the ledger, and an upload does not wait for a ledger outage.
+const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The compressed lengths of the files that exceeded the free space, so that a later pass does not measure them again.
+pub(super) type MeasuredLengths = BTreeMap<Fingerprint, u64>;
+
+#[derive(Default)]
+pub(super) struct PushSummary {
+    /// The number of the last new version.
+    pub version: Option<u64>,
+    pub uploaded_bytes: u64,
+    /// [`Plan::unseen_count`] before the changes.
+    pub unseen_count: usize,
+}
+
+impl Pass {
+    /// Stores the local changes. Returns the plan of what remains afterwards.
+    pub async fn push_changes(&self, measured: &mut MeasuredLengths) -> Result<(Plan, PushSummary)> {
+        let mut plan = self.plan_changes().await;
+        let mut summary = PushSummary { unseen_count: plan.unseen_count, ..PushSummary::default() };
+        for attempt in 1..=MAX_ATTEMPTS {
+            if plan.uploads.is_empty() && plan.remote_changes.is_empty() && plan.repairs.is_empty() {
+                break;
+            }
+            let paths = plan.uploads.iter().map(|upload| &upload.path).chain(&plan.repairs).rev().cloned().collect();
+            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, measured).await?;
+            summary.uploaded_bytes += byte_count;
+            let repairs = std::mem::take(&mut plan.repairs);
+            let changes = self.run_step(|trees, shared| trees.store_intents(shared, plan)).await?;
+            let commit = self.vault.commit_changes(operations, changes.clone()).await?;
+            let get_version =
+                |outcome: &Outcome| if let Outcome::Applied { version } = outcome { Some(*version) } else { None };
+            summary.version = commit.outcomes.iter().filter_map(get_version).max().or(summary.version);
+            // Without a refusal, contents are missing because another device has just collected them.
+            let lacks_content = commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::ContentMissing));
+            let is_repeated = lacks_content && refusal.is_none() && attempt < MAX_ATTEMPTS;
+            self.run_step(move |trees, shared| {
+                trees.apply_outcomes(shared, changes, commit, &refusal, is_repeated);
+                trees.fail_refused_repairs(shared, &repairs, &refusal);
+            })
+            .await;
+            plan = self.plan_changes().await;
+            if !is_repeated {
+                break;
+            }
+        }
+        Ok((plan, summary))
+    }
+
+    /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
+    /// because its packs would fill the bucket.
+    async fn upload_files(&self, paths: Vec<VaultPath>, measured: &mut MeasuredLengths) -> Result<Upload<u64>> {
+        let mut files = self.run_step(|trees, shared| trees.list_files_to_upload(shared, paths)).await;
+        let total_bytes: u64 = files.iter().map(|(_, fingerprint)| fingerprint.size).sum();
+        let small_count = files.partition_point(|(_, fingerprint)| fingerprint.size <= PACK_BYTES as u64);
+        let list_paths = |files: &[(VaultPath, Fingerprint)]| files.iter().map(|(path, _)| path.clone()).collect();
+        if small_count == files.len() || add_overhead(total_bytes) <= self.fetch_free_bytes().await {
+            return self.read_files(list_paths(&files), ReadMode::Upload).await;
+        }
+        let large_files = files.split_off(small_count);
+        let mut upload = self.read_files(list_paths(&files), ReadMode::Upload).await?;
+        let mut lengths = std::mem::take(measured);
+        let unmeasured: Vec<_> = large_files.iter().filter(|file| !lengths.contains_key(&file.1)).cloned().collect();
+        let outputs = self.read_files(list_paths(&unmeasured), ReadMode::Measure).await?.outputs;
+        lengths.extend(unmeasured.iter().map(|file| file.1).zip(outputs));
+        let (mut free_bytes, mut fitting_paths) = (self.fetch_free_bytes().await, Vec::new());
+        for (path, fingerprint) in large_files {
+            let (mut trees, needed_bytes) = (self.trees.lock(), add_overhead(lengths[&fingerprint]));
+            match free_bytes.checked_sub(needed_bytes) {
+                _ if !trees.local.items.contains_key(&path) => {}
+                Some(remaining_bytes) => {
+                    free_bytes = remaining_bytes;
+                    fitting_paths.push(path);
+                }
+                None => {
+                    measured.insert(fingerprint, lengths[&fingerprint]);
+                    trees.fail_path(&path, FileError::ExceedsFreeSpace { needed_bytes, free_bytes });
+                }
+            }
+        }
+        let rest = self.read_files(fitting_paths, ReadMode::Upload).await?;
+        upload.operations.extend(rest.operations);
+        Ok(Upload {
+            byte_count: upload.byte_count + rest.byte_count,
+            refusal: upload.refusal.or(rest.refusal),
+            ..upload
+        })
+    }
+
+    /// Returns `u64::MAX` if the free space is unknown.
+    async fn fetch_free_bytes(&self) -> u64 {
+        let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, self.vault.0.log.fetch_free_bytes()).await;
+        result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
+    }
+}
+
+/// Adds a bound on the headers and index records of packs with `byte_count` bytes: 4 KiB per MiB.
+fn add_overhead(byte_count: u64) -> u64 {
+    byte_count + byte_count / 256
+}
+
+impl Trees {
+    /// Lists the files among `paths` that have a missing chunk. Those of several chunks come last, by size.
+    fn list_files_to_upload(&self, shared: &Shared, paths: Vec<VaultPath>) -> Vec<(VaultPath, Fingerprint)> {
+        let catalog = &shared.state.read().catalog;
+        let to_file = |path: VaultPath| {
+            let item = self.local.items.get(&path).filter(|item| !catalog.can_reuse_content(&item.node))?;
+            Some((path, item.fingerprint))
+        };
+        let mut files: Vec<_> = paths.into_iter().filter_map(to_file).collect();
+        files.sort_by_key(|(_, fingerprint)| fingerprint.size.max(PACK_BYTES as u64));
+        files
+    }
+
+    /// Returns the changes of `plan` in the order of their record, without those of files that were skipped since.
+    fn store_intents(&mut self, shared: &Shared, plan: Plan) -> Result<Vec<Change>> {
+        let (log_size, synced) = (shared.state.read().log_size, &mut self.state.tree);
+        let (mut changes, mut writes) = (plan.remote_changes, Vec::new());
+        for change in &changes {
+            if let Change::Remove { path, base } = change {
+                synced.set_intent(path, Some(Intent::RemoveRemote { version: *base }));
+            }
+        }
+        for PlannedUpload { path, base, mode, copy_removal } in plan.uploads.into_iter().rev() {
+            let Some(item) = self.local.items.get(&path) else { continue };
+            let node = Node { mode, ..item.node.clone() };
+            synced.set_intent(&path, Some(Intent::Upload(Base::new(log_size, node.to_summary(), item))));
+            changes.extend(copy_removal);
+            writes.push(Change::Write { path, base, node });
+        }
+        changes.extend(writes);
+        self.state.save().map(|()| changes)
+    }
+
+    fn apply_outcomes(
+        &mut self,
+        shared: &Shared,
+        changes: Vec<Change>,
+        commit: Commit,
+        refusal: &Option<Arc<FileError>>,
+        is_repeated: bool,
+    ) {
+        resolve_intents(&shared.state.read().catalog, &self.local, &mut self.state.tree);
+        self.report.conflicts.extend(commit.conflicts);
+        for (change, outcome) in changes.into_iter().zip(commit.outcomes) {
+            let (path, applied_paths) = match change {
+                Change::Remove { path, .. } => (path, &mut self.report.removed_remotely),
+                Change::Write { path, .. } | Change::SetAttributes { path, .. } => (path, &mut self.report.uploaded),
+            };
+            match (&outcome, refusal) {
+                (Outcome::Applied { .. }, _) => applied_paths.push(path),
+                (Outcome::Failed(error), _) | (Outcome::ContentMissing, Some(error)) => {
+                    self.fail_path(&path, error.clone_refusal());
+                }
+                (Outcome::ContentMissing, None) if !is_repeated => {
+                    self.fail_path(&path, FileError::ConcurrentCollection)
+                }
+                (Outcome::ContentMissing | Outcome::Outdated, _) => {}
+            }
+        }
+    }
+
+    fn fail_refused_repairs(&mut self, shared: &Shared, repairs: &[VaultPath], refusal: &Option<Arc<FileError>>) {
+        let Some(error) = refusal else { return };
+        for (path, _) in self.list_files_to_upload(shared, repairs.to_vec()) {
+            self.fail_path(&path, error.clone_refusal());
+        }
+    }
+}

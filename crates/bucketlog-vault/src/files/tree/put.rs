@@ -1,0 +1,103 @@
+//! Stores files and trees.
+
+use std::path::Path;
+
+use super::pass::{Pass, Trees};
+use super::push::MeasuredLengths;
+use super::{Command, Transfer};
+use crate::files::error::{FileError, IoContext, Result};
+use crate::files::local::{PathMapping, Selection};
+use crate::files::vault::Shared;
+use crate::files::{Conflict, Skipped, Vault, VaultPath};
+
+/// What [`Vault::put_tree`] or [`Vault::write_file`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PutReport {
+    /// Where the file or tree is stored.
+    pub path: VaultPath,
+    /// The number of the new versions, or `None` if nothing changed.
+    pub version: Option<u64>,
+    /// Regular files and symbolic links, whether changed or not.
+    pub file_count: usize,
+    /// Their total length.
+    pub byte_count: u64,
+    /// The compressed length of the chunks that the vault lacked.
+    pub uploaded_bytes: u64,
+    /// Paths that have a new version.
+    pub changed_count: usize,
+    /// Paths that were removed because the local tree lacks them. Their history stays.
+    pub removed_count: usize,
+    /// Paths that the local tree lacks, and that stay because it never had their current version.
+    pub unseen_count: usize,
+    /// Versions that the local tree never had, and that were kept under another name.
+    pub conflicts: Vec<Conflict>,
+    /// Local paths that were not stored.
+    pub skipped: Vec<Skipped>,
+}
+
+impl Vault {
+    /// Stores the changes of the file or tree `local` in `remote`. A file goes into `remote` if that is a directory.
+    ///
+    /// Nothing is visible until the contents are saved. After an interruption, a new call reuses the saved chunks. If
+    /// an upload is refused, it stores the other paths and returns the first error.
+    pub async fn put_tree(&self, local: &Path, remote: &VaultPath) -> Result<PutReport> {
+        self.run_put(local, remote).await?.into_result()
+    }
+
+    /// Runs [`Self::put_tree`], and also returns the report if some paths failed.
+    pub async fn run_put(&self, local: &Path, remote: &VaultPath) -> Result<Transfer<PutReport>> {
+        self.refresh().await?;
+        let mut mapping = PathMapping { local: local.canonicalize().with_path(local)?, remote: remote.clone() };
+        let is_directory = mapping.local.is_dir();
+        if !is_directory && self.0.state.read().catalog.is_directory(remote) {
+            mapping.remote = remote.join(local.file_name().unwrap_or_default().as_encoded_bytes())?;
+        }
+        let selection = Selection::Unignored { includes_editor_rules: false };
+        let pass = Pass::start(self, Command::Put, mapping, is_directory, selection).await?;
+        pass.run_step(Trees::check_source).await?;
+        pass.prepare_trees().await?;
+        let (plan, summary) = pass.push_changes(&mut MeasuredLengths::new()).await?;
+        pass.run_step(move |trees, _| {
+            let (report, error) = trees.finish(plan.skipped)?;
+            let nodes = trees.local.items.values().map(|item| &item.node);
+            let report = PutReport {
+                path: trees.local.mapping.remote.clone(),
+                version: summary.version,
+                file_count: nodes.clone().filter(|node| !node.is_directory()).count(),
+                byte_count: nodes.map(|node| node.size()).sum(),
+                uploaded_bytes: summary.uploaded_bytes,
+                changed_count: report.uploaded.len(),
+                removed_count: report.removed_remotely.len(),
+                unseen_count: summary.unseen_count,
+                conflicts: report.conflicts,
+                skipped: report.skipped,
+            };
+            Ok(Transfer { report, error })
+        })
+        .await
+    }
+
+    /// Makes the next `put` store `root` and the paths below it again, after this profile has removed them.
+    pub(in crate::files) async fn clear_put_state(&self, root: &VaultPath) {
+        let root = root.clone();
+        // Otherwise that `put` lists the paths as outdated.
+        self.run_blocking(move |shared| shared.tree_states.clear_put_state(&root)).await.ok();
+    }
+}
+
+impl Trees {
+    fn check_source(&mut self, shared: &Shared) -> Result<()> {
+        self.check_root()?;
+        let PathMapping { local, remote } = &self.local.mapping;
+        if self.local.items.len() == 1
+            && self.local.list_skipped().is_empty()
+            && shared.state.read().catalog.has_children(remote)
+        {
+            return Err(FileError::InvalidInput(format!(
+                "{} is empty, but {remote} is not; check that its disk is mounted, or delete the files with `bucketlog rm`",
+                local.display()
+            )));
+        }
+        self.state.set_put_source(&self.local)
+    }
+}

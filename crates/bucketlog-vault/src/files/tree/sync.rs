@@ -1,0 +1,133 @@
+//! Two-way synchronization. A pass stores the local changes, lets replay settle any conflicts, and then makes the
+//! directory equal to the vault, except for files that have changed again.
+
+use std::path::{Path, PathBuf};
+
+use super::pass::{Pass, Trees};
+use super::plan::Plan;
+use super::push::MeasuredLengths;
+use super::synced::Update;
+use super::{Command, MAX_PASS_COUNT, Transfer};
+use crate::files::error::{FileError, Result};
+use crate::files::local::{PathMapping, Selection};
+use crate::files::{Conflict, Skipped, Timestamp, Vault, VaultPath};
+
+/// A file that was modified this recently counts as open in an editor that saves it again.
+const AUTOSAVE_INTERVAL_SECONDS: u64 = 3;
+
+/// What one [`Vault::sync_directory`] changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncReport {
+    /// Paths that were created or changed in the vault.
+    pub uploaded: Vec<VaultPath>,
+    /// Paths that were removed from the vault. Their history stays.
+    pub removed_remotely: Vec<VaultPath>,
+    /// Paths that were created or changed in the directory.
+    pub downloaded: Vec<VaultPath>,
+    /// Paths that were removed from the directory.
+    pub removed_locally: Vec<VaultPath>,
+    /// Paths that both sides had changed.
+    pub conflicts: Vec<Conflict>,
+    /// Local paths that were left as they are on both sides.
+    pub skipped: Vec<Skipped>,
+}
+
+/// Repeated synchronizations of one directory.
+pub struct SyncSession {
+    vault: Vault,
+    directory: PathBuf,
+    remote: VaultPath,
+    is_continuous: bool,
+    measured_lengths: MeasuredLengths,
+}
+
+impl Vault {
+    /// Exchanges the changes between `directory` and the vault's directory `remote` since their last synchronization.
+    ///
+    /// Concurrent edits keep both versions, and an edit wins over a removal. A replaced `directory` is filled again
+    /// and removes nothing. If a transfer fails, it finishes the others and returns the first error. It needs
+    /// [`crate::files::VaultOptions::state_directory`].
+    pub async fn sync_directory(&self, directory: &Path, remote: &VaultPath) -> Result<SyncReport> {
+        SyncSession::new(self, directory, remote, false).run_sync().await?.into_result()
+    }
+}
+
+impl SyncSession {
+    /// If `is_continuous`, the caller repeats [`Self::run_sync`] every few seconds. A file that lost a conflict then
+    /// keeps its contents while an editor is saving it, so that the editor's saves share one conflict copy.
+    pub fn new(vault: &Vault, directory: &Path, remote: &VaultPath, is_continuous: bool) -> Self {
+        let (vault, directory, remote) = (vault.clone(), directory.into(), remote.clone());
+        Self { vault, directory, remote, is_continuous, measured_lengths: MeasuredLengths::new() }
+    }
+
+    /// Runs [`Vault::sync_directory`], and also returns the report if some paths failed.
+    pub async fn run_sync(&mut self) -> Result<Transfer<SyncReport>> {
+        if self.vault.0.options.state_directory.is_none() {
+            return Err(FileError::InvalidInput("sync needs a state_directory".into()));
+        }
+        let (mut transfer, mut needs_next_pass) = self.run_pass(SyncReport::default()).await?;
+        for _ in 1..MAX_PASS_COUNT {
+            if needs_next_pass {
+                (transfer, needs_next_pass) = self.run_pass(transfer.report).await?;
+            }
+        }
+        let SyncReport { uploaded, removed_remotely, downloaded, removed_locally, .. } = &mut transfer.report;
+        for paths in [uploaded, removed_remotely, downloaded, removed_locally] {
+            paths.retain(|path| *path != self.remote);
+            paths.sort();
+            paths.dedup();
+        }
+        Ok(transfer)
+    }
+
+    /// Adds to `report`. Also returns [`Trees::needs_next_pass`].
+    async fn run_pass(&mut self, report: SyncReport) -> Result<(Transfer<SyncReport>, bool)> {
+        let Self { vault, directory, remote, .. } = &*self;
+        let mapping = PathMapping::create_directory(directory, remote)?;
+        vault.refresh().await?;
+        if vault.0.state.read().catalog.get_current(remote).is_some_and(|(_, node)| !node.is_directory()) {
+            let message = format!("{remote} is not a directory in the bucket; choose another name");
+            return Err(FileError::InvalidInput(message));
+        }
+        let selection = Selection::Unignored { includes_editor_rules: true };
+        let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
+        pass.run_step(|trees, _| {
+            trees.report = report;
+            trees.check_root().map(|()| trees.clear_state_of_other_directory())
+        })
+        .await?;
+        pass.prepare_trees().await?;
+        let (mut plan, _) = pass.push_changes(&mut self.measured_lengths).await?;
+        if self.is_continuous {
+            pass.trees.lock().postpone_downloads(&mut plan);
+        }
+        let skipped = std::mem::take(&mut plan.skipped);
+        pass.pull_changes(plan).await?;
+        pass.run_step(|trees, _| {
+            let (report, error) = trees.finish(skipped)?;
+            Ok((Transfer { report, error }, trees.needs_next_pass))
+        })
+        .await
+    }
+}
+
+impl Trees {
+    /// A directory whose ID is not unique counts as another one if it has none of the synced paths.
+    fn clear_state_of_other_directory(&mut self) {
+        let (root, synced) = (&self.local.mapping.remote, &mut self.state.tree);
+        let is_present =
+            |path: &VaultPath| self.local.items.contains_key(path) || !self.local.is_known_absent(path, false);
+        let list_paths = || synced.walk_bases(root).map(|(path, _)| path).filter(|path| *path != root);
+        if !self.state.root.directory_id.is_unique() && list_paths().next().is_some() && !list_paths().any(is_present) {
+            synced.clear_tree(root);
+            synced.add_update(Update::FirstUnsyncedVersion(0));
+        }
+    }
+
+    fn postpone_downloads(&self, plan: &mut Plan) {
+        let now = Timestamp::now();
+        let get_age = |path: &VaultPath| now.seconds.abs_diff(self.local.items[path].node.modified.seconds);
+        plan.downloads
+            .retain(|download| !download.follows_conflict || get_age(&download.item.path) > AUTOSAVE_INTERVAL_SECONDS);
+    }
+}

@@ -1,0 +1,214 @@
+//! The synced tree: the version that each local path derives from. It performs no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::Digest;
+
+use crate::files::catalog::{ContentId, NodeSummary};
+use crate::files::local::{DirectoryId, Fingerprint, LocalItem};
+use crate::files::{Content, Timestamp, VaultPath};
+
+/// A version that both sides had. A change on either side is a difference from it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Base {
+    pub version: u64,
+    pub content_id: ContentId,
+    pub remote_mode: u32,
+    /// The attributes that the local file system reported. It may have rounded or ignored the version's.
+    pub local_mode: u32,
+    pub local_modified: Timestamp,
+    /// Set for a mount point.
+    pub mount: Option<Box<DirectoryId>>,
+    /// True if the local item merely equals this old version, and no transfer of it was recorded.
+    pub is_inferred: bool,
+}
+
+impl Base {
+    pub fn new(version: u64, remote: NodeSummary, local: &LocalItem) -> Self {
+        let (local_mode, local_modified) = (local.node.mode, local.node.modified);
+        Self { local_mode, local_modified, mount: local.mount.clone(), ..Self::from_version(version, remote) }
+    }
+
+    /// Assumes that the local item had the version's attributes.
+    pub fn from_version(version: u64, NodeSummary { content_id, mode, modified }: NodeSummary) -> Self {
+        let (remote_mode, local_mode) = (mode, mode);
+        Self { version, content_id, remote_mode, local_mode, local_modified: modified, mount: None, is_inferred: false }
+    }
+}
+
+/// A change that is stored before it starts, so that the next pass can find out whether it happened.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Intent {
+    /// [`Base::version`] is a lower bound of the new version's number.
+    Upload(Base),
+    RemoveRemote {
+        version: u64,
+    },
+    /// `staged_path` is relative to the state's directory.
+    Download {
+        base: Base,
+        staged_path: Vec<u8>,
+    },
+    RemoveLocal {
+        inode: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PathState {
+    pub base: Option<Base>,
+    pub intent: Option<Box<Intent>>,
+    /// The contents that the local file has while it has the fingerprint.
+    pub cache: Option<(Fingerprint, Content)>,
+}
+
+/// The local file or directory from which `put` last stored a remote path.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PutSource {
+    pub state_key: Digest,
+    /// The local path, if it is a mount point.
+    pub mount_path: Option<Vec<u8>>,
+}
+
+/// The stored form of a [`SyncedTree`] is a sequence of these.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(in crate::files) enum Update {
+    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
+    Path(VaultPath, Box<PathState>),
+    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
+    PutSource(VaultPath, PutSource),
+    FirstUnsyncedVersion(u64),
+    WidenedDirectories(BTreeMap<VaultPath, u32>),
+}
+
+#[derive(Default)]
+pub(super) struct SyncedTree {
+    paths: BTreeMap<VaultPath, PathState>,
+    put_sources: BTreeMap<VaultPath, PutSource>,
+    /// No base ever had this version or a later one.
+    first_unsynced_version: u64,
+    /// The original modes of the directories that a download has made writable.
+    widened_directories: BTreeMap<VaultPath, u32>,
+    unsaved_paths: BTreeSet<VaultPath>,
+    unsaved_updates: Vec<Update>,
+}
+
+impl SyncedTree {
+    pub fn get_base(&self, path: &VaultPath) -> Option<&Base> {
+        self.paths.get(path)?.base.as_ref()
+    }
+
+    pub fn get_put_source(&self, path: &VaultPath) -> Option<&PutSource> {
+        self.put_sources.get(path)
+    }
+
+    pub fn list_put_roots_below(&self, root: &VaultPath) -> Vec<VaultPath> {
+        self.put_sources.range(root.get_descendant_range()).map(|(path, _)| path.clone()).collect()
+    }
+
+    pub fn first_unsynced_version(&self) -> u64 {
+        self.first_unsynced_version
+    }
+
+    pub fn widened_directories(&self) -> &BTreeMap<VaultPath, u32> {
+        &self.widened_directories
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.paths.len() + self.put_sources.len()
+    }
+
+    /// Returns the states of `root` and of all paths below it, parents first.
+    pub fn walk_tree(&self, root: &VaultPath) -> impl DoubleEndedIterator<Item = (&VaultPath, &PathState)> + use<'_> {
+        self.paths.get_key_value(root).into_iter().chain(self.paths.range(root.get_descendant_range()))
+    }
+
+    pub fn walk_bases(&self, root: &VaultPath) -> impl DoubleEndedIterator<Item = (&VaultPath, &Base)> + use<'_> {
+        self.walk_tree(root).filter_map(|(path, state)| Some((path, state.base.as_ref()?)))
+    }
+
+    /// Also ends the path's intent.
+    pub fn set_base(&mut self, path: &VaultPath, base: Option<Base>) {
+        if let Some(base) = base.as_ref().filter(|base| base.version >= self.first_unsynced_version) {
+            self.add_update(Update::FirstUnsyncedVersion(base.version.saturating_add(1)));
+        }
+        self.change_state(path, |state| (state.base, state.intent) = (base, None));
+    }
+
+    pub fn set_intent(&mut self, path: &VaultPath, intent: Option<Intent>) {
+        self.change_state(path, |state| state.intent = intent.map(Box::new));
+    }
+
+    pub fn set_cache(&mut self, path: &VaultPath, cache: Option<(Fingerprint, Content)>) {
+        self.change_state(path, |state| state.cache = cache);
+    }
+
+    /// Removes the bases and intents of `root` and of all paths below it.
+    pub fn clear_tree(&mut self, root: &VaultPath) {
+        let paths: Vec<VaultPath> = self.walk_tree(root).map(|(path, _)| path.clone()).collect();
+        paths.iter().for_each(|path| self.set_base(path, None));
+    }
+
+    /// Adds the part of `other` at and below `root`.
+    pub fn copy_tree(&mut self, other: &Self, root: &VaultPath) {
+        self.add_update(Update::FirstUnsyncedVersion(other.first_unsynced_version));
+        other.walk_tree(root).for_each(|(path, copy)| self.change_state(path, |state| *state = copy.clone()));
+    }
+
+    pub fn add_update(&mut self, update: Update) {
+        self.unsaved_updates.push(update.clone());
+        self.apply_update(update);
+    }
+
+    /// Applies an update that is already stored.
+    pub fn apply_update(&mut self, update: Update) {
+        match update {
+            Update::Path(path, state) if *state == PathState::default() => drop(self.paths.remove(&path)),
+            Update::Path(path, state) => drop(self.paths.insert(path, *state)),
+            Update::PutSource(path, source) => {
+                // The bases of an overlapping tree no longer describe its own source.
+                path.list_ancestors().for_each(|ancestor| drop(self.put_sources.remove(&ancestor)));
+                self.put_sources.extract_if(path.get_descendant_range(), |_, _| true).for_each(drop);
+                self.put_sources.insert(path, source);
+            }
+            Update::FirstUnsyncedVersion(version) => self.first_unsynced_version = version,
+            Update::WidenedDirectories(modes) => self.widened_directories = modes,
+        }
+    }
+
+    /// Returns the changes since the last call.
+    pub fn take_updates(&mut self) -> Vec<Update> {
+        let to_update = |path| {
+            let state = self.paths.get(&path).cloned().unwrap_or_default();
+            Update::Path(path, Box::new(state))
+        };
+        self.unsaved_updates
+            .drain(..)
+            .chain(std::mem::take(&mut self.unsaved_paths).into_iter().map(to_update))
+            .collect()
+    }
+
+    /// Returns the updates that build this tree from an empty one.
+    pub fn to_updates(&self) -> Vec<Update> {
+        let paths = self.paths.iter().map(|(path, state)| Update::Path(path.clone(), Box::new(state.clone())));
+        let sources = self.put_sources.iter().map(|(path, source)| Update::PutSource(path.clone(), source.clone()));
+        let fields = [
+            Update::FirstUnsyncedVersion(self.first_unsynced_version),
+            Update::WidenedDirectories(self.widened_directories.clone()),
+        ];
+        paths.chain(sources).chain(fields).collect()
+    }
+
+    fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {
+        let state = self.paths.entry(path.clone()).or_default();
+        let previous = state.clone();
+        change(state);
+        if *state != previous {
+            self.unsaved_paths.insert(path.clone());
+        }
+        if *state == PathState::default() {
+            self.paths.remove(path);
+        }
+    }
+}
