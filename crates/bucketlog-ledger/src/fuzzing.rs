@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{NetworkId, decode, encode};
 use openraft::raft::{AppendEntriesRequest, AppendResult, VoteResponse};
 
-use crate::raft::messages::{Append, AppendReply, NodeReport, Request, VoteReply};
+use crate::raft::messages::{Append, AppendReply, Request, VoteReply};
+use crate::raft::rejoin::NodeReport;
 use crate::raft::types::RaftTypes;
 use crate::storage::files::append_frame;
 use crate::storage::log::Log;

@@ -7,4 +7,4 @@ mod raft;
 pub mod state;
 mod storage;
 
-pub use node::{LedgerConfig, NodeError, run_ledger};
+pub use node::{LedgerConfig, NodeError, ResumeError, Resumption, resume_ledger, run_ledger};

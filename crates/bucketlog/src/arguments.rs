@@ -260,6 +260,15 @@ pub enum LedgerCommand {
         #[arg(long, value_name = "FILE", default_value = "ledger.toml")]
         config: PathBuf,
     },
+    /// Resume a stopped ledger without its missing nodes. Asserts that no running node's disk was restored or rolled back
+    Resume {
+        /// The configuration file of any ledger node
+        #[arg(long, value_name = "FILE", default_value = "ledger.toml")]
+        config: PathBuf,
+        /// Resume although a majority of the nodes lost their data, so that committed records may be missing
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(Args)]

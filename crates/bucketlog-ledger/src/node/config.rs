@@ -30,16 +30,6 @@ pub struct LedgerConfig {
     /// The most older log that the node keeps on disk while another node lacks it.
     #[serde(default = "get_default_archive_bytes")]
     pub archive_bytes: u64,
-    /// Lets the node rejoin with only a bare majority of the nodes up, on the operator's word that its volume was not
-    /// rolled back. It is off because committed records can be lost if it was. Turn it on for one start, when the
-    /// other nodes cannot be brought up (journal/ledger-recovery.md).
-    #[serde(default)]
-    pub is_disk_trusted: bool,
-    /// Lets an empty node rejoin although a majority of the nodes lost their data. It is off because committed
-    /// records may be missing afterwards. Turn it on for one start, when those disks cannot be recovered
-    /// (journal/ledger-recovery.md).
-    #[serde(default)]
-    pub is_data_loss_accepted: bool,
 }
 
 impl LedgerConfig {
@@ -53,8 +43,6 @@ impl LedgerConfig {
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
-            is_disk_trusted: false,
-            is_data_loss_accepted: false,
         }
     }
 }

@@ -1,9 +1,10 @@
-//! A replica's background work: ticks, snapshots and compaction.
+//! A replica's background work: ticks, snapshots, compaction and polling the other nodes.
 
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
@@ -12,6 +13,7 @@ use super::replica::Replica;
 use crate::state::{Command, TICK_INTERVAL_MS};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS / 4);
+const PEER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs until Raft stops.
 pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infallible> {
@@ -54,7 +56,7 @@ async fn trigger_snapshot(
 /// Advances ledger time if this node leads and has had no command to propose.
 async fn propose_tick(replica: &Replica) -> io::Result<()> {
     let is_due = replica.proposal_time.lock().elapsed() + POLL_INTERVAL > Duration::from_millis(TICK_INTERVAL_MS);
-    if is_due && replica.raft.is_leader() && replica.is_current() {
+    if is_due && replica.raft.is_leader() && replica.has_recent_state() {
         replica.raft.client_write_ff(replica.stamp_command(Command::Tick), None).await.map_err(io::Error::other)?;
     }
     Ok(())
@@ -68,5 +70,12 @@ pub async fn compact_state(replica: &Replica) -> io::Result<Infallible> {
         if !replica.monitor.run_blocking(move || store.compact_tables()).await? {
             replica.compaction_trigger.notified().await;
         }
+    }
+}
+
+/// Keeps each peer's latest report and round trip current.
+pub async fn poll_peers(node: &Node) -> Infallible {
+    loop {
+        tokio::join!(join_all(node.peers.iter().map(|peer| peer.request_report())), sleep(PEER_POLL_INTERVAL));
     }
 }

@@ -3,15 +3,19 @@
 mod admission;
 mod classes;
 mod config;
+mod elections;
 mod explorer;
 mod feed;
+mod heads;
 mod maintenance;
 mod monitoring;
 mod peer_service;
+mod proofs;
 pub(crate) mod publisher;
 mod read_barrier;
 mod recovery;
 mod replica;
+mod resume;
 mod retention;
 mod service;
 
@@ -22,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
-use bucketlog_proof::{Genesis, NetworkId, PublicKey, SigningKey};
+use bucketlog_proof::{Digest, Genesis, NetworkId, PublicKey, SigningKey};
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
     Routes, TlsIdentity, bind_listener, create_raft_server, serve_monitoring, serve_with_peers, wait_for_termination,
@@ -35,14 +39,14 @@ use self::admission::Admission;
 pub use self::config::LedgerConfig;
 use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
 use self::replica::Replica;
+pub use self::resume::{ResumeError, Resumption, resume_ledger};
 use crate::raft::clock::ClusterClock;
-use crate::raft::fence::Fence;
-use crate::raft::messages::NodeReport;
 use crate::raft::network::Peer;
+use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
 use crate::raft::types::NodeIndex;
 use crate::state::StoreError;
 use crate::storage::log::SyncedPosition;
-use crate::storage::{self, Monitor, OpenError, Storage};
+use crate::storage::{self, Monitor, OpenError, Storage, is_media_failure};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -59,6 +63,11 @@ pub enum NodeError {
     InvalidSnapshotInterval { actual: u64 },
     #[error("cannot use data directory {directory}: {reason}")]
     DataDirectory { directory: String, reason: String },
+    #[error(
+        "this node's history has diverged: its first {size} records have root {root}, unlike those of nodes \
+         {node_indexes:?}; it has not signed them; install the other nodes' release, and start with an empty data directory"
+    )]
+    Diverged { size: u64, root: Digest, node_indexes: Vec<u8> },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -74,7 +83,8 @@ struct Node {
     clock: Arc<ClusterClock>,
     admission: Admission,
     phase: RwLock<Phase>,
-    fence: Fence,
+    /// The latest request of `bucketlog ledger resume`.
+    operator_survey: Mutex<Option<Survey>>,
     /// The end of the log of this process's previous replica, if that was a voter.
     voter_position: Mutex<Option<SyncedPosition>>,
 }
@@ -83,7 +93,7 @@ enum Phase {
     /// The storage is not open.
     Closed,
     /// The node is asking the others what it may have forgotten. Raft is not running.
-    Starting(NodeReport),
+    Starting(NodeReport, WaitReason),
     Running(Arc<Replica>),
 }
 
@@ -101,6 +111,7 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
     let result = tokio::select! {
         never = serve_with_peers(&listener, &identity, routes, |key| node.is_ledger_node(key), drop) => match never {},
         never = serve_monitoring(http_listener, node.clone()) => match never {},
+        never = maintenance::poll_peers(&node) => match never {},
         result = wait_for_termination() => result.map_err(NodeError::from),
         Err(error) = node.supervise_replica(lock.into()) => Err(error),
     };
@@ -123,10 +134,10 @@ impl Node {
         let clock = Arc::new(ClusterClock::new(keys.len()));
         Ok(Self {
             network: identity.network(),
-            peers: Peer::list_all(identity, &genesis, &clock),
+            peers: Peer::list_all(identity, &genesis, &clock).into_iter().filter(|peer| peer.index != index).collect(),
             admission: Admission::new(),
             phase: RwLock::new(Phase::Closed),
-            fence: Fence::new(),
+            operator_survey: Mutex::new(None),
             voter_position: Mutex::new(None),
             config,
             genesis,
@@ -147,7 +158,7 @@ impl Node {
     fn get_replica(&self) -> Option<Arc<Replica>> {
         match &*self.phase.read() {
             Phase::Running(replica) => Some(replica.clone()),
-            Phase::Closed | Phase::Starting(_) => None,
+            Phase::Closed | Phase::Starting(..) => None,
         }
     }
 
@@ -158,22 +169,28 @@ impl Node {
             let mut failure = tokio::select! {
                 biased;
                 Some(error) = failures.recv() => error,
-                Err(error) = self.run_replica(monitor) => match error {
-                    OpenError::Store(error) => error,
-                    error @ OpenError::Foreign { .. } => return Err(self.describe_directory(error)),
-                },
+                result = self.run_replica(monitor) => result?,
             };
             tracing::error!(error = %failure, "the ledger replica stopped, and will restart");
             self.stop_replica().await;
             // The channel closes once nothing uses the files.
             while let Some(error) = failures.recv().await {
-                if matches!(error, StoreError::Corrupt(_)) {
+                if matches!(error, StoreError::Corrupt(_))
+                    || !matches!(failure, StoreError::Corrupt(_)) && is_media_failure(&error)
+                {
                     failure = error;
                 }
             }
+            let directory = self.config.data_directory.clone();
+            let failure = spawn_blocking(move || storage::diagnose_failure(&directory, failure))
+                .await
+                .map_err(io::Error::from)?;
             let is_corrupt = matches!(failure, StoreError::Corrupt(_));
             if is_corrupt && self.peers.is_empty() {
                 return Err(self.describe_directory(failure));
+            }
+            if is_corrupt {
+                tracing::error!(error = %failure, "this node sets its files aside, and copies the other nodes' state");
             }
             while let Err(error) = self.prepare_restart(is_corrupt).await {
                 tracing::error!(%error, "the ledger's disk is not writable");
@@ -181,24 +198,36 @@ impl Node {
         }
     }
 
-    async fn run_replica(&self, monitor: Monitor) -> Result<Infallible, OpenError> {
+    /// Returns the failure after which the storage must be reopened, or an error that ends the process.
+    async fn run_replica(&self, monitor: Monitor) -> Result<StoreError, NodeError> {
+        let replica = match self.start_replica(monitor).await {
+            Ok(replica) => replica,
+            Err(OpenError::Store(error)) => return Ok(error),
+            Err(error @ OpenError::Foreign { .. }) => return Err(self.describe_directory(error)),
+        };
+        let error = tokio::select! {
+            Err(error) = heads::confirm_heads(self, &replica) => return Err(error),
+            Err(error) = recovery::catch_up(self, &replica) => error,
+            Err(error) = elections::run_election_timer(self, &replica) => error,
+            Err(error) = maintenance::maintain_replica(self, &replica) => error,
+            Err(error) = retention::limit_log(self, &replica) => error,
+            Err(error) = maintenance::compact_state(&replica) => error,
+        };
+        Ok(error.into())
+    }
+
+    async fn start_replica(&self, monitor: Monitor) -> Result<Arc<Replica>, OpenError> {
         let (directory, network, cache_bytes) =
             (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
         let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
         let storage = storage.map_err(io::Error::from)??;
         let report = recovery::describe_storage(&storage);
-        *self.phase.write() = Phase::Starting(report);
-        let floor = recovery::find_floor(self, report, &storage.log).await;
-        storage.log.raise_vote(floor.vote).await?;
-        let replica = Arc::new(Replica::start(self, storage, report, floor).await?);
+        *self.phase.write() = Phase::Starting(report, WaitReason::Restart);
+        let bound = recovery::find_bound(self, report, &storage.log).await;
+        storage.log.raise_vote(bound.vote).await?;
+        let replica = Arc::new(Replica::start(self, storage, report, bound).await?);
         *self.phase.write() = Phase::Running(replica.clone());
-        let error = tokio::select! {
-            Err(error) = recovery::catch_up(self, &replica) => error,
-            Err(error) = maintenance::maintain_replica(self, &replica) => error,
-            Err(error) = retention::limit_log(self, &replica) => error,
-            Err(error) = maintenance::compact_state(&replica) => error,
-        };
-        Err(error.into())
+        Ok(replica)
     }
 
     async fn stop_replica(&self) {

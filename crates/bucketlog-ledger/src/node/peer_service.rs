@@ -9,14 +9,14 @@ use bytes::Bytes;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::storage::Snapshot;
 
+use super::heads::compute_root;
 use super::read_barrier::confirm_read_index;
 use super::replica::Replica;
 use super::{Node, Phase};
 use crate::raft::MAX_LOG_BYTES;
 use crate::raft::clock::read_system_clock_ms;
-use crate::raft::fence::Fence;
 use crate::raft::machine::describe_snapshot;
-use crate::raft::messages::{Append, AppendReply, Request, SnapshotChunk, VoteKind, VoteReply};
+use crate::raft::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, SnapshotChunk, VoteKind, VoteReply};
 use crate::raft::snapshot::SnapshotData;
 use crate::raft::types::{LogId, Vote};
 use crate::state::Command;
@@ -29,28 +29,38 @@ impl RaftService for Node {
         if !self.is_ledger_node(&caller) {
             return Err(Status::permission_denied(format!("key {caller} is not a ledger node")));
         }
-        let request = decode(&request).map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let Some(request) = request.strip_prefix(&[PROTOCOL_VERSION]) else {
+            return Err(Status::invalid_argument(
+                "the nodes run releases with different ledger rules; upgrade all of them",
+            ));
+        };
+        let request = decode(request).map_err(|error| Status::invalid_argument(error.to_string()))?;
         self.handle_request(request).await.map_err(|error| Status::unavailable(error.to_string()))
     }
 }
 
 impl Node {
     async fn handle_request(&self, request: Request) -> io::Result<Bytes> {
-        if let Request::Fence { min_term } = request {
-            self.fence.raise_fence(min_term).await;
-        }
         let replica = match (&*self.phase.read(), &request) {
             (Phase::Running(replica), _) => replica.clone(),
-            (Phase::Starting(report), Request::Report | Request::Fence { .. }) => return Ok(encode_reply(report)),
-            (Phase::Starting(_) | Phase::Closed, _) => return Err(io::Error::other("the node is recovering")),
+            (Phase::Starting(report, _), Request::Report) => return Ok(encode_reply(report)),
+            (Phase::Starting(..), Request::Resume(survey)) => {
+                tracing::warn!(?survey, "an operator asserts that these nodes' disks are current");
+                *self.operator_survey.lock() = Some(survey.clone());
+                return Ok(encode_reply(()));
+            }
+            (Phase::Starting(_, reason), _) => {
+                return Err(io::Error::other(format!("the node is recovering: {reason}")));
+            }
+            (Phase::Closed, _) => return Err(io::Error::other("the node's storage is closed")),
         };
         Ok(match request {
-            Request::Append(append) => encode_reply(handle_append(&replica, &self.fence, append).await?),
-            Request::Vote { vote, last_id, kind } => {
-                encode_reply(handle_vote(&replica, &self.fence, vote, last_id, kind).await?)
-            }
+            Request::Append(append) => encode_reply(handle_append(&replica, append).await?),
+            Request::Vote { vote, last_id, kind } => encode_reply(handle_vote(&replica, vote, last_id, kind).await?),
             Request::Snapshot(chunk) => encode_reply(self.handle_snapshot_chunk(&replica, chunk).await?),
-            Request::Report | Request::Fence { .. } => encode_reply(replica.create_report()),
+            Request::Report => encode_reply(replica.create_report()),
+            Request::Resume(_) => encode_reply(()),
+            Request::Root { applied_index, size } => encode_reply(compute_root(&replica, applied_index, size).await?),
             Request::ReadIndex => encode_reply(confirm_read_index(&replica.raft).await?),
             Request::Barrier => encode_reply(replica.propose_command(Command::Tick).await.map_err(io::Error::other)?.0),
         })
@@ -64,21 +74,23 @@ impl Node {
         replica.record_leader_contact();
         let Some(store) = replica.snapshot_receiver.receive_chunk(chunk).await? else { return Ok(own_vote) };
         let (id, store) = replica.monitor.run_blocking(move || Ok((store.get_applied_id()?, store))).await?;
+        if let Some(index) = replica.log.find_conflicting_index(id) {
+            // openraft 0.10.2 keeps a shorter tail of a higher term, which leaves a hole before the snapshot's end. An
+            // append that names another predecessor at `index` removes the tail.
+            let previous_id = Some(LogId { index, ..id });
+            handle_append(replica, Append { vote, previous_id, entries: Vec::new(), committed_id: None }).await?;
+        }
         let snapshot =
             Snapshot { meta: describe_snapshot(id, self.get_node_count()), snapshot: SnapshotData::Received(store) };
         Ok(replica.raft.install_full_snapshot(vote.into(), snapshot).await.map_err(io::Error::other)?.vote.into())
     }
 }
 
-async fn handle_append(replica: &Replica, fence: &Fence, append: Append) -> io::Result<AppendReply> {
+async fn handle_append(replica: &Replica, append: Append) -> io::Result<AppendReply> {
     if !append.entries.is_empty() && replica.log.count_bytes_after(0) > MAX_FOLLOWER_LOG_BYTES {
         return Err(io::Error::other(format!("the log exceeds the limit of {MAX_FOLLOWER_LOG_BYTES} bytes")));
     }
     let (vote, committed_id) = (append.vote, append.committed_id);
-    let fence = fence.lock_state().await;
-    if let Some(higher_vote) = fence.find_higher_vote(vote) {
-        return Ok(AppendReply::HigherVote(higher_vote));
-    }
     let result = replica.raft.append_entries(append.into()).await.map_err(io::Error::other)?;
     if !matches!(result, Err(AppendError::HigherVote(_))) {
         replica.record_leader_contact();
@@ -89,25 +101,67 @@ async fn handle_append(replica: &Replica, fence: &Fence, append: Append) -> io::
     Ok(result.into())
 }
 
-/// Abstains if the node may have forgotten an entry that the candidate lacks, or if the election predates the fence.
+/// Abstains if the node may have forgotten an entry that the candidate lacks.
 async fn handle_vote(
     replica: &Replica,
-    fence: &Fence,
     vote: Vote,
     last_id: Option<LogId>,
     kind: VoteKind,
-) -> io::Result<(u64, Option<VoteReply>)> {
-    let fence = fence.lock_state().await;
-    let may_vote = replica.is_voter() || replica.floor.allows_votes && last_id >= Some(replica.floor.last_id);
+) -> io::Result<Option<VoteReply>> {
+    if !replica.is_voter() && !replica.bound.allows_vote(last_id.unwrap_or_default()) {
+        return Ok(None);
+    }
     let request = VoteRequest::new(vote.into(), last_id.map(Into::into));
     let response = match kind {
-        VoteKind::PreVote if may_vote => replica.raft.pre_vote(request).await,
-        VoteKind::Vote { fence_id } if may_vote && fence_id == Some(fence.id) => replica.raft.vote(request).await,
-        _ => return Ok((fence.id, None)),
+        VoteKind::PreVote => replica.raft.pre_vote(request).await,
+        VoteKind::Vote => replica.raft.vote(request).await,
     };
-    Ok((fence.id, Some(response.map_err(io::Error::other)?.into())))
+    Ok(Some(response.map_err(io::Error::other)?.into()))
 }
 
 fn encode_reply(reply: impl BorshSerialize) -> Bytes {
     encode_bytes(&(read_system_clock_ms(), reply))
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{Genesis, LedgerNode, SigningKey, encode};
+    use bucketlog_rpc::TlsIdentity;
+
+    use super::*;
+    use crate::LedgerConfig;
+    use crate::raft::types::Entry;
+    use crate::storage::{Monitor, Storage, lock_directory};
+
+    #[tokio::test]
+    async fn a_snapshot_replaces_a_shorter_log_with_a_higher_term() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| SigningKey::generate()));
+        let address = "127.0.0.1:0";
+        let ledger_nodes = keys.iter().map(|key| LedgerNode { key: key.public_key(), address: address.to_owned() });
+        let genesis =
+            Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default(), market: Default::default() };
+        let config = LedgerConfig::new(directory.path().into(), address.parse().unwrap(), address.parse().unwrap());
+        let identity = TlsIdentity::new(&keys[0], genesis.network_id());
+        let node = Node::new(config, keys[0].clone(), genesis, &identity).unwrap();
+        let (monitor, _failures) = Monitor::new(lock_directory(directory.path()).unwrap().into());
+        let storage = Storage::open(directory.path(), node.network, 1 << 20, monitor).unwrap();
+        let replica = Replica::start(&node, storage, Default::default(), Default::default()).await.unwrap();
+
+        let build_id = |term, index| LogId { term, leader: 1, index };
+        let build_vote = |term| Vote { term, candidate: 1, is_committed: true };
+        let append_entries = async |term, previous_id, ids: &[LogId]| {
+            let entries = ids.iter().map(|id| Entry { id: *id, command: None }).collect();
+            let append = Append { vote: build_vote(term), previous_id: Some(previous_id), entries, committed_id: None };
+            assert!(matches!(handle_append(&replica, append).await.unwrap(), AppendReply::Accepted(_)));
+        };
+        append_entries(3, LogId::default(), &[build_id(1, 1), build_id(3, 2)]).await;
+        for (chunk_index, rows) in (0..).zip([vec![(vec![0_u8], encode(&build_id(2, 6)))], Vec::new()]) {
+            let compressed_rows = zstd::bulk::compress(&encode(&rows), 1).unwrap();
+            let chunk = SnapshotChunk { vote: build_vote(4), transfer_id: 1, chunk_index, compressed_rows };
+            node.handle_snapshot_chunk(&replica, chunk).await.unwrap();
+        }
+        append_entries(4, build_id(2, 6), &[build_id(2, 7), build_id(4, 8)]).await;
+        let (bounds, last_id) = replica.log.get_bounds();
+        assert_eq!((bounds.purged, last_id), (build_id(2, 6), build_id(4, 8)));
+    }
 }

@@ -53,7 +53,10 @@ async fn reach_read_index(raft: &Raft, peers: &[Peer]) -> io::Result<()> {
     let Some(leader) = peers.iter().find(|peer| Some(peer.index) == leader_index) else {
         return confirm_read_index(raft).await.map(drop);
     };
-    let index: u64 = leader.send_control(&Request::ReadIndex).await?;
+    wait_until_applied(raft, leader.send_control(&Request::ReadIndex).await?).await
+}
+
+pub async fn wait_until_applied(raft: &Raft, index: u64) -> io::Result<()> {
     let wait = raft.wait(Some(APPLY_TIMEOUT));
     wait.applied_index_at_least(Some(index), "read index").await.map(drop).map_err(io::Error::other)
 }

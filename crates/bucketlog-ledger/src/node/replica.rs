@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Node;
+use super::heads::ConfirmedHeads;
 use super::publisher::Publisher;
 use super::read_barrier::ReadBarrier;
-use super::recovery::Floor;
 use crate::raft::clock::ClusterClock;
 use crate::raft::machine::StateMachine;
-use crate::raft::messages::NodeReport;
-use crate::raft::network::Network;
+use crate::raft::network::{Network, Peer};
+use crate::raft::rejoin::{NodeReport, PromiseBound};
 use crate::raft::snapshot::SnapshotReceiver;
 use crate::raft::types::{LogId, NodeIndex, StampedCommand, Vote};
 use crate::raft::{MAX_LOG_BYTES, Raft, build_raft_config};
@@ -26,7 +26,8 @@ use crate::state::{Command, Outcome, Rejection};
 use crate::storage::log::Log;
 use crate::storage::{Monitor, Storage};
 
-/// A node serves feeds, and is healthy, while its state is at most this old. That covers one election.
+/// A node serves feeds, and is healthy, while its state is at most this old, plus two round trips to its
+/// leader. That covers one election.
 const MAX_STALENESS: Duration = Duration::from_millis(1500);
 
 pub struct Replica {
@@ -35,7 +36,8 @@ pub struct Replica {
     pub publisher: Arc<Publisher>,
     pub monitor: Monitor,
     pub snapshot_receiver: SnapshotReceiver,
-    pub floor: Floor,
+    pub bound: PromiseBound,
+    pub heads: ConfirmedHeads,
     /// Signals that the state has new tables.
     pub compaction_trigger: Notify,
     /// When a node last accepted a part of a snapshot from this one.
@@ -46,6 +48,7 @@ pub struct Replica {
     /// When a leader last sent entries, a heartbeat or a part of a snapshot. It is initially the time of the start.
     pub leader_contact_time: Mutex<Instant>,
     read_barrier: ReadBarrier,
+    peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
@@ -64,7 +67,12 @@ struct FollowerProgress {
 }
 
 impl Replica {
-    pub async fn start(node: &Node, storage: Storage, initial_report: NodeReport, floor: Floor) -> io::Result<Self> {
+    pub async fn start(
+        node: &Node,
+        storage: Storage,
+        initial_report: NodeReport,
+        bound: PromiseBound,
+    ) -> io::Result<Self> {
         let Storage { log, trees, ledger, applied_id, .. } = storage;
         let monitor = trees.monitor.clone();
         let publisher = Arc::new(Publisher::new(&ledger, applied_id));
@@ -75,7 +83,6 @@ impl Replica {
             peers: node.peers.clone(),
             purge_request_index: purge_request_index.clone(),
             monitor: monitor.clone(),
-            fences: Arc::default(),
             transfer_time: transfer_time.clone(),
         };
         let config = Arc::new(build_raft_config());
@@ -93,7 +100,9 @@ impl Replica {
             log,
             publisher,
             monitor,
-            floor,
+            bound,
+            heads: ConfirmedHeads::default(),
+            peers: node.peers.clone(),
             transfer_time,
             purge_request_index,
             initial_report,
@@ -106,7 +115,6 @@ impl Replica {
 
     pub fn enable_voting(&self) {
         self.is_voter.store(true, Ordering::Release);
-        self.raft.runtime_config().elect(true);
     }
 
     pub fn create_report(&self) -> NodeReport {
@@ -117,7 +125,7 @@ impl Replica {
             last_id,
             is_leader: self.raft.is_leader(),
             is_voter,
-            is_original: self.initial_report.is_original,
+            boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,
             is_replacing_corrupt_data: self.initial_report.is_replacing_corrupt_data && !is_voter,
         }
@@ -153,8 +161,13 @@ impl Replica {
         }
     }
 
-    /// Returns true if this node has caught up, has a live leader, and lags it by at most [`MAX_STALENESS`].
+    /// Returns true if this node may answer: its state is recent, and has matched a majority's.
     pub fn is_current(&self) -> bool {
+        self.heads.has_head() && self.has_recent_state()
+    }
+
+    /// Returns true if this node has caught up, has a live leader, and lags it by at most [`MAX_STALENESS`].
+    pub fn has_recent_state(&self) -> bool {
         let is_current_leader = || {
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();
@@ -165,8 +178,10 @@ impl Replica {
                 && metrics.state.is_leader()
                 && metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
         };
-        let current_time = self.follower_progress.lock().current_time;
-        self.is_voter() && (current_time.is_some_and(|time| time.elapsed() < MAX_STALENESS) || is_current_leader())
+        let FollowerProgress { committed_id, current_time, .. } = *self.follower_progress.lock();
+        let leader = self.peers.iter().find(|peer| peer.index == committed_id.leader);
+        let max_age = MAX_STALENESS + 2 * leader.map_or(Duration::ZERO, Peer::get_round_trip);
+        self.is_voter() && (current_time.is_some_and(|time| time.elapsed() < max_age) || is_current_leader())
     }
 
     pub fn create_redirect(&self) -> LedgerError {

@@ -5,10 +5,9 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
 use openraft::async_runtime::WatchReceiver;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -16,44 +15,22 @@ use tokio::time::sleep;
 use super::Node;
 use super::config::DEFAULT_ARCHIVE_BYTES;
 use super::replica::Replica;
-use crate::raft::messages::{NodeReport, Request};
-use crate::raft::network::Peer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(125);
-const PEER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after sending a part of a snapshot the leader keeps the entries that follow the snapshot.
 const TRANSFER_HOLD_TIME: Duration = Duration::from_secs(5);
 
 /// Runs until Raft stops.
 pub async fn limit_log(node: &Node, replica: &Replica) -> io::Result<Infallible> {
-    let peer_indexes: Vec<_> = node.peers.iter().map(|_| AtomicU64::new(replica.get_purged_index())).collect();
-    let track_peers = async {
-        join_all(node.peers.iter().zip(&peer_indexes).map(|(peer, index)| track_peer_log(peer, index))).await;
-        pending().await
-    };
-    let purge_periodically = async {
-        loop {
-            purge_log(node, replica, &peer_indexes).await?;
-            sleep(POLL_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        never = track_peers => never,
-        result = purge_periodically => result,
-    }
-}
-
-/// Keeps `last_index` at the end of the peer's log.
-async fn track_peer_log(peer: &Peer, last_index: &AtomicU64) -> Infallible {
+    let initial_index = replica.get_purged_index();
     loop {
-        if let Ok(report) = peer.send_control::<NodeReport>(&Request::Report).await {
-            last_index.store(report.last_id.index, Ordering::Relaxed);
-        }
-        sleep(PEER_POLL_INTERVAL).await;
+        purge_log(node, replica, initial_index).await?;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn purge_log(node: &Node, replica: &Replica, peer_indexes: &[AtomicU64]) -> io::Result<()> {
+/// A node that has never answered is assumed to hold the log up to `initial_index`.
+async fn purge_log(node: &Node, replica: &Replica, initial_index: u64) -> io::Result<()> {
     let (log, interval_bytes) = (&replica.log, node.config.snapshot_interval_bytes);
     let snapshot_index = replica.raft.metrics().borrow_watched().snapshot.map_or(0, |id| id.index);
     let find_old_index =
@@ -62,7 +39,10 @@ async fn purge_log(node: &Node, replica: &Replica, peer_indexes: &[AtomicU64]) -
     let archive_bytes = node.config.archive_bytes.max(if is_transferring { DEFAULT_ARCHIVE_BYTES } else { 0 });
     let purged_index = replica.get_purged_index();
     let forced_index = log.archive.find_purge_index(archive_bytes).max(purged_index);
-    let needed_indexes = peer_indexes.iter().map(|index| index.load(Ordering::Relaxed));
+    let needed_indexes = node
+        .peers
+        .iter()
+        .map(|peer| peer.get_latest_report().map_or(initial_index, |(report, _)| report.last_id.index));
     let mut purge_index = needed_indexes
         .filter(|index| *index >= forced_index)
         .chain(is_transferring.then_some(forced_index))

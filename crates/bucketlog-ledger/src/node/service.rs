@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Canonical, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
-    Transaction,
+    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress, Transaction,
 };
 use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::LedgerStatus;
@@ -19,9 +18,7 @@ use super::admission::Query;
 use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
-use crate::state::{
-    BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, StoreError, View,
-};
+use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, View};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
@@ -97,36 +94,6 @@ impl Node {
         };
         self.admission.read_state(class, replica.publisher.get_state(), query).await
     }
-
-    /// Proves the record whose index `find_index` returns.
-    async fn prove_found_record(
-        &self,
-        class: ReadClass,
-        consistency: Consistency,
-        find_index: impl FnOnce(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Send + 'static,
-    ) -> Result<Option<RecordProof>, LedgerError> {
-        let (key, network, node_index) = (self.key.clone(), self.network, self.index);
-        let prove = move |view: View<'_, TreeStore>| {
-            let Some(index) = find_index(&view)? else { return Ok(None) };
-            let Some((row, path)) = view.prove_record(index)? else { return Ok(None) };
-            let head = view.summary.get_head();
-            let signature = key.sign_digest(&head.signing_digest(&network));
-            Ok(Some(RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, node_index, signature }))
-        };
-        self.query_state(class, consistency, prove).await
-    }
-
-    /// Proves a record that never changes. Only the answer that there is none needs the leader's confirmation.
-    async fn prove_immutable_record(
-        &self,
-        class: ReadClass,
-        find_index: impl Fn(&View<'_, TreeStore>) -> Result<Option<u64>, StoreError> + Copy + Send + 'static,
-    ) -> Result<Option<RecordProof>, LedgerError> {
-        match self.prove_found_record(class, Consistency::BoundedStaleness, find_index).await? {
-            None => self.prove_found_record(class, Consistency::Linearizable, find_index).await,
-            proof => Ok(proof),
-        }
-    }
 }
 
 impl LedgerService for Service {
@@ -149,65 +116,34 @@ impl LedgerService for Service {
     }
 
     async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_immutable_record(Report, move |_| Ok(Some(index))).await
+        let find_index = move |view: View<'_, TreeStore>| {
+            Ok(view.list_records(index..index.saturating_add(1))?.pop().map(|record| record.index))
+        };
+        self.0.prove_immutable_record(Report, find_index).await
     }
 
     async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
-        let find_index =
-            move |view: &View<'_, TreeStore>| Ok(view.get_bucket(&bucket)?.map(|entry| entry.record_index));
+        let find_index = move |view: View<'_, TreeStore>| Ok(view.find_active_epoch(&bucket)?.map(|(_, index)| index));
         self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
     }
 
     async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
-        let (key, network, node_index) = (self.0.key.clone(), self.0.network, self.0.index);
-        let look_up = move |view: View<'_, TreeStore>| {
-            let Some(entry) = view.get_bucket(&bucket)? else { return Ok(None) };
-            let head = view.summary.get_head();
-            let signature = key.sign_digest(&head.signing_digest(&network));
-            let mut indexes = vec![entry.record_index];
-            for provider in &entry.record.primaries.0 {
-                indexes.extend(view.get_provider(provider)?.map(|entry| entry.record_index));
-            }
-            let mut proofs = Vec::new();
-            for index in indexes {
-                proofs.extend(view.prove_record(index)?.map(|(row, path)| RecordProof {
-                    record: row.record,
-                    time_ms: row.time_ms,
-                    index,
-                    path,
-                    head,
-                    node_index,
-                    signature,
-                }));
-            }
-            Ok(<[_; 4]>::try_from(proofs).ok().map(|[bucket, providers @ ..]| BucketLookup { bucket, providers }))
-        };
-        self.0.query_state(Lookup, Consistency::Linearizable, look_up).await
+        self.0.lookup_bucket(Lookup, bucket).await
     }
 
     async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
         let find_index =
-            move |view: &View<'_, TreeStore>| Ok(view.get_provider(&provider)?.map(|entry| entry.record_index));
+            move |view: View<'_, TreeStore>| Ok(view.get_provider(&provider)?.map(|entry| entry.record_index));
         self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
     }
 
     async fn prove_progress(&self, queries: Vec<ProgressQuery>) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
-        let (key, network, node_index) = (self.0.key.clone(), self.0.network, self.0.index);
-        let answer_queries = move |view: View<'_, TreeStore>| {
-            let found: Vec<_> =
-                queries.iter().map(|query| view.get_bucket_progress(&query.bucket)).collect::<Result<_, _>>()?;
-            let answers: Vec<_> =
-                queries.iter().zip(&found).filter_map(|(query, progress)| Some((*query, (*progress)?))).collect();
-            let mut signed = SignedProgress::sign_batch(&answers, &key, node_index, &network).into_iter();
-            Ok(found.iter().map(|progress| progress.and_then(|_| signed.next())).collect())
-        };
-        self.0.query_state(Lookup, Consistency::Linearizable, answer_queries).await
+        self.0.prove_progress(Lookup, queries).await
     }
 
     async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
-        self.0
-            .prove_immutable_record(Lookup, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
-            .await
+        let find_index = move |view: View<'_, TreeStore>| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index));
+        self.0.prove_immutable_record(Lookup, find_index).await
     }
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {

@@ -3,33 +3,38 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
+use super::rejoin::Survey;
 use super::types::{Entry, LogId, RaftTypes, Vote};
+use crate::state::RulesVersion;
+
+/// Precedes each request. Nodes whose latest rules differ refuse each other, so a leader can adopt its rules at once, and
+/// no node receives a command that it would apply differently. The first release sent no such byte, and no tag this high.
+pub const PROTOCOL_VERSION: u8 = 0x80 + RulesVersion::LATEST as u8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Answered with [`AppendReply`].
     Append(Append),
-    /// Answered with the receiver's fence ID and, unless it abstains, a [`VoteReply`].
+    /// Answered with a [`VoteReply`], or with `None` by a node that abstains.
     Vote { vote: Vote, last_id: Option<LogId>, kind: VoteKind },
     /// Answered with the receiver's [`Vote`].
     Snapshot(SnapshotChunk),
-    /// Answered with [`NodeReport`].
+    /// Answered with a [`NodeReport`](super::rejoin::NodeReport).
     Report,
     /// Asks the leader to commit a new entry. Answered with its [`LogId`].
     Barrier,
-    /// Raises the receiver's [`Fence`](super::fence::Fence). Answered with a [`NodeReport`] from after that.
-    Fence { min_term: u64 },
+    /// An operator's survey, for a node that is starting. Answered with `()`.
+    Resume(Survey),
     /// Asks the leader for the index that a follower must apply before a linearizable read. Answered with a `u64`.
     ReadIndex,
+    /// Answered, once entry `applied_index` is applied, with the root of the first `size` records, or `None`.
+    Root { applied_index: u64, size: u64 },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum VoteKind {
     PreVote,
-    /// `fence_id` is the receiver's, as the candidate knew it when the election began.
-    Vote {
-        fence_id: Option<u64>,
-    },
+    Vote,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -62,22 +67,6 @@ pub struct SnapshotChunk {
     pub chunk_index: u64,
     /// A list of keys and values, compressed with Zstandard.
     pub compressed_rows: Vec<u8>,
-}
-
-/// What a starting node needs to know about another.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct NodeReport {
-    pub vote: Vote,
-    pub last_id: LogId,
-    pub is_leader: bool,
-    /// True once the node has caught up after its latest start.
-    pub is_voter: bool,
-    /// True if the node started with intact files that it had voted with, and that are not a recognizable copy.
-    pub is_original: bool,
-    /// True if the node started with neither entries nor a record of having been a voter.
-    pub is_empty: bool,
-    /// True if the node set corrupt files aside.
-    pub is_replacing_corrupt_data: bool,
 }
 
 impl TryFrom<AppendEntriesRequest<RaftTypes>> for Append {

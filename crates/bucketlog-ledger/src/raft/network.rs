@@ -1,5 +1,6 @@
 //! Sends Raft requests to the other nodes.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,14 +19,17 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::clock::ClusterClock;
-use super::fence::PeerFences;
-use super::messages::{Append, AppendReply, Request, VoteKind, VoteReply};
+use super::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, VoteKind, VoteReply};
+use super::rejoin::NodeReport;
 use super::snapshot::{SnapshotData, send_snapshot};
 use super::types::{NodeIndex, RaftTypes};
 use crate::storage::Monitor;
 
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// A small request may take this long plus four round trips: its own, and those of a commit that waits for another.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The round trip is the lowest of this many measurements, which excludes handshakes and short stalls.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
 /// Another ledger node.
 #[derive(Clone)]
@@ -35,23 +39,61 @@ pub struct Peer {
     control_client: RaftClient,
     data_client: RaftClient,
     clock: Arc<ClusterClock>,
+    observations: Arc<Mutex<Observations>>,
+}
+
+#[derive(Default)]
+struct Observations {
+    /// The latest report, and whether it answered the latest request.
+    report: Option<(NodeReport, bool)>,
+    round_trips: VecDeque<Duration>,
 }
 
 impl Peer {
-    /// Returns every node of `genesis` except this one.
+    /// Returns every node of `genesis`. Each connects on first use.
     pub fn list_all(identity: &TlsIdentity, genesis: &Genesis, clock: &Arc<ClusterClock>) -> Vec<Self> {
-        let nodes = (0..).zip(&genesis.ledger_nodes).filter(|(_, node)| node.key != identity.public_key());
-        nodes
+        (0..)
+            .zip(&genesis.ledger_nodes)
             .map(|(index, node)| {
                 let create_client = || RaftClient::new(connect(identity, &node.address, node.key));
-                Self { index, control_client: create_client(), data_client: create_client(), clock: clock.clone() }
+                Self {
+                    index,
+                    control_client: create_client(),
+                    data_client: create_client(),
+                    clock: clock.clone(),
+                    observations: Arc::default(),
+                }
             })
             .collect()
     }
 
+    /// Asks for the node's report, and measures the round trip.
+    pub async fn request_report(&self) -> io::Result<NodeReport> {
+        let start_time = Instant::now();
+        let result = self.send_control(&Request::Report).await;
+        let Observations { report, round_trips } = &mut *self.observations.lock();
+        if let Ok(answer) = &result {
+            *report = Some((*answer, true));
+            round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            round_trips.push_front(start_time.elapsed());
+        } else if let Some((_, is_reachable)) = report {
+            *is_reachable = false;
+        }
+        result
+    }
+
+    /// Returns the latest report, and whether the node answered the latest request for one.
+    pub fn get_latest_report(&self) -> Option<(NodeReport, bool)> {
+        self.observations.lock().report
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.observations.lock().round_trips.iter().copied().min().unwrap_or_default().min(CONTROL_TIMEOUT)
+    }
+
     /// Sends a request that is small and quick to answer.
     pub async fn send_control<T: BorshDeserialize>(&self, request: &Request) -> io::Result<T> {
-        self.exchange(&self.control_client, request, CONTROL_TIMEOUT).await
+        self.exchange(&self.control_client, request, CONTROL_TIMEOUT + 4 * self.get_round_trip()).await
     }
 
     pub async fn send_data<T: BorshDeserialize>(&self, request: &Request, limit: Duration) -> io::Result<T> {
@@ -64,7 +106,7 @@ impl Peer {
         request: &Request,
         limit: Duration,
     ) -> io::Result<T> {
-        let result = timeout(limit, client.exchange(encode_bytes(request))).await?;
+        let result = timeout(limit, client.exchange(encode_bytes(&(PROTOCOL_VERSION, request)))).await?;
         let response = result.map_err(|status| io::Error::other(describe_status(&status)))?;
         let (unix_ms, reply) = decode::<(u64, T)>(&response).map_err(io::Error::other)?;
         self.clock.record_reading(self.index, unix_ms);
@@ -78,7 +120,6 @@ pub struct Network {
     /// The index up to which the log is to be purged.
     pub purge_request_index: Arc<AtomicU64>,
     pub monitor: Monitor,
-    pub fences: Arc<PeerFences>,
     /// When a node last accepted a part of a snapshot from this one.
     pub transfer_time: Arc<Mutex<Option<Instant>>>,
 }
@@ -110,9 +151,7 @@ impl Connection {
     }
 
     async fn send_vote(&self, request: Request) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        let (fence_id, reply): (u64, Option<VoteReply>) =
-            self.peer.send_control(&request).await.map_err(report_unreachable)?;
-        self.network.fences.record_fence_id(self.peer.index, fence_id);
+        let reply: Option<VoteReply> = self.peer.send_control(&request).await.map_err(report_unreachable)?;
         let describe_abstention = || io::Error::other(format!("node {} abstains", self.peer.index));
         Ok(reply.ok_or_else(|| report_unreachable(describe_abstention()))?.into())
     }
@@ -135,9 +174,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        let fence_id = self.network.fences.get_election_fence_id(request.vote.into(), self.peer.index);
-        let kind = VoteKind::Vote { fence_id: fence_id.map_err(report_unreachable)? };
-        self.send_vote(Request::from_vote_request(request, kind)).await
+        self.send_vote(Request::from_vote_request(request, VoteKind::Vote)).await
     }
 
     async fn pre_vote(

@@ -44,7 +44,7 @@ impl fmt::Debug for StampedCommand {
 /// Identifies a log entry. The derived order equals openraft's.
 ///
 /// The default is entry 0, which every node holds implicitly: the membership of the genesis file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LogId {
     pub term: u64,
     pub leader: NodeIndex,
@@ -64,7 +64,7 @@ impl From<LogId> for LogIdOf<RaftTypes> {
 }
 
 /// A node's promise to ignore lower candidates and leaders. The derived order equals openraft's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub term: u64,
     pub candidate: NodeIndex,

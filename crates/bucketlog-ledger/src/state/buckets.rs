@@ -153,7 +153,7 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the record of the bucket's active epoch and its history index.
-    pub(super) fn find_active_epoch(&self, bucket: &BucketId) -> Result<Option<(BucketRecord, u64)>, StoreError> {
+    pub fn find_active_epoch(&self, bucket: &BucketId) -> Result<Option<(BucketRecord, u64)>, StoreError> {
         Ok(BUCKETS.get(self.store, bucket)?.map(|row| (row.to_record(*bucket), row.record_index)))
     }
 }

@@ -84,9 +84,22 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    /// Returns the root of the first `size` records. Requires that they exist.
+    pub fn compute_root(&self, size: u64) -> Result<Digest, StoreError> {
+        Ok(load_frontier(self.store, size)?.root())
+    }
+
     /// Returns record `index` and its path to [`super::Summary::get_head`], or `None` if it does not exist yet.
     pub fn prove_record(&self, index: u64) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
-        let size = self.summary.frontier.size();
+        self.prove_record_in_prefix(index, self.summary.frontier.size())
+    }
+
+    /// Like [`Self::prove_record`], for the head of the first `size` records. Requires that they exist.
+    pub fn prove_record_in_prefix(
+        &self,
+        index: u64,
+        size: u64,
+    ) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
         if index >= size {
             return Ok(None);
         }

@@ -50,13 +50,13 @@ struct Contents {
 
 enum WriteRequest {
     Record(LogRecord),
-    MarkOriginal,
+    MarkVoter,
     /// Runs after all earlier requests are durable. After a failure it is dropped instead.
     Notify(Box<dyn FnOnce() + Send>),
 }
 
 impl Log {
-    /// Opens the log, and returns whether its files are the ones for which [`Self::mark_original`] was called.
+    /// Opens the log, and returns whether [`Self::mark_voter`] was ever called for it.
     pub fn open(directory: &Path, network: NetworkId, monitor: Monitor) -> Result<(Self, bool), OpenError> {
         let mut contents = Contents::default();
         let writer = SegmentWriter::open(directory, network, |record| contents.apply_record(&record))?;
@@ -68,7 +68,7 @@ impl Log {
             let reason = format!("the log lacks some of the entries {} to {last_index}", purged.index + 1);
             return Err(StoreError::Corrupt(reason).into());
         }
-        let is_original = writer.is_original();
+        let has_been_voter = writer.has_marker()?;
         let (requests, receiver) = mpsc::channel();
         let synced_position = Arc::new(Mutex::new(writer.get_synced_position()));
         let writer_position = synced_position.clone();
@@ -78,13 +78,40 @@ impl Log {
             }
         })?;
         let (archive, contents) = (Arc::new(Archive::new(directory)), Arc::new(Mutex::new(contents)));
-        Ok((Self { synced_position, archive, contents, requests }, is_original))
+        Ok((Self { synced_position, archive, contents, requests }, has_been_voter))
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
     pub fn get_bounds(&self) -> (LogBounds, LogId) {
         let contents = self.contents.lock();
         (contents.bounds, contents.entries.back().map_or(contents.bounds.purged, |(entry, _)| entry.id))
+    }
+
+    /// Returns the index of the first entry that precedes `committed_id` by index, and yet has a higher term.
+    pub fn find_conflicting_index(&self, committed_id: LogId) -> Option<u64> {
+        let contents = self.contents.lock();
+        let (entry, _) =
+            contents.entries.get(contents.entries.partition_point(|(entry, _)| entry.id <= committed_id))?;
+        (entry.id.index < committed_id.index).then_some(entry.id.index)
+    }
+
+    /// Makes the log continue the state that ends at `applied_id`.
+    ///
+    /// A crash after a snapshot was installed can leave a log that lacks that entry. Each of its entries is then covered
+    /// by the state, or conflicts with a committed one, whatever its term is.
+    pub fn reconcile_with_state(&self, applied_id: LogId) -> Result<(), StoreError> {
+        let purged = self.get_bounds().0.purged;
+        let entries = self.read_entries(applied_id.index, applied_id.index.saturating_add(1), u64::MAX);
+        if applied_id == purged || entries.first().is_some_and(|entry| entry.id == applied_id) {
+            return Ok(());
+        }
+        if applied_id < purged || !(purged.index + 1..=MAX_INDEX).contains(&applied_id.index) {
+            return Err(StoreError::Corrupt(format!(
+                "the state ends at {applied_id:?}, but the log starts after {purged:?}"
+            )));
+        }
+        self.add_record(LogRecord::Truncate(purged.index + 1))?;
+        Ok(self.add_record(LogRecord::Purge(applied_id))?)
     }
 
     /// Returns the memory size of the unpurged entries after `index`.
@@ -121,10 +148,10 @@ impl Log {
         self.sync_records().await
     }
 
-    /// Durably records that these files hold every promise that this node has made.
-    pub async fn mark_original(&self) -> io::Result<()> {
+    /// Durably records that this node has caught up with these files.
+    pub async fn mark_voter(&self) -> io::Result<()> {
         self.sync_records().await?;
-        self.send_request(WriteRequest::MarkOriginal)?;
+        self.send_request(WriteRequest::MarkVoter)?;
         self.sync_records().await
     }
 
@@ -188,7 +215,7 @@ fn run_writer(
                     writer.add_record(&record);
                     has_unsynced_records = true;
                 }
-                WriteRequest::MarkOriginal => writer.mark_original()?,
+                WriteRequest::MarkVoter => writer.create_marker()?,
                 WriteRequest::Notify(callback) => callbacks.push(callback),
             }
         }

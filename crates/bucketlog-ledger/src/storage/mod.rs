@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bucketlog_proof::NetworkId;
+use rustix::io::Errno;
 use tokio::sync::mpsc;
 
 use self::files::{allow_missing, sync_directory};
@@ -90,8 +91,8 @@ pub struct Storage {
     pub trees: TreeDirectory,
     pub ledger: Ledger<PrefetchingStore>,
     pub applied_id: LogId,
-    /// False if the files are new, were copied, or belong to a node that had not caught up yet.
-    pub is_original: bool,
+    /// False if the files are new, or if the node has not yet caught up with them.
+    pub has_been_voter: bool,
     /// True if corrupt files were set aside since the node last caught up.
     pub is_replacing_corrupt_data: bool,
 }
@@ -104,16 +105,12 @@ impl Storage {
         fs::create_dir_all(&state_path)?;
         sync_directory(&raft_path)?;
         sync_directory(directory)?;
-        let (log, is_original) = Log::open(&log_path, network, monitor.clone())?;
+        let (log, has_been_voter) = Log::open(&log_path, network, monitor.clone())?;
         let cache = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
         let trees = TreeDirectory { path: state_path, cache, monitor };
         let store = trees.open_current_tree()?;
-        let (applied_id, (bounds, last_id)) = (store.get_applied_id()?, log.get_bounds());
-        if applied_id < bounds.purged || applied_id > last_id && applied_id.index <= last_id.index {
-            let reason =
-                format!("the state ends at {applied_id:?}, but the log spans {:?} to {last_id:?}", bounds.purged);
-            return Err(StoreError::Corrupt(reason).into());
-        }
+        let applied_id = store.get_applied_id()?;
+        log.reconcile_with_state(applied_id)?;
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
         Ok(Self {
@@ -121,7 +118,7 @@ impl Storage {
             trees,
             ledger: Ledger::open_replicated(PrefetchingStore::new(store))?,
             applied_id,
-            is_original,
+            has_been_voter,
             is_replacing_corrupt_data,
         })
     }
@@ -134,6 +131,33 @@ pub fn lock_directory(directory: &Path) -> io::Result<File> {
     let file = File::options().create(true).append(true).open(directory.join("lock"))?;
     file.try_lock().map_err(|error| io::Error::other(format!("another process may be using it: {error}")))?;
     Ok(file)
+}
+
+/// Returns true for the errors by which a disk or file system reports a bad sector or checksum.
+pub fn is_media_failure(failure: &StoreError) -> bool {
+    matches!(failure, StoreError::Io(error) if matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG)))
+}
+
+/// Turns a media failure into corruption if one of the closed files cannot be read. A failed write, or a read that
+/// succeeds when it is repeated, has damaged nothing that was acknowledged.
+pub fn diagnose_failure(directory: &Path, failure: StoreError) -> StoreError {
+    if !is_media_failure(&failure) {
+        return failure;
+    }
+    match read_files(&directory.join(RAFT_NAME)).map_err(StoreError::from) {
+        Err(error) if is_media_failure(&error) => StoreError::Corrupt(format!("a file is unreadable: {error}")),
+        _ => failure,
+    }
+}
+
+fn read_files(directory: &Path) -> io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            return read_files(&entry.path());
+        }
+        io::copy(&mut File::open(entry.path())?, &mut io::sink()).map(drop)
+    })
 }
 
 /// Sets the closed log and state aside, so that the node starts empty. Files set aside earlier take precedence.

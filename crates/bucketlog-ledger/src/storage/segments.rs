@@ -2,32 +2,31 @@
 //!
 //! After each sync, the header receives the synced length. An invalid record below that length is corruption, and one
 //! above it is a write that a crash interrupted and that was never acknowledged.
-//!
-//! The header also holds a fingerprint of file metadata that copying cannot preserve, so a log that was restored from
-//! a copy is recognized.
 
 use std::collections::VecDeque;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::NetworkId;
 
 use super::OpenError;
-use super::files::{allow_missing, append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
+use super::files::{append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
 use crate::raft::types::{Entry, LogId, Vote};
 use crate::state::StoreError;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has the layout of version 1. It keeps the first release, which would take later commands for corruption,
+/// from opening the log.
+const FORMAT_VERSION: u32 = 2;
 /// The header has its own block, so rewriting it cannot tear a record.
 const HEADER_BYTES: u64 = 4096;
 /// A segment is closed once it is this long.
 const SEGMENT_BYTES: u64 = 32 << 20;
 /// Zeros written ahead of the records, so that most syncs need not update the file's length.
 static PADDING: [u8; 256 << 10] = [0; _];
-/// An empty file that exists once the node may vote. Its inode and change time are part of the fingerprint.
+/// An empty file that exists once the node has caught up with this log.
 const MARKER_NAME: &str = "voter";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -70,11 +69,9 @@ struct Header {
     synced_length: u64,
     /// True once the next segment exists, which reveals the loss of that segment.
     is_sealed: bool,
-    fingerprint: Option<Fingerprint>,
+    /// Version 1 stored inode numbers here.
+    reserved: Option<[u8; 32]>,
 }
-
-/// The inode and change time of the marker, and the inode of the segment.
-type Fingerprint = ((u64, i64, i64), u64);
 
 /// Appends records to the log. After an error it must be dropped.
 pub struct SegmentWriter {
@@ -98,7 +95,7 @@ impl SegmentWriter {
     ) -> Result<Self, OpenError> {
         let mut numbers = list_numbered_files(directory)?;
         if numbers.is_empty() {
-            create_segment(directory, 0, network, LogBounds::default(), None)?;
+            create_segment(directory, 0, network, LogBounds::default())?;
             numbers.push(0);
         }
         let mut segments = VecDeque::new();
@@ -115,9 +112,7 @@ impl SegmentWriter {
             return Err(StoreError::Corrupt(format!("the log segment after {} is missing", path.display())).into());
         }
         let file = File::options().write(true).open(&path)?;
-        if header.fingerprint != compute_fingerprint(read_marker(directory)?.as_ref(), &file)? {
-            header.fingerprint = None;
-        }
+        header.version = FORMAT_VERSION;
         // After a failed sync the page cache can hold bytes that the disk lacks, so they are written again.
         let file_length = header.synced_length + unsynced_bytes.len() as u64;
         file.set_len(file_length)?;
@@ -129,9 +124,8 @@ impl SegmentWriter {
         Ok(writer)
     }
 
-    /// Returns true if these are the very files for which [`Self::mark_original`] was called.
-    pub fn is_original(&self) -> bool {
-        self.header.fingerprint.is_some()
+    pub fn has_marker(&self) -> io::Result<bool> {
+        self.directory.join(MARKER_NAME).try_exists()
     }
 
     /// Returns the open segment's number and synced length, which never decrease on the same disk.
@@ -139,14 +133,8 @@ impl SegmentWriter {
         (self.segments.back().map_or(0, |(number, _)| *number), self.header.synced_length)
     }
 
-    pub fn mark_original(&mut self) -> io::Result<()> {
-        if self.is_original() {
-            return Ok(());
-        }
-        let marker = replace_file(&self.directory, MARKER_NAME, |_| Ok(()))?.metadata()?;
-        self.header.fingerprint = compute_fingerprint(Some(&marker), &self.file)?;
-        self.write_header()?;
-        self.file.sync_data()
+    pub fn create_marker(&self) -> io::Result<()> {
+        replace_file(&self.directory, MARKER_NAME, |_| Ok(())).map(drop)
     }
 
     pub fn add_record(&mut self, record: &LogRecord) {
@@ -174,8 +162,7 @@ impl SegmentWriter {
     /// Starts a new segment if the open one is full, and deletes purged ones. Requires that all records are synced.
     pub fn rotate_segments(&mut self) -> io::Result<()> {
         if let Some(&(number, _)) = self.segments.back().filter(|_| self.header.synced_length >= SEGMENT_BYTES) {
-            let marker = read_marker(&self.directory)?.filter(|_| self.is_original());
-            let (file, header) = create_segment(&self.directory, number + 1, self.header.network, self.bounds, marker)?;
+            let (file, header) = create_segment(&self.directory, number + 1, self.header.network, self.bounds)?;
             self.header.is_sealed = true;
             self.write_header()?;
             self.file.sync_data()?;
@@ -212,7 +199,7 @@ fn read_segment(
     let describe_corruption = |reason: String| StoreError::Corrupt(format!("log segment {}: {reason}", path.display()));
     let bytes = fs::read(path)?;
     let (header, _) = read_frame::<Header>(&bytes).ok_or_else(|| describe_corruption("invalid header".to_owned()))?;
-    if header.version != FORMAT_VERSION || header.network != network {
+    if !(1..=FORMAT_VERSION).contains(&header.version) || header.network != network {
         return Err(OpenError::Foreign { path: path.to_owned(), version: header.version, network: header.network });
     }
     let (mut offset, mut highest_index) = (HEADER_BYTES as usize, 0);
@@ -232,17 +219,10 @@ fn read_segment(
     Ok(Segment { header, highest_index, unsynced_bytes: unsynced_bytes.to_vec() })
 }
 
-fn create_segment(
-    directory: &Path,
-    number: u64,
-    network: NetworkId,
-    bounds: LogBounds,
-    marker: Option<Metadata>,
-) -> io::Result<(File, Header)> {
-    let mut header = Header { version: FORMAT_VERSION, network, synced_length: 0, is_sealed: false, fingerprint: None };
+fn create_segment(directory: &Path, number: u64, network: NetworkId, bounds: LogBounds) -> io::Result<(File, Header)> {
+    let mut header = Header { version: FORMAT_VERSION, network, synced_length: 0, is_sealed: false, reserved: None };
     let file = replace_file(directory, &number.to_string(), |file| {
         header.synced_length = write_frame(file, &LogRecord::Start(bounds), HEADER_BYTES)?;
-        header.fingerprint = compute_fingerprint(marker.as_ref(), file)?;
         write_frame(file, &header, 0).map(drop)
     })?;
     Ok((file, header))
@@ -254,13 +234,4 @@ fn write_frame(file: &File, value: &impl BorshSerialize, offset: u64) -> io::Res
     append_frame(&mut frame, value);
     file.write_all_at(&frame, offset)?;
     Ok(offset + frame.len() as u64)
-}
-
-fn read_marker(directory: &Path) -> io::Result<Option<Metadata>> {
-    allow_missing(fs::metadata(directory.join(MARKER_NAME)))
-}
-
-fn compute_fingerprint(marker: Option<&Metadata>, segment: &File) -> io::Result<Option<Fingerprint>> {
-    let segment_inode = segment.metadata()?.ino();
-    Ok(marker.map(|marker| ((marker.ino(), marker.ctime(), marker.ctime_nsec()), segment_inode)))
 }

@@ -87,12 +87,12 @@ async fn a_flipped_bit_is_detected_or_changes_nothing() {
 }
 
 #[tokio::test]
-async fn an_interrupted_write_is_dropped_and_the_files_stay_original() {
+async fn an_interrupted_write_is_dropped_and_is_no_corruption() {
     let directory = tempfile::tempdir().unwrap();
     let segment_path = directory.path().join("raft/log/0");
     let append_entry = async |index| {
         let append = async |mut storage: Storage| {
-            storage.log.mark_original().await.unwrap();
+            storage.log.mark_voter().await.unwrap();
             append_entries(&mut storage.log, index..=index, 10).await;
         };
         open_storage(directory.path(), append).await.unwrap();
@@ -110,7 +110,7 @@ async fn an_interrupted_write_is_dropped_and_the_files_stay_original() {
     let second_end = complete.iter().rposition(|byte| *byte != 0).unwrap() + 1;
     for (length, expected_index) in [(first_end + 1, 1), (second_end - 1, 1), (second_end, 2)] {
         fs::write(&segment_path, [&synced[..first_end], &complete[first_end..length]].concat()).unwrap();
-        let describe_log = async |storage: Storage| (storage.log.get_bounds().1.index, storage.is_original);
+        let describe_log = async |storage: Storage| (storage.log.get_bounds().1.index, storage.has_been_voter);
         assert_eq!(open_storage(directory.path(), describe_log).await.unwrap(), (expected_index, true));
     }
 }
@@ -137,7 +137,7 @@ async fn segments_are_purged_and_a_missing_one_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     let fill_storage = async |mut storage: Storage| {
         storage.log.raise_vote(VOTE).await.unwrap();
-        storage.log.mark_original().await.unwrap();
+        storage.log.mark_voter().await.unwrap();
         // Three entries fill a segment.
         append_entries(&mut storage.log, 1..=10, 400_000).await;
         storage.log.truncate_after(Some(build_id(8).into())).await.unwrap();
@@ -148,14 +148,14 @@ async fn segments_are_purged_and_a_missing_one_is_detected() {
     open_storage(directory.path(), fill_storage).await.unwrap();
     let log_path = directory.path().join("raft/log");
     assert_eq!(files::list_numbered_files(&log_path).unwrap(), [1, 2, 3]);
-    let describe_log = async |storage: Storage| (storage.log.get_bounds(), storage.is_original);
+    let describe_log = async |storage: Storage| (storage.log.get_bounds(), storage.has_been_voter);
     for name in ["1", "2", "3"] {
         fs::rename(log_path.join(name), log_path.join("removed")).unwrap();
         assert!(is_corrupt(&open_storage(directory.path(), describe_log).await), "segment {name}");
         fs::rename(log_path.join("removed"), log_path.join(name)).unwrap();
     }
-    let ((bounds, last_id), is_original) = open_storage(directory.path(), describe_log).await.unwrap();
-    assert_eq!((bounds.vote, bounds.purged, last_id, is_original), (VOTE, build_id(4), build_id(9), true));
+    let ((bounds, last_id), has_been_voter) = open_storage(directory.path(), describe_log).await.unwrap();
+    assert_eq!((bounds.vote, bounds.purged, last_id, has_been_voter), (VOTE, build_id(4), build_id(9), true));
 }
 
 #[tokio::test]
@@ -197,4 +197,21 @@ async fn archived_entries_are_replicated_until_they_are_purged_or_the_log_is_reo
     open_storage(directory.path(), archive_entries).await.unwrap();
     let get_purged_id = async |storage: Storage| storage.log.get_bounds().0.purged;
     assert_eq!(open_storage(directory.path(), get_purged_id).await.unwrap(), build_id(15));
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_the_last_entry_of_an_installed_snapshot_continues_after_it() {
+    for (term, index) in [(2, 6), (3, 6), (4, 6), (2, 2), (4, 2)] {
+        let (directory, applied_id) = (tempfile::tempdir().unwrap(), LogId { term, leader: 1, index });
+        let install_snapshot = async |mut storage: Storage| {
+            append_entries(&mut storage.log, 1..=3, 1).await;
+            let store = &storage.ledger.view().store.tree;
+            store.put_applied_id(applied_id);
+            store.seal_memtable();
+            store.flush_memtables().unwrap();
+        };
+        open_storage(directory.path(), install_snapshot).await.unwrap();
+        let (bounds, last_id) = open_storage(directory.path(), async |storage| storage.log.get_bounds()).await.unwrap();
+        assert_eq!((bounds.purged, bounds.last_index, last_id), (applied_id, index, applied_id));
+    }
 }

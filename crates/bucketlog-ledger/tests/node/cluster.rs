@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use bucketlog_ledger::{LedgerConfig, run_ledger};
+use bucketlog_ledger::{LedgerConfig, ResumeError, Resumption, resume_ledger, run_ledger};
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::{Genesis, LedgerNode, SigningKey};
 use bucketlog_rpc::{LedgerClient, TlsIdentity};
@@ -115,6 +115,16 @@ impl Cluster {
                 .spawn();
             assert!(self.children[index].replace(child.unwrap()).is_none(), "node {index} is already running");
         }
+    }
+
+    /// Runs the operator's command once a majority of the nodes answer.
+    pub async fn resume_ledger(&self, is_data_loss_accepted: bool) -> Result<Resumption, ResumeError> {
+        let key = SigningKey::from_seed(&self.seeds[0]);
+        let run_command = async || {
+            let result = resume_ledger(&key, &self.genesis, is_data_loss_accepted).await;
+            (!matches!(result, Err(ResumeError::NoMajority { .. }))).then_some(result)
+        };
+        wait_until("a majority answers", run_command).await
     }
 
     /// Sends SIGKILL to all of the nodes before it waits for any.

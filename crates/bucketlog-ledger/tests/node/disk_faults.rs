@@ -1,4 +1,4 @@
-//! Injects disk faults into a node process, by replacing libc's write and sync functions in this executable.
+//! Injects disk faults into a node process, by replacing libc's read, write and sync functions in this executable.
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
@@ -28,6 +28,12 @@ pub fn discard_unsynced_writes(node_directory: &Path) {
             fs::write(path, synced).unwrap();
         }
     }
+}
+
+/// Makes each read of `file` fail with `EIO`, wherever it is moved.
+pub fn make_unreadable(node_directory: &Path, file: &Path) {
+    // The link keeps the inode number from being reused.
+    fs::hard_link(file, node_directory.join(format!("unreadable-{}", fs::metadata(file).unwrap().ino()))).unwrap();
 }
 
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
@@ -94,4 +100,27 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: u
     }
     // SAFETY: the arguments are the caller's.
     unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, bytes, length, offset) as isize }
+}
+
+fn inject_read_error(descriptor: c_int) -> bool {
+    let metadata = NODE_DIRECTORY.get().and_then(|_| fs::metadata(format!("/proc/self/fd/{descriptor}")).ok());
+    metadata.is_some_and(|metadata| inject_error(descriptor, &format!("unreadable-{}", metadata.ino()), libc::EIO))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(descriptor: c_int, bytes: *mut c_void, length: usize) -> isize {
+    if inject_read_error(descriptor) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_read, descriptor, bytes, length) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
+    if inject_read_error(descriptor) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, bytes, length, offset) as isize }
 }

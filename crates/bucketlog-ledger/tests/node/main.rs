@@ -8,6 +8,7 @@ mod load;
 mod reads;
 mod recovery;
 mod service;
+mod wide_area;
 mod workload;
 
 /// The allocator of the `bucketlog` binary.

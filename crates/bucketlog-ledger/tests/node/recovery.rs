@@ -1,14 +1,16 @@
 //! Crashes and disk faults under load.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use bucketlog_ledger::ResumeError;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, wait_until};
-use crate::disk_faults::{FAILING_SYNC, FULL_DISK, discard_unsynced_writes, list_files};
+use crate::disk_faults::{FAILING_SYNC, FULL_DISK, discard_unsynced_writes, list_files, make_unreadable};
 use crate::workload::Workload;
 
 const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
@@ -39,9 +41,7 @@ async fn a_volume_rollback_does_not_form_a_majority_with_lagging_nodes() {
     let mut cluster = Cluster::new(5, 6);
     cluster.configs[2].snapshot_interval_bytes = 64 << 20;
     cluster.start_network().await;
-    let workload = damage_node(&mut cluster, restore_log_contents).await;
-    cluster.start_nodes(&[0]);
-    check_recovered_node(cluster, workload).await;
+    check_recovery(cluster, restore_log_contents).await;
 }
 
 #[tokio::test]
@@ -70,12 +70,16 @@ async fn a_flipped_bit_in_the_state_does_not_form_a_majority_with_lagging_nodes(
     check_recovery(Cluster::start(5).await, corrupt_tables).await;
 }
 
-/// Checks a damage that node 2 can detect. It must do so even if the operator vouches for every disk.
 async fn check_recovery(mut cluster: Cluster, damage_disk: impl FnOnce(&Path, &Path)) {
-    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = true);
     let workload = damage_node(&mut cluster, damage_disk).await;
-    cluster.start_nodes(&[0]);
-    check_recovered_node(cluster, workload).await;
+    cluster.start_stopped_nodes().await;
+    cluster.kill_nodes(&[0, 1]);
+    workload.wait_for_progress().await;
+    cluster.kill_nodes(&[2]);
+    cluster.start_nodes(&[2]);
+    cluster.resume_ledger(false).await.unwrap();
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &[2, 3, 4]).await;
 }
 
 /// Commits records on nodes 0 to 2 only, damages node 2, and starts it with nodes 3 and 4.
@@ -100,17 +104,22 @@ async fn damage_node(cluster: &mut Cluster, damage_disk: impl FnOnce(&Path, &Pat
     workload
 }
 
-/// Checks that node 2 recovers while node 0 is up, and then replaces it in a majority.
-async fn check_recovered_node(mut cluster: Cluster, workload: Workload) {
-    cluster.wait_until_ready(2).await;
-    cluster.kill_nodes(&[0]);
+#[tokio::test]
+async fn two_disks_restored_in_place_do_not_form_a_majority_with_lagging_nodes() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.configs.iter_mut().for_each(|config| config.snapshot_interval_bytes = 64 << 20);
+    cluster.start_network().await;
+    cluster.kill_nodes(&[3, 4]);
+    let paths = [0, 1].map(|index| get_segment_path(&cluster.configs[index].data_directory));
+    let backups = paths.each_ref().map(|path| fs::read(path).unwrap());
+    let workload = Workload::start(&cluster);
     workload.wait_for_progress().await;
-    if cluster.configs[2].is_disk_trusted {
-        cluster.kill_nodes(&[2]);
-        cluster.start_nodes(&[2]);
-        workload.wait_for_progress().await;
-    }
-    workload.check_nodes(&cluster, &[2, 3, 4]).await;
+    cluster.kill_nodes(&[0, 1, 2]);
+    paths.iter().zip(backups).for_each(|(path, backup)| fs::write(path, backup).unwrap());
+    cluster.start_nodes(&[0, 1, 3, 4]);
+    assert_unavailable(&cluster, &workload).await;
+    cluster.start_stopped_nodes().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
 }
 
 #[tokio::test]
@@ -127,7 +136,7 @@ async fn an_empty_disk_and_a_volume_rollback_together_lose_nothing() {
 }
 
 #[tokio::test]
-async fn a_restarted_node_rejoins_two_voters_once_a_fourth_node_is_up() {
+async fn restarted_nodes_with_changed_file_metadata_rejoin_two_voters_by_one_command() {
     let mut cluster = Cluster::start(5).await;
     let workload = Workload::start(&cluster);
     let leader = cluster.find_leader().await;
@@ -135,13 +144,23 @@ async fn a_restarted_node_rejoins_two_voters_once_a_fourth_node_is_up() {
     cluster.kill_nodes(&[fourth, fifth]);
     workload.wait_for_progress().await;
     cluster.kill_nodes(&[restarted]);
-    cluster.start_nodes(&[restarted]);
+    for path in [restarted, fourth].into_iter().flat_map(|index| list_files(&cluster.configs[index].data_directory)) {
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    cluster.start_nodes(&[restarted, fourth]);
     for index in [leader, voter] {
         wait_until("the voter has lost its leader", async || (!cluster.is_ready(index).await).then_some(())).await;
     }
     assert_unavailable(&cluster, &workload).await;
-    cluster.start_nodes(&[fourth]);
+    assert!(cluster.read_output(restarted).contains("bucketlog ledger resume"));
+    assert_eq!(cluster.resume_ledger(false).await.unwrap().absent_indexes, [fifth]);
     workload.wait_for_progress().await;
+
+    // The command does not apply to a later start.
+    cluster.kill_nodes(&[restarted, fourth]);
+    cluster.start_nodes(&[restarted, fourth]);
+    assert!(cluster.client.with_timeout(OBSERVATION_TIME).list_providers().await.is_err());
+    cluster.resume_ledger(false).await.unwrap();
     workload.check_nodes(&cluster, &[leader, voter, restarted, fourth]).await;
 }
 
@@ -167,8 +186,8 @@ async fn an_empty_majority_starts_no_second_history() {
 
     // Records that only the lost disks held are gone, so the workload's reads could fail from here on.
     drop(workload);
-    cluster.kill_nodes(&[0]);
-    cluster.configs[0].is_data_loss_accepted = true;
+    assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
+    cluster.resume_ledger(true).await.unwrap();
     cluster.start_stopped_nodes().await;
     assert_eq!(cluster.client.list_providers().await.unwrap().len(), cluster.parties.providers.len());
 }
@@ -190,24 +209,28 @@ async fn a_cluster_whose_directories_were_all_copied_resumes() {
 }
 
 #[tokio::test]
-async fn sigkill_of_all_nodes_loses_nothing_and_any_four_resume() {
+async fn sigkill_of_all_nodes_loses_nothing_and_any_four_resume_by_command() {
     check_total_failure(4, |_| {}).await;
 }
 
 #[tokio::test]
-async fn power_loss_on_all_nodes_loses_nothing_and_any_four_resume() {
+async fn power_loss_on_all_nodes_loses_nothing_and_all_resume_by_themselves() {
+    check_total_failure(5, discard_unsynced_writes).await;
+}
+
+#[tokio::test]
+async fn power_loss_on_all_nodes_loses_nothing_and_any_four_resume_by_command() {
     check_total_failure(4, discard_unsynced_writes).await;
 }
 
 #[tokio::test]
-async fn power_loss_on_all_nodes_loses_nothing_and_any_majority_of_trusted_disks_resumes() {
+async fn power_loss_on_all_nodes_loses_nothing_and_any_majority_resumes_by_command() {
     check_total_failure(3, discard_unsynced_writes).await;
 }
 
 /// Kills all nodes five times, and each time starts another `start_count` of them.
 async fn check_total_failure(start_count: usize, alter_disk: impl Fn(&Path)) {
     let mut cluster = Cluster::start(5).await;
-    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = start_count == 3);
     let workload = Workload::start(&cluster);
     wait_for_purge(&cluster, 0).await;
     let mut indexes = Vec::new();
@@ -216,6 +239,9 @@ async fn check_total_failure(start_count: usize, alter_disk: impl Fn(&Path)) {
         ALL_NODES.into_iter().for_each(|index| alter_disk(&cluster.get_node_directory(index)));
         indexes = (first_index..first_index + start_count).map(|index| index % 5).collect();
         cluster.start_nodes(&indexes);
+        if start_count < ALL_NODES.len() {
+            cluster.resume_ledger(false).await.unwrap();
+        }
         workload.wait_for_progress().await;
     }
     workload.check_nodes(&cluster, &indexes).await;
@@ -249,9 +275,50 @@ async fn check_failing_disk(fault: &str) {
     workload.wait_for_progress().await;
     cluster.kill_nodes(&[0, 1]);
     (0..2).for_each(|index| discard_unsynced_writes(&cluster.get_node_directory(index)));
-    cluster.configs.iter_mut().for_each(|config| config.is_disk_trusted = true);
     cluster.start_nodes(&[1, 2]);
+    cluster.resume_ledger(false).await.unwrap();
     workload.check_nodes(&cluster, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn two_nodes_with_unreadable_files_repair_themselves() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    wait_for_purge(&cluster, 1).await;
+    cluster.kill_nodes(&ALL_NODES);
+    make_unreadable(&cluster.get_node_directory(0), &get_segment_path(&cluster.configs[0].data_directory));
+    for path in
+        list_files(&cluster.configs[1].data_directory).iter().filter(|path| path.parent().unwrap().ends_with("tables"))
+    {
+        make_unreadable(&cluster.get_node_directory(1), path);
+    }
+    cluster.start_stopped_nodes().await;
+    (0..2).for_each(|index| assert!(cluster.read_output(index).contains("a file is unreadable")));
+    cluster.kill_nodes(&[3, 4]);
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_history_diverges_stops_before_it_answers() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.configs[2].snapshot_interval_bytes = 64 << 20;
+    cluster.start_network().await;
+    let client = cluster.connect_to_node(2);
+    let expected = client.prove_record(0).await.unwrap().unwrap().record;
+    cluster.kill_nodes(&[2]);
+    let data = cluster.configs[2].data_directory.clone();
+    replace_in_log(&data, b"localhost:1", b"localhost:2");
+    cluster.start_nodes(&[2]);
+    tokio::select! {
+        proof = client.prove_record(0) => panic!("the node signed {proof:?}"),
+        providers = client.list_providers() => panic!("the node answered {providers:?}"),
+        is_success = cluster.wait_for_exit(2) => assert!(!is_success),
+    }
+    assert!(cluster.read_output(2).contains("Diverged"));
+    fs::remove_dir_all(data).unwrap();
+    cluster.start_stopped_nodes().await;
+    assert_eq!(client.prove_record(0).await.unwrap().unwrap().record, expected);
 }
 
 #[tokio::test]
@@ -353,4 +420,18 @@ fn flip_bit(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
+}
+
+/// Edits the commands in a log, and gives each frame a valid checksum.
+fn replace_in_log(data: &Path, old: &[u8], new: &[u8]) {
+    let (mut bytes, mut offset) = (fs::read(get_segment_path(data)).unwrap(), 4096);
+    while let length @ 1.. = u32::from_le_bytes(*bytes[offset..].first_chunk().unwrap()) as usize {
+        let (prefix, payload) = bytes[offset..offset + 16 + length].split_at_mut(16);
+        if let Some(position) = payload.windows(old.len()).position(|window| window == old) {
+            payload[position..position + old.len()].copy_from_slice(new);
+            prefix[4..].copy_from_slice(&blake3::hash(payload).as_bytes()[..12]);
+        }
+        offset += 16 + length;
+    }
+    fs::write(get_segment_path(data), bytes).unwrap();
 }

@@ -1,7 +1,7 @@
 //! A client of the whole ledger, with failover and leader redirects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::error::check_field;
@@ -24,6 +24,8 @@ type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a call waits, for each node that has not answered it, before it is also sent to another one.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The same before any node has answered, when a call takes two more round trips for TCP and TLS.
+const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// The pause after every node has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The pause after a node has reported overload.
@@ -47,6 +49,7 @@ pub struct LedgerClient {
     nodes: Arc<[NodeClient]>,
     /// The node that answered last, by [`Target`].
     preferred_indexes: Arc<[AtomicUsize; 2]>,
+    has_answer: Arc<AtomicBool>,
     timeout: Duration,
 }
 
@@ -65,7 +68,7 @@ impl LedgerClient {
         let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
         // Clients read from different nodes.
         let preferred_indexes = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
-        Self { nodes: nodes.collect(), preferred_indexes, timeout: DEFAULT_TIMEOUT }
+        Self { nodes: nodes.collect(), preferred_indexes, has_answer: Arc::default(), timeout: DEFAULT_TIMEOUT }
     }
 
     /// Returns a client whose calls, including their retries, fail after `timeout` instead of 10 s.
@@ -120,6 +123,13 @@ impl LedgerClient {
     pub async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
         let request = proto::BucketKey { bucket: encode_bytes(&bucket) };
         let response = self.call(request, |mut node, request| async move { node.lookup_bucket(request).await }).await?;
+        decode_optional(response.lookup).map_err(report_malformed)
+    }
+
+    /// Like [`Self::lookup_bucket`], for any epoch that is or was active.
+    pub async fn lookup_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<BucketLookup>, LedgerError> {
+        let request = proto::ProveEpochRequest { bucket: encode_bytes(&bucket), epoch };
+        let response = self.call(request, |mut node, request| async move { node.lookup_epoch(request).await }).await?;
         decode_optional(response.lookup).map_err(report_malformed)
     }
 
@@ -238,7 +248,8 @@ impl LedgerClient {
                     let call = send(self.nodes[index].clone(), request.clone());
                     calls.push(async move { (index, call.await) });
                 }
-                next_call_time = schedule_call(HEDGE_DELAY * calls.len() as u32);
+                let delay = if self.has_answer.load(Ordering::Relaxed) { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
+                next_call_time = schedule_call(delay * calls.len() as u32);
             }
             let (index, result) = tokio::select! {
                 biased;
@@ -255,6 +266,7 @@ impl LedgerClient {
             match result.map_err(LedgerError::from) {
                 Ok(response) => {
                     preferred_index.store(index, Ordering::Relaxed);
+                    self.has_answer.store(true, Ordering::Relaxed);
                     return Ok(response.into_inner());
                 }
                 Err(error @ LedgerError::Rejected(_)) => return Err(error),

@@ -7,7 +7,7 @@ use bucketlog_proof::error::check_limit;
 use bucketlog_proof::lookup::MAX_PROGRESS_QUERIES;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
+    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, Record, RecordProof, SignedProgress,
     Transaction, decode,
 };
 use futures::stream::{BoxStream, StreamExt};
@@ -137,6 +137,22 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     async fn lookup_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::LookupBucketResponse> {
         let lookup = self.0.lookup_bucket(decode_argument(&request.get_ref().bucket)?).await?;
         Ok(Response::new(proto::LookupBucketResponse { lookup: lookup.as_ref().map(encode_bytes) }))
+    }
+
+    async fn lookup_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::LookupBucketResponse> {
+        let proto::ProveEpochRequest { bucket, epoch } = request.into_inner();
+        let Some(bucket) = self.0.prove_epoch(decode_argument(&bucket)?, epoch).await? else {
+            return Ok(Response::new(proto::LookupBucketResponse { lookup: None }));
+        };
+        let Record::Bucket(record) = bucket.record else {
+            return Err(Status::internal("an epoch has no bucket record"));
+        };
+        let [first, second, third] = record.primaries.0.map(async |provider| {
+            let proof = self.0.prove_provider(provider).await?;
+            proof.ok_or_else(|| Status::internal(format!("primary {provider} is not registered")))
+        });
+        let lookup = BucketLookup { bucket, providers: tokio::try_join!(first, second, third)?.into() };
+        Ok(Response::new(proto::LookupBucketResponse { lookup: Some(encode_bytes(&lookup)) }))
     }
 
     async fn prove_provider(&self, request: Request<proto::ProviderKey>) -> Reply<proto::RecordProofResponse> {

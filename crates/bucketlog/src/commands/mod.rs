@@ -49,6 +49,9 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             node::print_genesis(nodes, window, market.into_config())
         }
         Command::Ledger(LedgerCommand::Run { config }) => bucketlog::node::run_ledger_node(&config),
+        Command::Ledger(LedgerCommand::Resume { config, accept_data_loss }) => {
+            block_on(node::resume_ledger(context, &config, accept_data_loss))
+        }
         Command::Init { providers, request: true, .. } => block_on(market::print_bucket_request(context, providers)),
         Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
         Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),

@@ -1,4 +1,4 @@
-//! `provider init`, `ledger init` and `ledger genesis`.
+//! `provider init`, `ledger init`, `ledger genesis` and `ledger resume`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU64;
@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::cluster::NETWORK_FILE_NAME;
 use bucketlog::files::{check_genesis, format_genesis, load_genesis, load_or_create_key};
-use bucketlog::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
+use bucketlog::node::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, write_node_config};
+use bucketlog_ledger::{LedgerConfig, Resumption};
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
@@ -66,6 +67,18 @@ pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64, m
     let genesis = Genesis { ledger_nodes, window: WindowConfig { length_ms: window_ms, is_aligned: false }, market };
     check_genesis(&genesis)?;
     write_stdout(format_genesis(&genesis).as_bytes())
+}
+
+pub async fn resume_ledger(context: &Context, config_file: &Path, is_data_loss_accepted: bool) -> Result<()> {
+    let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(config_file)?;
+    let Resumption { leader_index, absent_indexes } =
+        bucketlog_ledger::resume_ledger(&key, &genesis, is_data_loss_accepted).await?;
+    let describe_node = |index: usize| format!("node {index} ({})", genesis.ledger_nodes[index].address);
+    let mut text = format!("The ledger is running. Its leader is {}.", describe_node(leader_index));
+    let next_step =
+        if is_data_loss_accepted { "empty its data directory before you start it" } else { "it rejoins by itself" };
+    text.extend(absent_indexes.iter().map(|index| format!("\nMissing: {}; {next_step}.", describe_node(*index))));
+    context.print_result(json!({ "leader_index": leader_index, "absent_indexes": absent_indexes }), &text)
 }
 
 /// Returns the node's ID and the path of its future configuration file. A key left by an earlier attempt is reused.

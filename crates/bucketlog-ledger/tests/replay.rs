@@ -1,0 +1,77 @@
+//! Replays commands that the first release applied, and requires the results that it had.
+//!
+//! `data/rules-1.zst` holds the commands of that release's state machine tests: registrations, purchases, billing,
+//! exits, migrations, repairs, challenges, disputes and each kind of verdict. It must never be regenerated.
+
+use std::collections::HashSet;
+use std::mem::discriminant;
+use std::ops::ControlFlow;
+
+use borsh::BorshDeserialize;
+use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RulesVersion, Store};
+use bucketlog_proof::{Digest, decode};
+
+/// The first keys of the tables of accounts and of the supply, and of the table after them.
+const BALANCE_KEYS: [[u8; 1]; 2] = [[201], [203]];
+
+#[derive(BorshDeserialize)]
+struct Log {
+    name: String,
+    /// `None` is a change of leader.
+    steps: Vec<Option<Step>>,
+    root: Digest,
+    balances_hash: [u8; 32],
+}
+
+#[derive(BorshDeserialize)]
+struct Step {
+    timestamp_ms: u64,
+    command: Command,
+    is_accepted: bool,
+    record_count: u32,
+}
+
+fn load_logs() -> Vec<Log> {
+    decode(&zstd::decode_all(&include_bytes!("data/rules-1.zst")[..]).unwrap()).unwrap()
+}
+
+fn hash_balances(store: &MemoryStore) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    let mut add_row = |key: &[u8], value: &[u8]| {
+        hasher.update(key).update(value);
+        Ok(ControlFlow::Continue(()))
+    };
+    store.scan(&BALANCE_KEYS[0], &BALANCE_KEYS[1], &mut add_row).unwrap();
+    hasher.finalize().into()
+}
+
+#[test]
+fn released_logs_give_their_released_histories_and_continue_under_the_latest_rules() {
+    let (mut command_kinds, mut record_kinds) = (HashSet::new(), HashSet::new());
+    for Log { name, steps, root, balances_hash } in load_logs() {
+        let mut ledger = Ledger::open_replicated(MemoryStore::default()).unwrap();
+        for (index, step) in steps.iter().enumerate() {
+            let Some(step) = step else {
+                ledger.mark_outage();
+                continue;
+            };
+            let applied = ledger.apply(&step.command, step.timestamp_ms).unwrap();
+            let (actual, expected) =
+                ((applied.result.is_ok(), applied.records.len() as u32), (step.is_accepted, step.record_count));
+            assert_eq!(actual, expected, "{name}, step {index}: {:?} gave {applied:?}", step.command);
+            command_kinds.insert(discriminant(&step.command));
+            record_kinds.extend(applied.records.iter().map(|appended| discriminant(&appended.record.record)));
+        }
+        assert_eq!(ledger.view().summary.get_head().root, root, "{name}");
+        assert_eq!(hash_balances(ledger.view().store), balances_hash, "{name}");
+
+        let time_ms = ledger.view().summary.clock.time_ms;
+        ledger.apply(&Command::AdoptRules(RulesVersion::LATEST), time_ms).unwrap().result.unwrap();
+        let mut ledger = Ledger::open_replicated(ledger.view().store.clone()).unwrap();
+        assert_eq!(ledger.view().summary.rules, RulesVersion::LATEST);
+        // Deadlines that were set under version 1 pass under the latest one.
+        (1..=600).for_each(|second| _ = ledger.apply(&Command::Tick, time_ms + 1000 * second).unwrap());
+        assert_eq!(ledger.view().count_credits().unwrap(), ledger.view().get_supply().unwrap().issued, "{name}");
+    }
+    assert_eq!((command_kinds.len(), record_kinds.len()), (11, 10));
+}
