@@ -20,7 +20,7 @@ fn sessions_and_subscribers_survive_a_killed_provider_and_a_reconnection() {
 fn device_of_a_trace_restarts_with_its_stored_state_on_a_shaped_link() {
     let fixture = Fixture::new();
     fixture.write_file("trace.csv", "0,append,0,0,100\n0,append,0,1,100\n9000000,append,0,0,100\n");
-    let shape = "--providers 3 --ledger-nodes 1 --real-devices --new-device-fraction 0 --link 10Mbit,50ms";
+    let shape = "--providers 3 --ledger-nodes 1 --real-devices --new-device-fraction 1 --link 10Mbit,50ms";
     let report = fixture.run_bench(&format!("run {shape} --trace trace.csv"));
     let devices = &report["devices"];
     assert_eq!([&report["saved_count"], &devices["first_write_without_state"]["count"]], [3, 2], "{report}");
