@@ -65,6 +65,7 @@ ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
         "disk_loss": (3, None),
         "uncorroborated": (4, None),
         "few_witnesses": (5, None),
+        "lost_proof": (6, None),
     },
     "Equivocation": {"votes": (0, "ConflictingVotes"), "checkpoints": (1, "ConflictingCheckpoints")},
     "ChallengeFailure": {
@@ -73,6 +74,7 @@ ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
         "offline": (2, None),
         "disk_loss": (3, None),
         "uncommitted": (4, None),
+        "interrupted": (5, None),
     },
     "Evidence": {
         "lapsed_receipt": (0, "LapsedReceiptEvidence"),

@@ -22,8 +22,6 @@ pub const MAX_DISPUTES_PER_TRANSACTION: usize = 256;
 pub const DISPUTE_DEPOSIT: Credits = Credits::from_millis(10);
 /// What a dispute costs that the ledger refuses, or that is opened before the entry's timely anchor.
 pub const DISPUTE_FEE: Credits = Credits::from_millis(1);
-/// What a provider pays the bucket's payer for a proposal with a lapsed receipt.
-pub const LAPSE_CREDIT: Credits = Credits::from_millis(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DisputeOperation {

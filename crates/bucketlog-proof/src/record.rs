@@ -51,7 +51,7 @@ pub enum ProviderStatus {
     Offline,
     /// The provider serves its buckets until they have moved, and accepts no others.
     Exiting,
-    /// A verdict's penalty: for a time, the provider does not lead and gets no new bucket. It holds and votes as usual.
+    /// A penalty under version 1 of the rules: for a time, the provider does not lead and gets no new bucket.
     Suspended,
     /// A verdict removed the provider for good. It serves its buckets until they are repaired, and never leads.
     Evicted,

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::ChallengeFailure;
 use crate::equivocation::Equivocation;
+use crate::market::Cause;
 use crate::{Credits, Digest, ProviderId};
 
 /// The ledger's finding that a provider broke a promise, and what that cost the provider.
@@ -24,6 +26,28 @@ impl Verdict {
     pub fn is_penalty(&self) -> bool {
         self.amount > Credits::ZERO || self.sanction != Sanction::None
     }
+
+    /// Returns the cause under which the provider's track record lists the verdict, or `None` if it counts against
+    /// nobody.
+    pub fn get_cause(&self) -> Option<Cause> {
+        Some(match &self.fault {
+            Fault::LapsedReceipt(lapse) => match lapse.exemption {
+                Some(Exemption::LostProof) => return None,
+                _ if lapse.is_saved_late => Cause::LateSave,
+                None | Some(Exemption::FewWitnesses) => Cause::WithheldEntry,
+                Some(_) => Cause::LapsedReceipt,
+            },
+            Fault::Equivocation(_) => Cause::Equivocation,
+            Fault::FailedChallenge(failed) => match failed.failure {
+                ChallengeFailure::Unanswered => Cause::Unanswered,
+                ChallengeFailure::DeclaredLoss => Cause::DeclaredLoss,
+                ChallengeFailure::Offline => Cause::Offline,
+                ChallengeFailure::DiskLoss => Cause::DiskLoss,
+                ChallengeFailure::Uncommitted => Cause::Uncommitted,
+                ChallengeFailure::Interrupted => Cause::Interrupted,
+            },
+        })
+    }
 }
 
 /// The encoding is part of the ledger's history, so variants are only ever appended.
@@ -43,7 +67,7 @@ pub struct LapsedReceipt {
     pub start_time_ms: u64,
     /// True if an answer showed the entry in the log, but with no anchor before the deadline.
     pub is_saved_late: bool,
-    /// Why the lapse carries no penalty, if it carries none.
+    /// Why the lapse does not show that the provider is to blame, if it does not.
     pub exemption: Option<Exemption>,
 }
 
@@ -60,15 +84,17 @@ pub enum Exemption {
     DiskLoss,
     /// The other primaries did not both testify that the entry was withheld from them.
     Uncorroborated,
-    /// They did, but too few other operators have testified against the provider to rule out their collusion.
+    /// They did, but too few other operators have found fault with the provider to rule out their collusion.
     FewWitnesses,
+    /// The receipt may have been honored: a disk loss, a migration or a deletion may have erased the proof.
+    LostProof,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Sanction {
     None,
-    /// The provider does not lead for a time.
+    /// The provider does not lead for a time. Only version 1 of the rules issues it.
     Suspension,
     /// The provider is permanently removed, and its buckets are repaired.
     Eviction,

@@ -4,7 +4,7 @@
 
 use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationGround, Sample, SampleContent};
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
-use bucketlog_proof::{Checkpoint, EntryHeader, EntryProof};
+use bucketlog_proof::{Checkpoint, EntryHeader, EntryProof, SignedCheckpoint};
 
 use crate::api::{Refusal, prove_deletion};
 use crate::storage::StoredEntry;
@@ -79,6 +79,18 @@ pub fn build_exoneration(
         _ => ExonerationGround::Samples(prove_samples(store, &signed.checkpoint, entries)?),
     };
     Ok(Exoneration { checkpoint: Some(signed), ground })
+}
+
+/// Shows that this provider holds the part of `challenge` below `held`, a checkpoint of its log. `None` is the empty log.
+pub fn build_partial_exoneration(
+    store: &impl LogReader,
+    challenge: &Challenge,
+    held: Option<SignedCheckpoint>,
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+) -> Result<Exoneration, AnswerError> {
+    let checkpoint = held.as_ref().map_or(Checkpoint::initial(challenge.request.bucket()), |signed| signed.checkpoint);
+    let samples = prove_samples(store, &checkpoint, read_samples(read_position, challenge, &checkpoint)?)?;
+    Ok(Exoneration { checkpoint: held, ground: ExonerationGround::Samples(samples) })
 }
 
 /// Reads the positions of `challenge` that lie below `checkpoint`.

@@ -5,8 +5,16 @@ use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 
 /// Returns a bar that counts bytes. `total_byte_count` may be set later.
 pub fn create_byte_bar(action: &'static str, total_byte_count: Option<u64>) -> ProgressBar {
-    let template = "{prefix} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} {msg}";
-    ProgressBar::with_draw_target(total_byte_count, ProgressDrawTarget::stderr())
+    create_bar(action, total_byte_count, "{prefix} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} {msg}")
+}
+
+/// Returns a bar that counts items.
+pub fn create_count_bar(action: &'static str, total_count: usize) -> ProgressBar {
+    create_bar(action, Some(total_count as u64), "{prefix} {wide_bar} {human_pos}/{human_len} {eta}")
+}
+
+fn create_bar(action: &'static str, length: Option<u64>, template: &str) -> ProgressBar {
+    ProgressBar::with_draw_target(length, ProgressDrawTarget::stderr())
         .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
         .with_prefix(action)
         .with_finish(ProgressFinish::AndClear)

@@ -1,5 +1,6 @@
 //! Accounts, offers and payments.
 
+mod renewal;
 mod selection;
 
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
@@ -9,6 +10,7 @@ use bucketlog_proof::market::{
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey};
 use bucketlog_rpc::LedgerError;
+use bucketlog_rpc::ledger::Outcome;
 
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
 use crate::transaction::report_mismatch;
@@ -31,6 +33,14 @@ impl Client {
         }
     }
 
+    /// Returns the ledger's time in milliseconds since the Unix epoch, in which paid terms count.
+    pub async fn get_ledger_time_ms(&self) -> Result<u64, Error> {
+        match self.ledger().query_market(&MarketQuery::Time).await? {
+            MarketAnswer::Time(time_ms) => Ok(time_ms),
+            _ => Err(report_mismatch()),
+        }
+    }
+
     /// Returns every provider's offer, finances and track record.
     pub async fn list_listings(&self) -> Result<Vec<Listing>, Error> {
         match self.ledger().query_market(&MarketQuery::Listings).await? {
@@ -43,12 +53,17 @@ impl Client {
     ///
     /// After [`Error::Unavailable`] the action may or may not have taken effect. After any other error it has not.
     pub async fn execute_action(&self, sender: &SigningKey, action: MarketAction) -> Result<(), Error> {
+        self.submit_action(sender, action).await.map(drop)
+    }
+
+    /// The outcome is [`Outcome::Applied`] if the first transmission of `action` took effect but got no answer.
+    async fn submit_action(&self, sender: &SigningKey, action: MarketAction) -> Result<Outcome, Error> {
         let mut nonce = self.get_account(sender.public_key()).await?.nonce;
         loop {
             let operation = MarketOperation { nonce, request_id: generate_u64(), action: action.clone() };
             let rejection = match self.submit_operation(Operation::Market(operation), sender).await {
                 Err(rejection @ LedgerError::Rejected(_)) => rejection,
-                result => return Ok(result.map(drop)?),
+                result => return Ok(result?),
             };
             // The loop continues only while other actions of the account complete.
             match self.get_account(sender.public_key()).await {

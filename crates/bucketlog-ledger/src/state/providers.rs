@@ -31,7 +31,7 @@ pub(super) struct ProviderRow {
     pub record: ProviderRecord,
     record_index: u64,
     /// The highest position in any of the provider's anchors and heartbeats.
-    position: Option<BatchPosition>,
+    pub position: Option<BatchPosition>,
     pub heartbeat_uptime_ms: u64,
     pub heartbeat_time_ms: u64,
     /// Stays set while the provider has another status.

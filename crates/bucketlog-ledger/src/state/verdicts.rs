@@ -3,10 +3,11 @@
 use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
 use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record};
 
+use super::faults::FaultContext;
 use super::history::get_record;
 use super::standing::Demotion;
 use super::store::{OrderedIndex, Table, TableId};
-use super::{Audience, FeedRecord, Ledger, Store, StoreError, View, split_error};
+use super::{Audience, FeedRecord, Ledger, RulesVersion, Store, StoreError, View};
 
 /// The most verdicts in one answer.
 pub const MAX_LISTED_VERDICTS: usize = 1024;
@@ -18,36 +19,32 @@ const VERDICTS: Table<OrderedIndex, u64> = Table::new(TableId::Verdicts);
 /// The same in descending order.
 const LATEST_VERDICTS: Table<OrderedIndex, u64> = Table::new(TableId::LatestVerdicts);
 
-/// A verdict before its penalty is taken.
+/// A verdict before it is recorded.
 pub(super) struct Ruling {
     pub case: Digest,
     pub provider: ProviderId,
     pub fault: Fault,
-    pub penalty: Penalty,
-    /// Who receives the penalty, and up to how much of it. The rest is burned.
+    /// The credits that the caller has taken from the provider. They are held.
+    pub amount: Credits,
+    /// Who receives `amount`, and up to how much of it. The rest is burned.
     pub reward: Option<(PublicKey, Credits)>,
     pub sanction: Sanction,
     pub audience: Audience,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Penalty {
-    None,
-    /// Taken from the operator's balance. The stake pays only if that balance is too low.
-    Fine(Credits),
-    /// Taken from the provider's stake, as far as it reaches.
-    Slash(Credits),
+    pub context: Option<FaultContext>,
 }
 
 impl<S: Store> Ledger<S> {
-    /// Takes the penalty, closes the case with a verdict record, and applies the sanction. Returns the record's index.
+    /// Pays out the penalty, closes the case with a verdict record, and applies the sanction. Returns the record's index.
     pub(super) fn issue_verdict(&mut self, ruling: Ruling) -> Result<u64, StoreError> {
-        let Ruling { case, provider, fault, penalty, reward, sanction, audience } = ruling;
-        let amount = self.hold_penalty(&provider, penalty)?;
+        let Ruling { case, provider, fault, amount, reward, sanction, audience, context } = ruling;
         self.settle_credits(amount, reward)?;
         let verdict = Verdict { case, provider, fault, amount, sanction };
-        if verdict.is_penalty() {
+        let cause = verdict.get_cause().filter(|_| self.summary.rules >= RulesVersion::V2);
+        if cause.is_some() || verdict.is_penalty() {
             self.update_track_record(&provider, |record| record.verdict_count += 1)?;
+        }
+        if let Some(cause) = cause {
+            self.count_fault(&provider, cause, context)?;
         }
         let record_index = self.append_case_record(&case, Record::Verdict(Box::new(verdict)), audience);
         VERDICTS.put(&mut self.store, &record_index.to_be_bytes(), &record_index);
@@ -58,17 +55,6 @@ impl<S: Store> Ledger<S> {
             Sanction::Eviction => self.evict_provider(&provider),
         }
         Ok(record_index)
-    }
-
-    fn hold_penalty(&mut self, provider: &ProviderId, penalty: Penalty) -> Result<Credits, StoreError> {
-        match (penalty, self.get_provider_row(provider).map(|row| row.record.operator)) {
-            (Penalty::None, _) | (_, Err(_)) => Ok(Credits::ZERO),
-            (Penalty::Fine(amount), Ok(operator)) => match split_error(self.hold_credits(&operator, amount))? {
-                Ok(()) => Ok(amount),
-                Err(_) => self.slash_stake(provider, amount),
-            },
-            (Penalty::Slash(amount), _) => self.slash_stake(provider, amount),
-        }
     }
 
     /// Appends `record` as the latest one of `case`, and returns its index.

@@ -271,3 +271,52 @@ fn schedule_14_answer_to_a_self_issued_challenge_reveals_no_bytes() {
     let command = Command::verify(&transaction, &audits.harness.parties.network, &CachingVerifier::new(64));
     assert!(!contains_chunk(&encode(&command.unwrap())));
 }
+
+#[test]
+fn provider_in_a_crash_loop_is_not_slashed_and_passes_afterwards() {
+    let mut audits = AuditHarness::new();
+    let case = audits.open_challenge(SIGNER);
+    audits.run_with_restarts(1, 240);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Offline, false)]);
+    audits.run_seconds(25);
+    assert_eq!(audits.answer_challenges(SIGNER), 1);
+    assert!(matches!(audits.get_case_record(&case), Record::Audit(AuditRecord::ChallengePassed { .. })));
+    audits.assert_nothing_is_held();
+}
+
+#[test]
+fn restarts_do_not_evade_the_slash_once_the_provider_stays_up() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(SIGNER);
+    audits.run_with_restarts(25, 100);
+    audits.run_seconds(6);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Offline, false), (ChallengeFailure::Unanswered, true)]);
+}
+
+#[test]
+fn provider_that_restarts_before_each_deadline_gets_a_verdict_and_is_replaced() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(SIGNER);
+    audits.run_with_restarts(25, 400);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Offline, false), (ChallengeFailure::Interrupted, false)]);
+    let entry = audits.harness.ledger.view().get_bucket(&audits.entry.header.bucket).unwrap().unwrap();
+    assert_eq!(entry.migration.latest_epoch, 1);
+    audits.assert_nothing_is_held();
+}
+
+#[test]
+fn declared_loss_is_not_slashed_without_liability() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(NON_SIGNER);
+    audits.declare_loss(NON_SIGNER, ALL_BYTES);
+    // A co-signature of round 1 makes the signer liable only for the empty log.
+    audits.open_challenge(SIGNER);
+    let (case, challenge) = audits.get_status(SIGNER).challenges.remove(0);
+    let exoneration = Box::new(Exoneration { checkpoint: None, ground: ExonerationGround::Samples(Vec::new()) });
+    audits
+        .execute_audit(SIGNER, AuditOperation::Exonerate { case, challenge: Box::new(challenge), exoneration })
+        .unwrap();
+    audits.declare_loss(SIGNER, ALL_BYTES);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::DeclaredLoss, false); 2]);
+    audits.assert_nothing_is_held();
+}

@@ -9,23 +9,15 @@ use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::*;
 
 use crate::audit_harness::*;
-use crate::fixtures::Parties;
 use crate::harness::{ACCUSED, Harness};
 
 const UNCOMMITTED: (ChallengeFailure, bool) = (ChallengeFailure::Uncommitted, false);
 const SLASHED: (ChallengeFailure, bool) = (ChallengeFailure::Unanswered, true);
 
 fn assert_unpenalized(harness: &Harness, index: u32) {
-    let listing = harness
-        .ledger
-        .view()
-        .list_listings()
-        .unwrap()
-        .into_iter()
-        .find(|listing| listing.id() == harness.get_id(index))
-        .unwrap();
+    let listing = harness.get_listing(index);
     assert!(listing.record.status.accepts_buckets(), "{listing:?}");
-    assert_eq!((listing.finances.total_slashed, listing.track_record.verdict_count), (Credits::ZERO, 0));
+    assert_eq!((listing.finances.total_slashed, listing.faults.is_avoided()), (Credits::ZERO, false));
 }
 
 fn assert_replaced_after_delay(audits: &mut AuditHarness, index: u32) {
@@ -208,16 +200,6 @@ fn two_primaries_that_do_not_vote_get_evidence_and_never_a_penalty() {
 }
 
 #[test]
-fn testimony_counts_for_an_hour() {
-    for (delay_ms, expected) in [(3_500_000, Sanction::Suspension), (3_600_000, Sanction::None)] {
-        let mut harness = Harness::new();
-        harness.add_witnesses();
-        harness.run_ticks(delay_ms);
-        assert_eq!(harness.lapse_with_accusation(0).0.sanction, expected);
-    }
-}
-
-#[test]
 fn lapse_carries_no_penalty_unless_both_peers_say_that_the_entry_was_withheld() {
     for testimonies in [&[][..], &[(1, true)], &[(1, true), (2, false)], &[(0, true), (1, true)]] {
         let mut harness = Harness::new();
@@ -258,14 +240,4 @@ fn witness_that_the_ledger_skips_as_a_leader_does_not_corroborate() {
     let statements = Box::new(Equivocation::Votes(ConflictingVotes { values, signatures }));
     harness.execute_operation(&harness.disputer.clone(), DisputeOperation::ReportEquivocation(statements));
     assert_eq!(harness.lapse_with_accusation(0).1.exemption, Some(Exemption::Uncorroborated));
-}
-
-#[test]
-fn operators_without_a_bucket_do_not_raise_the_required_majority() {
-    let mut harness = Harness::new();
-    let registrants = Parties::new(harness.parties.network, 20);
-    (0..20).for_each(|index| _ = harness.execute_transaction(&registrants.sign_registration(index)));
-    assert!(harness.ledger.view().list_providers().unwrap().len() >= 20);
-    harness.add_witnesses();
-    assert_eq!(harness.lapse_with_accusation(0).0.sanction, Sanction::Suspension);
 }

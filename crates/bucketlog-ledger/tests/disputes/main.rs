@@ -10,3 +10,5 @@ mod fixtures;
 mod harness;
 mod receipts;
 mod suspension;
+mod track_record;
+mod version_1;

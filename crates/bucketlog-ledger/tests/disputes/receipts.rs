@@ -1,43 +1,12 @@
 //! Receipt disputes.
 
-use bucketlog_ledger::state::Ledger;
 use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
 use bucketlog_proof::verdict::{Exemption, Sanction};
-use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, ProviderStatus, SigningKey, Transaction, WriteId};
+use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, SigningKey, Transaction, WriteId};
 
 use crate::harness::{ACCUSED, Harness};
-
-#[test]
-fn corroborated_dispute_yields_a_verdict_a_credit_and_a_suspension() {
-    let mut harness = Harness::new();
-    harness.add_witnesses();
-    let (owner, operator) = (harness.parties.owner.clone(), harness.parties.get_provider(ACCUSED).clone());
-    let keys = [&harness.disputer.clone(), &owner, &operator];
-    let (balances, stake) = (keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED));
-    let disputes = harness.sign_receipts(ACCUSED, &[harness.create_entry(), harness.create_entry()], harness.time_ms);
-    harness.run_ticks(RECEIPT_DEADLINE_MS);
-    disputes.iter().for_each(|dispute| harness.open_dispute(dispute).unwrap());
-    (1..3).for_each(|index| harness.testify(index, &disputes, true).unwrap());
-    harness.run_ticks(ANSWER_TIMEOUT_MS - 500);
-    assert_eq!(harness.get_verdict(&disputes[0]), None);
-    harness.ledger = Ledger::open(harness.ledger.view().store.clone()).unwrap();
-    harness.run_ticks(1_000);
-
-    let [(first, lapse), (second, _)] = [0, 1].map(|index| harness.get_verdict(&disputes[index]).unwrap());
-    assert_eq!(
-        (first.provider, first.amount, first.sanction),
-        (operator.public_key(), LAPSE_CREDIT, Sanction::Suspension)
-    );
-    assert_eq!((lapse.is_saved_late, lapse.exemption), (false, None));
-    assert_eq!(second.amount, Credits::ZERO, "one proposal is paid for once");
-    let expected = [balances[0], balances[1] + LAPSE_CREDIT, balances[2] - LAPSE_CREDIT];
-    assert_eq!((keys.map(|key| harness.get_balance(key)), harness.get_stake(ACCUSED)), (expected, stake));
-    assert_eq!(harness.get_provider(ACCUSED).status, ProviderStatus::Suspended);
-    assert_eq!(harness.ledger.view().list_verdicts(0).unwrap().len(), 3);
-    harness.check_supply();
-}
 
 #[test]
 fn timely_anchor_of_any_primary_dismisses_a_dispute_and_forfeits_its_deposit() {
@@ -241,15 +210,38 @@ fn lapse_with_an_exemption_yields_evidence_and_no_penalty() {
 }
 
 #[test]
-fn provider_that_lost_its_disk_needs_no_anchor() {
+fn late_save_yields_evidence_that_counts_against_nobody_if_a_primary_lost_its_disk() {
+    for (lost_index, expected_count) in [(Some(ACCUSED), 0), (Some(1), 0), (None, 1)] {
+        let mut harness = Harness::new();
+        let (entry, dispute) = harness.acknowledge_entry();
+        harness.run_ticks(35_000);
+        lost_index.into_iter().for_each(|index| harness.declare_disk_loss(index));
+        let round = harness.save_entry(&entry);
+        let anchor = harness.post_anchor(2, &round);
+        harness.open_dispute(&dispute).unwrap();
+        assert!(harness.answer_as_saved(2, &dispute, &round, Some(anchor)).is_err());
+        harness.run_ticks(ANSWER_TIMEOUT_MS);
+        let (_, lapse) = harness.get_verdict(&dispute).unwrap();
+        assert!(lapse.is_saved_late);
+        assert_eq!(lapse.exemption == Some(Exemption::LostProof), lost_index.is_some());
+        assert_eq!(harness.get_listing(ACCUSED).track_record.verdict_count, expected_count);
+    }
+}
+
+#[test]
+fn receipt_that_is_backdated_into_an_earlier_outage_gets_no_exemption() {
     let mut harness = Harness::new();
-    let (entry, dispute) = harness.acknowledge_entry();
-    let round = harness.save_entry(&entry);
-    harness.run_ticks(60_000);
-    harness.declare_disk_loss(ACCUSED);
-    harness.open_dispute(&dispute).unwrap();
-    harness.answer_as_saved(ACCUSED, &dispute, &round, None).unwrap();
-    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+    let time_ms = harness.time_ms;
+    harness.time_ms += 60_000;
+    harness.stopped_indexes = vec![1];
+    harness.run_ticks(10_000);
+    harness.stopped_indexes.clear();
+    harness.run_ticks(600_000);
+    let disputes = harness.sign_receipts(ACCUSED, &[harness.create_entry()], time_ms);
+    harness.open_dispute(&disputes[0]).unwrap();
+    (1..3).for_each(|index| harness.testify(index, &disputes, true).unwrap());
+    harness.run_ticks(ANSWER_TIMEOUT_MS);
+    assert_eq!(harness.get_verdict(&disputes[0]).unwrap().1.exemption, Some(Exemption::FewWitnesses));
 }
 
 #[test]

@@ -6,4 +6,5 @@ mod cases;
 mod conservation;
 mod harness;
 mod migration;
+mod payer;
 mod repair_timeouts;

@@ -128,13 +128,15 @@ pub struct FailedChallenge {
 pub enum ChallengeFailure {
     /// The provider was online for the whole deadline, and sent no valid answer for entries that it had signed for.
     Unanswered,
-    /// The provider declared the loss of a challenged position.
+    /// The provider declared the loss of a challenged position. It is slashed only if it had signed for the entries.
     DeclaredLoss,
-    /// The provider was offline at the deadline. It is not slashed unless it returns and still does not answer.
+    /// The provider was offline at the deadline, or had restarted. The challenge continues.
     Offline,
     /// The provider registered a new incarnation. It is not slashed.
     DiskLoss,
     /// The provider sent no valid answer, but no signature of its own makes it liable for the missing entries. The other
     /// primaries may have withheld them, so it is not slashed. It is replaced in the bucket.
     Uncommitted,
+    /// The provider restarted before each deadline, and never answered. It is not slashed, but replaced in the bucket.
+    Interrupted,
 }

@@ -60,8 +60,11 @@ impl FailedChallengeEvidence {
                      entries, which the other primaries may have withheld, so this does not show that it is to blame."
                 ),
                 ChallengeFailure::DeclaredLoss => format!("At {end_time} it declared that it had lost one of them."),
-                ChallengeFailure::Offline => {
-                    format!("By {end_time} it had not answered and was offline. It may still hold the data.")
+                ChallengeFailure::Offline => format!(
+                    "By {end_time} it had not answered, and was offline or had restarted. It may still hold the data."
+                ),
+                ChallengeFailure::Interrupted => {
+                    format!("By {end_time} it had restarted before each deadline, and had sent no valid answer.")
                 }
                 ChallengeFailure::DiskLoss => format!("At {end_time} it declared the loss of its disk's state."),
             },

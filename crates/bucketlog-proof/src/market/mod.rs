@@ -1,5 +1,6 @@
 //! The marketplace's parameters, operations and records.
 
+mod faults;
 mod offer;
 mod query;
 
@@ -8,9 +9,11 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::faults::{Cause, CauseCount, FaultRecord};
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
 pub use self::query::{
-    Account, Agreement, ExpiredBuckets, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, TrackRecord,
+    Account, Agreement, ExpiredBuckets, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, RenewalQuote,
+    TrackRecord,
 };
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
@@ -223,25 +226,28 @@ pub enum MarketAction {
         /// `None` is all earnings, which fees can lower at any moment.
         amount: Option<Credits>,
     },
+    /// Applies to all of its buckets or to none. Otherwise it is a [`Renewal`] without `max_monthly_cost`.
     Purchase(Purchase),
     /// Ends those of the provider's `buckets` whose grace period is over. All three primaries then delete them.
     Close {
         provider: ProviderId,
         buckets: Vec<BucketId>,
     },
+    Renew(Renewal),
 }
 
 impl MarketAction {
     pub fn buckets(&self) -> &[BucketId] {
         match self {
             Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
+            Self::Renew(renewal) => &renewal.purchase.buckets,
             _ => &[],
         }
     }
 
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
-            Self::Transfer { .. } | Self::Purchase(_) => None,
+            Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }
             | Self::Unstake { provider }
@@ -262,4 +268,13 @@ pub struct Purchase {
     pub min_paid_until_ms: u64,
     /// The ledger rejects the whole purchase if it costs more.
     pub max_cost: Credits,
+}
+
+/// A purchase in which each bucket succeeds or fails alone. One fails if it takes the total past `purchase.max_cost`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    pub purchase: Purchase,
+    /// The most that the sender pays for one bucket and month. Without it, a payer pays at most for the plan that it
+    /// has chosen itself, at the prices that it has accepted before.
+    pub max_monthly_cost: Option<Credits>,
 }

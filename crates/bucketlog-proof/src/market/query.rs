@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{Limits, MarketConfig, Offer, Plan, Prices, Purchase};
+use super::{FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal};
 use crate::migration::Custody;
 use crate::{BucketId, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
 
@@ -21,6 +21,8 @@ pub enum MarketQuery {
     },
     /// The ledger time, in which paid terms and the deadlines of receipts count.
     Time,
+    /// What this renewal by this account would do to each of its buckets now. Its `max_cost` is ignored.
+    Renewal(PublicKey, Renewal),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -33,6 +35,20 @@ pub enum MarketAnswer {
     Cost(Result<Credits, String>),
     ExpiredBuckets(ExpiredBuckets),
     Time(u64),
+    /// Each bucket's quote, or the reason for which the ledger would reject it.
+    Renewal(Vec<Result<RenewalQuote, String>>),
+}
+
+/// The effect of a [`Renewal`] on one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RenewalQuote {
+    pub cost: Credits,
+    /// It is earlier than requested if the bucket costs more per month than the sender pays.
+    pub paid_until_ms: u64,
+    /// What the bucket's whole plan costs afterwards.
+    pub monthly_cost: Credits,
+    /// False if the renewal changes nothing.
+    pub is_changed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -92,6 +108,7 @@ pub struct Listing {
     pub offer: Option<Offer>,
     pub finances: Finances,
     pub track_record: TrackRecord,
+    pub faults: FaultRecord,
     /// The sum of the quotas of its buckets, including those in their grace period and those that are moving to it.
     pub reserved_bytes: u64,
     pub custody: Custody,
@@ -117,7 +134,7 @@ pub struct TrackRecord {
     pub registered_at_ms: u64,
     /// The times that the ledger marked the provider as offline.
     pub outage_count: u64,
-    /// The verdicts that penalized the provider.
+    /// The verdicts against the provider. Under version 1 of the rules, only those with a penalty were counted.
     pub verdict_count: u64,
 }
 
@@ -170,6 +187,7 @@ impl Listing {
             offer: None,
             finances: Finances::default(),
             track_record: TrackRecord::default(),
+            faults: FaultRecord::default(),
             reserved_bytes: 0,
             custody: Custody::default(),
             monthly_income: Credits::ZERO,

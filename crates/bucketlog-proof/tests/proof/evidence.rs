@@ -1,6 +1,6 @@
 //! Evidence files and equivocation.
 
-use bucketlog_proof::dispute::{LAPSE_CREDIT, Promise};
+use bucketlog_proof::dispute::Promise;
 use bucketlog_proof::equivocation::{ConflictingCheckpoints, ConflictingVotes, Equivocation, PrefixProof};
 use bucketlog_proof::file::{EquivocationEvidence, Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction, Verdict};
@@ -25,7 +25,7 @@ fn build_lapse_evidence(fixture: &Fixture, index: usize, exemption: Option<Exemp
         case: Promise { proposal: receipt.proposal, entry: entry.clone() }.id(),
         provider: receipt.proposal.proposer,
         fault: Fault::LapsedReceipt(LapsedReceipt { start_time_ms: TIME_MS - 40_000, is_saved_late: false, exemption }),
-        amount: if exemption.is_none() { LAPSE_CREDIT } else { Credits::ZERO },
+        amount: if exemption.is_none() { Credits::from_millis(10) } else { Credits::ZERO },
         sanction: if exemption.is_none() { Sanction::Suspension } else { Sanction::None },
     };
     LapsedReceiptEvidence {

@@ -1,13 +1,14 @@
 //! Reads the entries that an audit or a challenge samples.
 
-use bucketlog_proof::Checkpoint;
 use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration};
+use bucketlog_proof::{Checkpoint, DirectVerifier};
+use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::audit::{self, AnswerError};
 use bucketlog_protocol::storage::StoredEntry;
 use bucketlog_protocol::{LogReader, StorageError};
 
 use super::limit_read;
-use crate::reader::ReadError;
+use crate::reader::{ReadError, find_round_start};
 use crate::session::Session;
 
 impl From<AnswerError> for ReadError {
@@ -26,11 +27,32 @@ pub(crate) fn build_answer(session: &Session, challenge: &Challenge) -> Result<C
     })?)
 }
 
-/// Blocks.
-pub(super) fn build_exoneration(session: &Session, challenge: &Challenge) -> Result<Exoneration, ReadError> {
-    Ok(audit::build_exoneration(&session.store, challenge, |checkpoint, position| {
-        read_position(session, checkpoint, position)
-    })?)
+/// Returns a verified exoneration for the commitment of round `signed_round`. Blocks.
+pub(super) fn build_exoneration(
+    session: &Session,
+    challenge: &Challenge,
+    signed_round: u64,
+    log_size: u64,
+) -> Result<Exoneration, ReadError> {
+    let (store, bucket) = (&session.store, challenge.request.bucket());
+    let read = |checkpoint: &Checkpoint, position| read_position(session, checkpoint, position);
+    let verify = |exoneration: &Exoneration| exoneration.verify(challenge, &session.identity.network, &DirectVerifier);
+    match audit::build_exoneration(store, challenge, read) {
+        // The provider is not liable for a damaged entry of the signed round or a later one.
+        Err(error @ AnswerError::Storage(StorageError::DamagedEntry { .. })) => {
+            let last_sequence = find_round_start(store, &bucket, signed_round, log_size)?.checked_sub(1);
+            let held = last_sequence.map(|sequence| store.find_earliest_checkpoint(&bucket, sequence)).transpose()?;
+            let held = held.flatten().map(|stored| stored.signed);
+            let exoneration = audit::build_partial_exoneration(store, challenge, held, read)?;
+            verify(&exoneration).map_err(|_| error)?;
+            Ok(exoneration)
+        }
+        result => {
+            let exoneration = result?;
+            verify(&exoneration).map_err(|error| Refusal::Invalid(error.to_string()))?;
+            Ok(exoneration)
+        }
+    }
 }
 
 fn read_position(

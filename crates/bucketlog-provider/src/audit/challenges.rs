@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::audit::{AuditOperation, Challenge, Commitment};
-use bucketlog_proof::{Digest, DirectVerifier};
-use bucketlog_protocol::api::Refusal;
+use bucketlog_proof::Digest;
+use bucketlog_proof::audit::{AuditOperation, Challenge, ChallengeAnswer, Commitment};
+use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -45,17 +45,23 @@ async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Chall
     // The challenger may have withheld its co-signature, without which this primary cannot finish the round.
     let message = Message::Checkpoint(challenge.request.checkpoint.clone());
     session.shards.send_inputs(vec![Input::Message { sender: session.id(), message }], 0).await;
-    let challenge = Box::new(challenge);
-    if submit_answer(session, case, challenge.clone(), 0).await.is_ok() {
+    let (challenge, threads) = (Box::new(challenge), &session.reader.challenge_threads);
+    let terms = challenge.clone();
+    let read = move |session: &Session, _| build_answer(session, &terms);
+    if let Ok(answer) = threads.read_bucket(session, checkpoint.bucket, read.clone()).await
+        && submit_answer(session, case, challenge.clone(), answer).await.is_ok()
+    {
         return Ok(());
     }
-    // The exoneration comes before the catch-up, which the other primaries can stall.
+    // The exoneration precedes the catch-up, which the other primaries can stall, and the repair, whose loss
+    // declaration ends the challenge.
     if let Some(commitment) = challenge.request.get_commitment()
         && let Err(error) = submit_exoneration(session, case, challenge.clone(), commitment).await
     {
         tracing::debug!(%case, error, "cannot send an exoneration");
     }
-    submit_answer(session, case, challenge, checkpoint.round).await
+    let answer = read_at_round(session, threads, (checkpoint.bucket, checkpoint.round), read).await;
+    submit_answer(session, case, challenge, answer.map_err(|error| error.to_string())?).await
 }
 
 async fn submit_exoneration(
@@ -65,10 +71,8 @@ async fn submit_exoneration(
     commitment: Commitment,
 ) -> Result<(), String> {
     let (bucket, terms) = (challenge.request.bucket(), challenge.clone());
-    let read = move |session: &Session, _| {
-        let exoneration = build_exoneration(session, &terms)?;
-        let result = exoneration.verify(&terms, &session.identity.network, &DirectVerifier);
-        Ok(result.map(|()| Box::new(exoneration)).map_err(|error| Refusal::Invalid(error.to_string()))?)
+    let read = move |session: &Session, state: BucketState| {
+        build_exoneration(session, &terms, commitment.round, state.checkpoint.size).map(Box::new)
     };
     let result = session.reader.challenge_threads.read_with_repair(session, bucket, read).await;
     // The log is shorter than a verified signature says. Only the challenger may have seen that before a rollback.
@@ -82,18 +86,13 @@ async fn submit_exoneration(
     submit_audit(session, operation).await.map(drop).map_err(|error| error.to_string())
 }
 
-/// Catches up to `min_round` first.
 async fn submit_answer(
     session: &Arc<Session>,
     case: Digest,
     challenge: Box<Challenge>,
-    min_round: u64,
+    answer: ChallengeAnswer,
 ) -> Result<(), String> {
-    let (bucket, terms) = (challenge.request.bucket(), challenge.clone());
-    let read = move |session: &Session, _| build_answer(session, &terms);
-    let answer = read_at_round(session, &session.reader.challenge_threads, (bucket, min_round), read);
-    let answer = Box::new(answer.await.map_err(|error| error.to_string())?);
-    let operation = AuditOperation::AnswerChallenge { case, challenge, answer };
+    let operation = AuditOperation::AnswerChallenge { case, challenge, answer: Box::new(answer) };
     submit_audit(session, operation).await.map_err(|error| error.to_string())?;
     session.audits.counters.answered_challenges.add(1);
     Ok(())

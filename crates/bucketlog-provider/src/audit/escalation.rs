@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, SignedVote};
-use bucketlog_proof::{Digest, ProviderId, ProviderStatus, Record};
+use bucketlog_proof::random::generate_bytes;
+use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::storage::BucketState;
-use bucketlog_rpc::ledger::Outcome;
+use bucketlog_rpc::ledger::{AuditStatus, Outcome};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +21,7 @@ use crate::session::Session;
 
 const RETRY_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A peer whose last heartbeat is older than this is down, which the ledger handles by itself.
+/// A peer whose last heartbeat is older than this may be down, and is not challenged.
 const MAX_SILENCE_MS: u64 = 2_500;
 /// The samples in each entry that failed, and in its whole bucket.
 const ENTRY_SAMPLE_COUNT: u8 = 4;
@@ -61,11 +62,7 @@ pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Es
 async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> Option<AuditFailure> {
     let AuditFailure { peer, bucket, .. } = failure;
     for _ in 0..RETRY_COUNT {
-        sleep(RETRY_DELAY).await;
-        let status = session.node.ledger.with_timeout(RETRY_DELAY).get_audit_status(peer, Some(bucket)).await.ok()?;
-        if status.silence_ms > MAX_SILENCE_MS || status.is_joining {
-            return None;
-        }
+        let status = wait_for_heartbeat(session, peer, bucket).await.filter(|status| !status.is_joining)?;
         let prepare = move |session: &Session, state: BucketState| {
             let mut sequences = Vec::new();
             for (sequence, bytes) in failure.entries {
@@ -81,6 +78,19 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
     }
     let entry = session.node.ledger.get_provider(peer).await.ok()??;
     (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted)).then_some(failure)
+}
+
+/// Returns the status of `peer` after [`RETRY_DELAY`], and later if it is silent: pausing its heartbeats must not end an
+/// investigation. Returns `None` if it stays silent or the ledger is down.
+async fn wait_for_heartbeat(session: &Session, peer: ProviderId, bucket: BucketId) -> Option<AuditStatus> {
+    for _ in 0..MAX_POLL_COUNT {
+        sleep(RETRY_DELAY).await;
+        let status = session.node.ledger.with_timeout(RETRY_DELAY).get_audit_status(peer, Some(bucket)).await.ok()?;
+        if status.silence_ms <= MAX_SILENCE_MS {
+            return Some(status);
+        }
+    }
+    None
 }
 
 /// Returns whether the peer failed a challenge, or `None` if that is not known.
@@ -118,7 +128,7 @@ async fn open_challenges(
         checkpoint: checkpoint.clone(),
         bytes,
         sample_count,
-        nonce: rand::random(),
+        nonce: u32::from_le_bytes(generate_bytes()),
         vote: vote.clone().map(Box::new),
     });
     tracing::warn!(%peer, %bucket, ?entries, is_liable, "a peer fails its audits; challenging it on the ledger");

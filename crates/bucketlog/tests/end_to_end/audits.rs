@@ -2,10 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
 
+use bucketlog_client::{Client, ClientConfig, MemoryStore};
+use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest};
+use bucketlog_proof::market::Cause;
+use bucketlog_proof::{Credits, Operation, SigningKey, Transaction};
 use serde_json::{Value, json};
 
-use crate::harness::{Owner, TestCluster, generate_bytes, list_files, wait_until};
+use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, generate_bytes, list_files, wait_until};
 
 fn list_results(summary: &Value, key: &str) -> Vec<Value> {
     summary["providers"].as_array().unwrap().iter().map(|provider| provider[key].clone()).collect()
@@ -79,4 +85,46 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
     let text = String::from_utf8(third_party.get_stdout(&["verify", path.to_str().unwrap()], b"")).unwrap();
     assert!(text.contains(&format!("Provider {} failed a storage challenge", primaries[1])), "{text}");
     assert!(text.contains("was offline") && text.contains("charged the provider nothing"), "{text}");
+}
+
+#[test]
+fn primary_that_crashes_after_each_first_heartbeat_is_not_slashed() {
+    let cluster = TestCluster::start_minimal();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let config =
+            ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
+        let client = Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap();
+        let owner = SigningKey::generate();
+        let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+        for _ in 0..4 {
+            bucket.append(generate_bytes(1 << 20)).await.unwrap();
+        }
+        let checkpoint = bucket.head().await.unwrap().signed.unwrap();
+        let (provider, bytes) = (checkpoint.signatures[0].signer, ByteRange::from_checkpoint(&checkpoint.checkpoint));
+        let (name, ledger) = (provider.to_string(), client.ledger());
+        cluster.cluster.kill_node(&name).await.unwrap();
+        // Each answer hashes 64 MiB, which takes longer than one of the starts below lasts.
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 64, nonce: 0, vote: None };
+        let requests = (0..16).map(|nonce| ChallengeRequest { nonce, ..request.clone() }).collect();
+        let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
+        ledger.submit(&Transaction::sign(operation, &owner, client.network_id())).await.unwrap();
+
+        let get_boot_id = async || ledger.get_provider(provider).await.unwrap().unwrap().position.unwrap().boot_id;
+        for _ in 0..32 {
+            let boot_id = get_boot_id().await;
+            cluster.cluster.spawn_node(&name).unwrap();
+            while get_boot_id().await == boot_id {}
+            cluster.cluster.kill_node(&name).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(1_200)).await;
+        }
+        cluster.cluster.start_node(&name).await.unwrap();
+        while !ledger.get_audit_status(provider, None).await.unwrap().challenges.is_empty() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let listing = client.list_listings().await.unwrap().into_iter().find(|item| item.id() == provider).unwrap();
+        assert_eq!(listing.finances.total_slashed, Credits::ZERO);
+        let causes: Vec<_> = listing.faults.causes.iter().map(|item| item.cause).collect();
+        assert_eq!(causes, [Cause::Offline], "the challenges outlasted their deadline, and then passed");
+    });
 }

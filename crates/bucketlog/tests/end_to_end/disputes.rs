@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog::cluster::{ClusterOptions, Role};
+use bucketlog::cluster::{ClusterOptions, Role, Signal};
 use bucketlog_client::{Bucket, Client, ClientConfig, MemoryStore, generate_write_id};
 use bucketlog_proof::dispute::{
     DismissalReason, Dispute, DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION,
@@ -119,13 +119,18 @@ impl Fixture {
         }
     }
 
+    fn wait_for_closure(&self, dispute: &Dispute) -> Record {
+        wait_until("the dispute is closed", || {
+            let record =
+                self.runtime.block_on(self.client.ledger().prove_case(dispute.to_promise().id())).unwrap()?.record;
+            (!matches!(record, Record::Dispute(DisputeRecord::Opened(_)))).then_some(record)
+        })
+    }
+
     fn assert_dismissed(&self, disputes: &[Dispute], expected: DismissalReason) {
-        for case in disputes.iter().map(|dispute| dispute.to_promise().id()) {
-            let record = wait_until("the dispute is closed", || {
-                let record = self.runtime.block_on(self.client.ledger().prove_case(case)).unwrap()?.record;
-                (!matches!(record, Record::Dispute(DisputeRecord::Opened(_)))).then_some(record)
-            });
-            assert_eq!(record, Record::Dispute(DisputeRecord::Dismissed { case, reason: expected }));
+        for dispute in disputes {
+            let dismissal = DisputeRecord::Dismissed { case: dispute.to_promise().id(), reason: expected };
+            assert_eq!(self.wait_for_closure(dispute), Record::Dispute(dismissal));
         }
     }
 }
@@ -238,6 +243,45 @@ fn schedule_10_old_receipt_is_disputed_after_its_signer_was_released() {
     });
     fixture.open_disputes(&disputes);
     fixture.assert_dismissed(&disputes, DismissalReason::Saved);
+}
+
+#[test]
+fn late_save_yields_evidence_although_its_signer_was_wiped_or_the_bucket_migrated() {
+    let check_late_save = |is_wiped: bool| {
+        let fixture = Fixture::start(if is_wiped { 3 } else { 4 });
+        let (bucket, primaries) = (&fixture.bucket, fixture.bucket.record().primaries.0);
+        let [signer, peers @ ..] = primaries.map(|primary| primary.to_string());
+        fixture.runtime.block_on(bucket.pin_provider(primaries[0]).unwrap().read_latest()).unwrap();
+        peers.iter().for_each(|name| fixture.cluster.pause_node(name));
+        let entry = bucket.sign_blob(generate_write_id(), "late".into()).unwrap();
+        let receipt = fixture.runtime.block_on(async {
+            // Dropping this client ends its retries and its own dispute.
+            let (genesis, store) = (fixture.client.genesis().clone(), Arc::new(MemoryStore::default()));
+            let client = Client::new(genesis, ClientConfig::default(), store).unwrap();
+            let bucket = client.attach_bucket(bucket.record(), fixture.owner.clone(), None);
+            bucket.submit(entry.clone()).await.unwrap().wait_for_receipt().await.unwrap()
+        });
+        std::thread::sleep(Duration::from_millis(RECEIPT_DEADLINE_MS + 5_000));
+        if is_wiped {
+            fixture.cluster.kill_node(&signer);
+            std::fs::remove_dir_all(fixture.cluster.cluster.get_node(&signer).unwrap().data_directory()).unwrap();
+        }
+        peers.iter().for_each(|name| fixture.cluster.cluster.signal_node(name, Signal::CONT).unwrap());
+        fixture.cluster.start_all();
+        let dispute = Dispute { entry: entry.entry.header.clone(), receipt };
+        fixture.runtime.block_on(async { bucket.submit(entry).await.unwrap().await.unwrap() });
+        if !is_wiped {
+            let providers = fixture.runtime.block_on(fixture.client.ledger().list_providers()).unwrap();
+            let other = providers.iter().map(|record| record.provider).find(|id| !primaries.contains(id)).unwrap();
+            fixture.runtime.block_on(bucket.migrate(Primaries([other, primaries[1], primaries[2]]), |_| ())).unwrap();
+        }
+        fixture.open_disputes(std::slice::from_ref(&dispute));
+        let record = fixture.wait_for_closure(&dispute);
+        assert!(matches!(&record, Record::Verdict(verdict) if verdict.get_cause().is_none()), "{record:?}");
+        let listings = fixture.runtime.block_on(fixture.client.list_listings()).unwrap();
+        assert!(listings.iter().all(|listing| listing.track_record.verdict_count == 0));
+    };
+    std::thread::scope(|scope| _ = [true].map(|is_wiped| scope.spawn(move || check_late_save(is_wiped))));
 }
 
 #[test]

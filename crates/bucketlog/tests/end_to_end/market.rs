@@ -114,6 +114,26 @@ fn a_payer_funds_buckets_without_their_keys() {
 }
 
 #[test]
+fn neither_an_owner_nor_a_provider_raises_a_payers_bill() {
+    let market = Market::start(3);
+    (0..3).for_each(|index| market.open_provider(index, "0.25"));
+    let user = market.cluster.create_user();
+    let request = user.get_stdout(&["init", "--request"], b"");
+    let buckets = market.treasury.get_stdout(&["account", "--key-file", "payer.key", "create-buckets", "-"], &request);
+    user.get_json(&["init"]);
+    market.send_credits(&user.get_json(&["account"])["account"], "100");
+    user.get_json(&["fund", "--writes", "100GiB", "--term", "1s"]);
+    let fund = |term| ["--json", "account", "--key-file", "payer.key", "fund", "-", "--term", term];
+    let result: Value = serde_json::from_slice(&market.treasury.get_stdout(&fund("90d"), &buckets)).unwrap();
+    // Two further months of the payer's plan cost 1.5 credits, and of the owner's 150.
+    assert_eq!(parse_credits(&result["cost"]).to_whole(), 1);
+    assert_eq!(result["shortened"][0]["bucket"], user.get_json(&["status"])["bucket"]);
+
+    market.run_operator_command(0, &["offer", "--write-price", "1"]);
+    market.treasury.assert_failure(&fund("180d"), &buckets, 1, "--max-monthly-cost");
+}
+
+#[test]
 fn payment_follows_a_migration_to_the_cheapest_providers() {
     let market = Market::start(4);
     for (index, price) in ["0.9", "0.2", "0.2", "0.1"].into_iter().enumerate() {

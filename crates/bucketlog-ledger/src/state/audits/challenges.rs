@@ -6,13 +6,14 @@ use bucketlog_proof::audit::{
 };
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::verdict::{Fault, Sanction};
-use bucketlog_proof::{BucketId, Canonical, Digest, ProviderId, PublicKey, Record};
+use bucketlog_proof::{BucketId, Canonical, Credits, Digest, Primaries, ProviderId, PublicKey, Record};
 
 use super::queue::{MAX_RUNNING_CHALLENGES, QueuedChallenge, get_deposit};
 use super::{ProviderAudits, STARTED};
 use crate::state::deadlines::Deadline;
-use crate::state::verdicts::{Penalty, Ruling};
-use crate::state::{ApplyError, Audience, Clock, Ledger, Store, StoreError};
+use crate::state::faults::FaultContext;
+use crate::state::verdicts::Ruling;
+use crate::state::{ApplyError, Audience, Clock, Ledger, RulesVersion, Store, StoreError};
 
 const SWEEP_INTERVAL_MS: u64 = 500;
 /// The slash is this fraction of the minimum stake, and the challenger's reward this fraction of the slash.
@@ -21,6 +22,23 @@ const REWARD_DIVISOR: u64 = 10;
 /// How much of a deadline one heartbeat can use up. A provider sends one a second, each after the previous reply, and
 /// that reply carries its challenges. So deadlines stretch with the ledger's latency, which delays answers too.
 const HEARTBEAT_CREDIT_MS: u64 = 1_500;
+/// The most online time that a provider's restarts add to one challenge's deadline.
+const MAX_RESTART_EXTENSION_MS: u64 = 10 * CHALLENGE_DEADLINE_MS;
+/// For this long after a peer was offline, a provider may lack entries that were saved during a partition.
+const PARTITION_MEMORY_MS: u64 = 3_600_000;
+
+/// Whether a provider is liable for a challenge. Its first two variants have the encoding of a `bool`.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Liability {
+    /// No signature of the provider makes it liable, or it has been exonerated.
+    None,
+    Signed,
+    /// The provider has restarted since the challenge started, which has added `extension_ms` to the deadline.
+    Restarted {
+        is_signed: bool,
+        extension_ms: u64,
+    },
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunningChallenge {
@@ -34,8 +52,7 @@ pub(super) struct RunningChallenge {
     pub is_reported: bool,
     pub challenger: Option<PublicKey>,
     sample_count: u8,
-    /// True if the provider's own signature makes it liable, and it has not been exonerated.
-    is_binding: bool,
+    liability: Liability,
     start_uptime_ms: u64,
     start_time_ms: u64,
 }
@@ -53,12 +70,30 @@ impl RunningChallenge {
             is_reported: false,
             challenger: *challenger,
             sample_count: request.sample_count,
-            is_binding: request
-                .get_commitment()
-                .is_some_and(|commitment| commitment.position.incarnation >= min_incarnation),
+            liability: match request.get_commitment() {
+                Some(commitment) if commitment.position.incarnation >= min_incarnation => Liability::Signed,
+                _ => Liability::None,
+            },
             start_uptime_ms: clock.uptime_ms,
             start_time_ms: clock.time_ms,
         }
+    }
+
+    fn is_liable(&self) -> bool {
+        matches!(self.liability, Liability::Signed | Liability::Restarted { is_signed: true, .. })
+    }
+
+    /// Returns `None` if the provider has not restarted since the challenge started.
+    fn get_restart_extension_ms(&self) -> Option<u64> {
+        if let Liability::Restarted { extension_ms, .. } = self.liability { Some(extension_ms) } else { None }
+    }
+
+    /// Gives the provider's new process the whole deadline, because a restart discards an answer in progress.
+    pub fn record_restart(&mut self) {
+        let added_ms = CHALLENGE_DEADLINE_MS.saturating_sub(self.remaining_ms);
+        self.remaining_ms += added_ms;
+        let extension_ms = self.get_restart_extension_ms().unwrap_or(0) + added_ms;
+        self.liability = Liability::Restarted { is_signed: self.is_liable(), extension_ms };
     }
 }
 
@@ -88,26 +123,25 @@ impl<S: Store> Ledger<S> {
         let provider = audits.provider;
         let mut reported_count = audits.row.running.iter().filter(|running| running.is_reported).count();
         for running in std::mem::take(&mut audits.row.running) {
-            let is_overdue = self.summary.clock.uptime_ms >= running.start_uptime_ms + CHALLENGE_DEADLINE_MS;
+            let is_overdue = self.summary.clock.uptime_ms >= running.start_uptime_ms + CHALLENGE_DEADLINE_MS
+                && !running.is_reported
+                && running.challenger.is_some();
+            let (is_offline, extension_ms) = (self.is_provider_offline(&provider), running.get_restart_extension_ms());
             if !self.has_custody(&provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&provider, &running)?;
             } else if running.remaining_ms == 0 {
                 let failure =
-                    if running.is_binding { ChallengeFailure::Unanswered } else { ChallengeFailure::Uncommitted };
+                    if running.is_liable() { ChallengeFailure::Unanswered } else { ChallengeFailure::Uncommitted };
                 self.fail_or_repeat_challenge(audits, &running, failure)?;
-            } else if is_overdue
-                && !running.is_reported
-                && running.challenger.is_some()
-                && self.is_provider_offline(&provider)
-            {
-                // Some stay open, so that going offline does not evade the penalty.
-                if reported_count < MAX_RUNNING_CHALLENGES {
-                    reported_count += 1;
-                    self.fail_challenge(&running, ChallengeFailure::Offline)?;
-                    audits.row.running.push(RunningChallenge { is_reported: true, ..running });
-                } else {
-                    self.fail_challenge(&running, ChallengeFailure::Offline)?;
-                }
+            } else if extension_ms > Some(MAX_RESTART_EXTENSION_MS) {
+                self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::Interrupted)?;
+            } else if is_overdue && (is_offline || extension_ms.is_some()) && reported_count < MAX_RUNNING_CHALLENGES {
+                // The challenge stays open, so that neither going offline nor restarting evades the penalty.
+                reported_count += 1;
+                self.fail_challenge(&running, ChallengeFailure::Offline)?;
+                audits.row.running.push(RunningChallenge { is_reported: true, ..running });
+            } else if is_overdue && is_offline {
+                self.fail_challenge(&running, ChallengeFailure::Offline)?;
             } else {
                 audits.row.running.push(running);
             }
@@ -145,7 +179,10 @@ impl<S: Store> Ledger<S> {
         challenge_digest: &Digest,
     ) -> Result<(), ApplyError> {
         if let Some(index) = self.find_running_index(audits, case, challenge_digest)? {
-            audits.row.running[index].is_binding = false;
+            match &mut audits.row.running[index].liability {
+                Liability::Restarted { is_signed, .. } => *is_signed = false,
+                liability => *liability = Liability::None,
+            }
         }
         Ok(())
     }
@@ -187,19 +224,34 @@ impl<S: Store> Ledger<S> {
         self.refund_deposit(running)?;
         let challenge = STARTED.get_required(&self.store, &running.case)?;
         let provider = challenge.request.provider;
-        if failure == ChallengeFailure::Uncommitted {
+        if matches!(failure, ChallengeFailure::Uncommitted | ChallengeFailure::Interrupted) {
             self.schedule_replacement(provider, running.bucket, running.epoch);
         }
-        let is_proven = matches!(failure, ChallengeFailure::Unanswered | ChallengeFailure::DeclaredLoss);
+        let is_proven = match failure {
+            ChallengeFailure::Unanswered => true,
+            ChallengeFailure::DeclaredLoss => running.is_liable() || self.summary.rules < RulesVersion::V2,
+            _ => false,
+        };
         // One loss of data is punished once, however many challenges find it.
         let is_evicted = self.get_provider_row(&provider).is_ok_and(|row| row.standing.is_evicted);
         let slash = self.summary.market.config.min_stake / SLASH_DIVISOR;
-        let (penalty, sanction) = match is_proven && !is_evicted {
-            true => (Penalty::Slash(slash), Sanction::Eviction),
-            false => (Penalty::None, Sanction::None),
+        let (amount, sanction) = match is_proven && !is_evicted {
+            true => (self.slash_stake(&provider, slash)?, Sanction::Eviction),
+            false => (Credits::ZERO, Sanction::None),
         };
         let (reward, audience) =
             (running.challenger.map(|key| (key, slash / REWARD_DIVISOR)), Audience::Provider(provider));
+        let primaries = challenge.primaries;
+        let counts_toward_avoidance = match failure {
+            // Anyone can open challenges in many buckets of a provider that is down.
+            ChallengeFailure::Offline => false,
+            // Only the first verdict of a disk loss counts, for the same reason.
+            ChallengeFailure::DiskLoss => {
+                !self.appended.iter().any(|item| matches!(item.record.record, Record::Verdict(_)))
+            }
+            _ => !self.is_partition_recent(&provider, &primaries),
+        };
+        let context = Some(FaultContext { primaries, counts_toward_avoidance });
         let RunningChallenge { case, bucket_record_index, start_time_ms, .. } = *running;
         let fault = Fault::FailedChallenge(Box::new(FailedChallenge {
             challenge,
@@ -207,7 +259,13 @@ impl<S: Store> Ledger<S> {
             start_time_ms,
             failure,
         }));
-        self.issue_verdict(Ruling { case, provider, fault, penalty, reward, sanction, audience }).map(drop)
+        self.issue_verdict(Ruling { case, provider, fault, amount, reward, sanction, audience, context }).map(drop)
+    }
+
+    /// Returns true if both other `primaries` were recently cut off from the ledger, and so perhaps from `provider`.
+    pub(super) fn is_partition_recent(&self, provider: &ProviderId, primaries: &Primaries) -> bool {
+        let start_ms = self.summary.clock.time_ms.saturating_sub(PARTITION_MEMORY_MS);
+        primaries.0.iter().all(|primary| primary == provider || self.is_offline_since(primary, start_ms))
     }
 
     /// A reported challenge's deposit was returned with its first verdict.

@@ -4,12 +4,16 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, RecoveryKind};
-use bucketlog_proof::market::GIB;
-use bucketlog_proof::{Credits, ProviderId, Record};
+use bucketlog_proof::market::{Cause, GIB};
+use bucketlog_proof::{BucketRecord, Credits, ProviderId, Record};
 use bucketlog_rpc::ledger::Recovery;
 
+use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
-use crate::state::{ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, Store, StoreError};
+use crate::state::faults::FaultContext;
+use crate::state::{
+    ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, RulesVersion, Store, StoreError,
+};
 
 const MINUTE_MS: u64 = 60_000;
 const HOUR_MS: u64 = 60 * MINUTE_MS;
@@ -69,7 +73,9 @@ struct RecoveryPeriod {
 pub(in crate::state) struct Liveness {
     provider: ProviderId,
     incarnation: u32,
+    boot_id: Option<u32>,
     heartbeat_time_ms: u64,
+    heartbeat_uptime_ms: u64,
 }
 
 impl Declarations {
@@ -135,7 +141,7 @@ fn is_overlapping(challenge: &Challenge, loss: &Loss) -> bool {
 impl<S: Store> Ledger<S> {
     pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
         let provider = audits.provider;
-        let Some(epoch) = self.check_new_loss(audits, loss)? else { return Ok(()) };
+        let Some(BucketRecord { epoch, .. }) = self.check_new_loss(audits, loss)? else { return Ok(()) };
         self.charge_loss_fee(&provider, loss)?;
         audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
         self.append_record(Record::Audit(AuditRecord::LossDeclared { provider, loss: *loss }), Audience::Nobody);
@@ -153,7 +159,7 @@ impl<S: Store> Ledger<S> {
     /// checkpoints that they do not serve, so it loses the bucket instead.
     pub(super) fn report_undelivered(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
         let provider = audits.provider;
-        let Some(epoch) = self.check_new_loss(audits, loss)? else { return Ok(()) };
+        let Some(BucketRecord { epoch, primaries, .. }) = self.check_new_loss(audits, loss)? else { return Ok(()) };
         // The provider must not fetch the answer to a challenge that is already running.
         if let Some(running) = audits.row.running.iter().find(|running| running.bucket == loss.bucket) {
             return Err(Rejection::ChallengeRunning { case: running.case }.into());
@@ -161,18 +167,22 @@ impl<S: Store> Ledger<S> {
         audits.row.declarations.add_loss(*loss, false, &self.summary.clock);
         self.append_record(Record::Audit(AuditRecord::UndeliveredReported { provider, loss: *loss }), Audience::Nobody);
         self.schedule_replacement(provider, loss.bucket, epoch);
+        if self.summary.rules >= RulesVersion::V2 {
+            let counts_toward_avoidance = !self.is_partition_recent(&provider, &primaries);
+            self.count_fault(&provider, Cause::Undelivered, Some(FaultContext { primaries, counts_toward_avoidance }))?;
+        }
         Ok(())
     }
 
     /// Checks that the provider has custody of the bucket. Returns its epoch, or `None` if `loss` is already listed.
-    fn check_new_loss(&self, audits: &ProviderAudits, loss: &Loss) -> Result<Option<u32>, ApplyError> {
+    fn check_new_loss(&self, audits: &ProviderAudits, loss: &Loss) -> Result<Option<BucketRecord>, ApplyError> {
         let (provider, bucket) = (audits.provider, loss.bucket);
-        let epoch = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record.epoch;
-        if !self.has_custody(&provider, &bucket, epoch)? {
+        let record = self.view().get_bucket(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?.record;
+        if !self.has_custody(&provider, &bucket, record.epoch)? {
             return Err(Rejection::NoCustody { provider, bucket }.into());
         }
         let is_listed = audits.row.declarations.list_losses(&self.summary.clock).any(|declared| declared.loss == *loss);
-        Ok((!is_listed).then_some(epoch))
+        Ok((!is_listed).then_some(record))
     }
 
     /// Takes the fee from the balance and then from the stake. A provider that has neither may still repair.
@@ -202,11 +212,13 @@ impl<S: Store> Ledger<S> {
         Some(Liveness {
             provider: row.record.provider,
             incarnation: row.record.incarnation,
+            boot_id: row.position.map(|position| position.boot_id),
             heartbeat_time_ms: row.heartbeat_time_ms,
+            heartbeat_uptime_ms: row.heartbeat_uptime_ms,
         })
     }
 
-    /// Starts a recovery period if `command`, which followed `previous`, has ended an absence or an incarnation.
+    /// Handles the return, the disk loss or the restart that `command`, which followed `previous`, shows.
     pub(in crate::state) fn start_due_recovery(
         &mut self,
         command: &Command,
@@ -218,6 +230,19 @@ impl<S: Store> Ledger<S> {
         }
         if current.incarnation > previous.incarnation {
             self.record_disk_loss(&current.provider, current.incarnation)?;
+        }
+        if self.summary.rules < RulesVersion::V2 {
+            return Ok(());
+        }
+        let silence_ms = current.heartbeat_uptime_ms - previous.heartbeat_uptime_ms;
+        if silence_ms > HEARTBEAT_TIMEOUT_MS {
+            self.count_downtime(&current.provider, silence_ms)?;
+        }
+        if previous.boot_id.is_some() && current.boot_id != previous.boot_id {
+            self.update_audits(&current.provider, |_, audits| {
+                audits.row.running.iter_mut().for_each(RunningChallenge::record_restart);
+                Ok::<_, StoreError>(())
+            })?;
         }
         Ok(())
     }

@@ -2,11 +2,12 @@
 
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::{Fault, Sanction};
-use bucketlog_proof::{ProviderId, ProviderStatus};
+use bucketlog_proof::{Credits, ProviderId, ProviderStatus};
 
+use crate::state::faults::FaultContext;
 use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
-use crate::state::verdicts::{Penalty, Ruling};
+use crate::state::verdicts::Ruling;
 use crate::state::{ApplyError, Audience, Ledger, Store};
 
 /// The pairs of a provider's boot IDs for whose conflicting statements it has a verdict without a penalty.
@@ -22,18 +23,22 @@ impl<S: Store> Ledger<S> {
         }
         let mut boot_ids = statements.signatures().each_ref().map(|signature| signature.position.boot_id);
         boot_ids.sort_unstable();
-        let (penalty, sanction) = match (!statements.is_attributable()).then_some(boot_ids) {
-            None => (Penalty::Slash(self.view().get_stake(&provider)?), Sanction::Eviction),
+        let (amount, sanction) = match (!statements.is_attributable()).then_some(boot_ids) {
+            None => (self.slash_stake(&provider, self.view().get_stake(&provider)?)?, Sanction::Eviction),
             Some(boot_ids) if ROLLBACKS.get(&self.store, &(provider, boot_ids))?.is_some() => return Ok(()),
             Some(boot_ids) => {
                 ROLLBACKS.put(&mut self.store, &(provider, boot_ids), &());
                 // A leader that votes twice delays its rounds, whatever the cause.
                 self.demote_provider(&provider, Demotion::Deprioritization);
-                (Penalty::None, Sanction::None)
+                (Credits::ZERO, Sanction::None)
             }
         };
         let (fault, audience) = (Fault::Equivocation(Box::new(statements.clone())), Audience::Nobody);
-        self.issue_verdict(Ruling { case, provider, fault, penalty, reward: None, sanction, audience })?;
+        // One rollback leads to one verdict, so it cannot cause avoidance.
+        let epoch = self.view().find_active_epoch(&statements.bucket())?;
+        let context =
+            epoch.map(|(record, _)| FaultContext { primaries: record.primaries, counts_toward_avoidance: true });
+        self.issue_verdict(Ruling { case, provider, fault, amount, reward: None, sanction, audience, context })?;
         Ok(())
     }
 }

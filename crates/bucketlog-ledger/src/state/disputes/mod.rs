@@ -4,7 +4,7 @@ mod command;
 mod equivocation;
 mod limits;
 mod receipts;
-mod testimony;
+mod version_1;
 
 use bucketlog_proof::dispute::DISPUTE_FEE;
 use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey};

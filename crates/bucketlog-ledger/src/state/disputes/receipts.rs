@@ -3,21 +3,21 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::dispute::{
     ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DISPUTE_WINDOW_MS, DismissalReason, DisputeRecord, Finding,
-    LAPSE_CREDIT, Promise, Testimony,
+    Promise, Testimony,
 };
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction};
-use bucketlog_proof::{BucketId, Credits, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue};
+use bucketlog_proof::{BucketId, Credits, Digest, EntryKind, Primaries, ProviderId, PublicKey, Record, RoundValue};
 
 use super::DisputeRejection;
 use super::command::VerifiedAnswer;
 use crate::state::deadlines::Deadline;
+use crate::state::faults::FaultContext;
 use crate::state::history::get_record;
-use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
-use crate::state::verdicts::{Penalty, Ruling};
-use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError};
+use crate::state::verdicts::Ruling;
+use crate::state::{ApplyError, Audience, Ledger, Rejection, RulesVersion, Store, StoreError};
 
 /// The spacing of the deadlines of one provider's disputes, which bounds the rate at which it must answer.
 const DISPUTE_INTERVAL_MS: u64 = 1;
@@ -37,8 +37,6 @@ const MAX_POSTPONEMENT_COUNT: u8 = 30;
 const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
 /// For each provider, the uptime from which the answer timeout of its latest dispute counts.
 const QUEUE_ENDS: Table<ProviderId, u64> = Table::new(TableId::DisputeQueues);
-/// The digests of the proposals for whose lapse the proposer has paid.
-const PAID_PROPOSALS: Table<Digest, ()> = Table::new(TableId::PaidProposals);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct DisputeRow {
@@ -48,7 +46,7 @@ struct DisputeRow {
     /// The receipt's time, or the dispute's if the receipt is post-dated.
     start_time_ms: u64,
     open_time_ms: u64,
-    /// The primaries whose feeds have the dispute.
+    /// The bucket's primaries when the dispute opened.
     primaries: Primaries,
     /// Each of `primaries`' [`Testimony::is_withheld`].
     testimonies: [Option<bool>; 3],
@@ -96,7 +94,7 @@ impl<S: Store> Ledger<S> {
         };
         DISPUTES.put(&mut self.store, &case, &row);
         let record = Record::Dispute(DisputeRecord::Opened(Box::new(promise.clone())));
-        self.append_case_record(&case, record, Audience::Primaries(primaries));
+        self.append_case_record(&case, record, self.get_audience(&row)?);
         Ok(())
     }
 
@@ -126,7 +124,12 @@ impl<S: Store> Ledger<S> {
             // The disputer could have known that the receipt was honored.
             Some(anchor_time_ms) if anchor_time_ms < row.open_time_ms => Credits::ZERO,
             Some(_) => DISPUTE_DEPOSIT - DISPUTE_FEE,
-            None if self.may_lack_anchors(&row)? => DISPUTE_DEPOSIT - DISPUTE_FEE,
+            None if self.has_migrated(&row)?
+                || (self.summary.rules < RulesVersion::V2
+                    && self.has_lost_disk_since(&row.provider, row.start_time_ms)) =>
+            {
+                DISPUTE_DEPOSIT - DISPUTE_FEE
+            }
             None => {
                 row.is_saved_late = true;
                 DISPUTES.put(&mut self.store, &case, &row);
@@ -162,30 +165,49 @@ impl<S: Store> Ledger<S> {
         row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
         self.release_credits(&row.disputer, DISPUTE_DEPOSIT)?;
-        let exemption = match self.find_exemption(&row)? {
-            None => self.judge_testimony(&row)?,
-            exemption => exemption,
-        };
-        // One crash fails a whole proposal, so the owner gains nothing from filling it with entries.
-        let is_payable = exemption.is_none() && PAID_PROPOSALS.get(&self.store, &row.value.proposal)?.is_none();
-        if is_payable {
-            PAID_PROPOSALS.put(&mut self.store, &row.value.proposal, &());
+        let (provider, mut exemption) = (row.provider, self.find_exemption(&row)?);
+        let (mut amount, mut sanction) = (Credits::ZERO, Sanction::None);
+        // One crash lets receipts lapse in the buckets of many operators. It counts as downtime instead.
+        let counts_toward_avoidance = exemption.is_none()
+            && self.is_blob_disputed(case)?
+            && !self.is_offline_since(&provider, self.get_exemption_start_ms(&row));
+        if exemption.is_none() && !self.view().list_avoided_providers()?.contains_key(&provider) {
+            match self.summary.rules < RulesVersion::V2
+                && self.add_testimony_to_majority(&provider, &self.list_accusers(&row))?
+            {
+                true => (amount, sanction) = self.take_fine(&provider, &row.value.proposal)?,
+                false => exemption = Some(Exemption::FewWitnesses),
+            }
         }
         let lapse = LapsedReceipt { start_time_ms: row.start_time_ms, is_saved_late: row.is_saved_late, exemption };
         self.issue_verdict(Ruling {
             case: *case,
-            provider: row.provider,
+            provider,
             fault: Fault::LapsedReceipt(lapse),
-            penalty: if is_payable { Penalty::Fine(LAPSE_CREDIT) } else { Penalty::None },
-            reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, LAPSE_CREDIT)),
-            sanction: if is_payable && self.can_demote(&row.provider, Demotion::Suspension) {
-                Sanction::Suspension
-            } else {
-                Sanction::None
-            },
-            audience: Audience::Primaries(row.primaries),
+            amount,
+            reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, amount)),
+            sanction,
+            audience: self.get_audience(&row)?,
+            context: Some(FaultContext { primaries: row.primaries, counts_toward_avoidance }),
         })?;
         Ok(())
+    }
+
+    /// Includes the primaries of the receipt's epoch, which keep their anchor proofs after their release.
+    fn get_audience(&self, row: &DisputeRow) -> Result<Audience, StoreError> {
+        Ok(match self.view().find_epoch(&row.value.bucket, row.value.epoch)? {
+            Some((record, _)) if self.summary.rules >= RulesVersion::V2 => {
+                Audience::Handover([record.primaries, row.primaries])
+            }
+            _ => Audience::Primaries(row.primaries),
+        })
+    }
+
+    /// Returns false for a delete or policy entry, which a primary may refuse for a reason that no answer can prove.
+    fn is_blob_disputed(&self, case: &Digest) -> Result<bool, StoreError> {
+        let Some(record_index) = self.view().find_case(case)? else { return Ok(false) };
+        let record = get_record(&self.store, record_index)?.record;
+        Ok(matches!(record, Record::Dispute(DisputeRecord::Opened(promise)) if promise.entry.kind == EntryKind::Blob))
     }
 
     /// Returns true if the primaries may not have seen the dispute yet, because their feeds lag.
@@ -196,18 +218,13 @@ impl<S: Store> Ledger<S> {
             && row.primaries.0.iter().any(|primary| self.get_provider_row(primary).is_ok_and(|row| !row.is_offline))
     }
 
-    /// Returns `None` if the testimony shows that the provider withheld the entry.
-    fn judge_testimony(&mut self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
+    /// Lists the other primaries that testified that the entry was withheld, unless leader ranking skips them.
+    fn list_accusers(&self, row: &DisputeRow) -> Vec<ProviderId> {
         let testimonies = row.primaries.0.into_iter().zip(row.testimonies);
         let accusations = testimonies.filter(|(peer, is_withheld)| *peer != row.provider && *is_withheld == Some(true));
-        let is_credible =
+        let is_serving =
             |peer: &ProviderId| self.get_provider_row(peer).is_ok_and(|row| row.record.status.is_serving());
-        let witnesses: Vec<_> = accusations.map(|(peer, _)| peer).filter(is_credible).collect();
-        // An overloaded ledger can delay a round or an anchor past the deadline.
-        if witnesses.len() < 2 || row.is_saved_late {
-            return Ok(Some(Exemption::Uncorroborated));
-        }
-        self.weigh_testimony(&row.provider, &witnesses)
+        accusations.map(|(peer, _)| peer).filter(is_serving).collect()
     }
 
     fn dismiss_dispute(
@@ -220,7 +237,7 @@ impl<S: Store> Ledger<S> {
         row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
         let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
-        self.append_case_record(case, record, Audience::Primaries(row.primaries));
+        self.append_case_record(case, record, self.get_audience(&row)?);
         self.settle_credits(DISPUTE_DEPOSIT, Some((row.disputer, refund)))
     }
 
@@ -237,23 +254,43 @@ impl<S: Store> Ledger<S> {
         Ok((self.count_uptime_ms(row.start_time_ms..time_ms)? <= RECEIPT_DEADLINE_MS).then_some(time_ms))
     }
 
-    /// Returns true if the provider has left the bucket or lost its disk, and so cannot show when it saved an entry.
-    fn may_lack_anchors(&self, row: &DisputeRow) -> Result<bool, ApplyError> {
-        let (epoch, _) = self.get_bucket_primaries(&row.value.bucket)?;
-        Ok(epoch != row.value.epoch || self.has_lost_disk_since(&row.provider, row.start_time_ms))
+    fn has_migrated(&self, row: &DisputeRow) -> Result<bool, StoreError> {
+        Ok(self.view().find_active_epoch(&row.value.bucket)?.is_some_and(|(record, _)| record.epoch != row.value.epoch))
+    }
+
+    /// Returns true if a primary may have had a proof of a timely save, and no longer has it.
+    fn may_lack_proof(&self, row: &DisputeRow) -> Result<bool, StoreError> {
+        let has_lost_disk = row.primaries.0.iter().any(|primary| self.has_lost_disk_since(primary, row.start_time_ms));
+        let is_deleted = self.view().get_agreement(&row.value.bucket)?.is_some_and(|agreement| agreement.is_closed);
+        let may_be_saved = row.is_saved_late || row.testimonies == [None; 3];
+        Ok(may_be_saved && (has_lost_disk || is_deleted || self.has_migrated(row)?))
+    }
+
+    /// Returns the ledger time from which an outage can explain the lapse. The provider chooses a receipt's time, so
+    /// for an entry that is still not saved, only the receipt deadlines just before the dispute count.
+    fn get_exemption_start_ms(&self, row: &DisputeRow) -> u64 {
+        if row.is_saved_late || self.summary.rules < RulesVersion::V2 {
+            return row.start_time_ms;
+        }
+        row.start_time_ms.max(row.open_time_ms.saturating_sub(2 * RECEIPT_DEADLINE_MS))
     }
 
     fn find_exemption(&self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
         let mut peers = row.primaries.0.iter().filter(|peer| **peer != row.provider);
-        Ok(if self.count_downtime_ms(row.start_time_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
+        let start_ms = self.get_exemption_start_ms(row);
+        Ok(if self.summary.rules >= RulesVersion::V2 && self.may_lack_proof(row)? {
+            Some(Exemption::LostProof)
+        } else if self.count_downtime_ms(start_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
             Some(Exemption::LedgerOutage)
-        } else if self.view().get_bucket(&row.value.bucket)?.is_some_and(|entry| entry.record.epoch != row.value.epoch)
-        {
+        } else if self.has_migrated(row)? {
             Some(Exemption::Migration)
-        } else if peers.any(|peer| self.is_offline_since(peer, row.start_time_ms)) {
+        } else if peers.any(|peer| self.is_offline_since(peer, start_ms)) {
             Some(Exemption::PeerOffline)
+        } else if self.has_lost_disk_since(&row.provider, row.start_time_ms) {
+            Some(Exemption::DiskLoss)
         } else {
-            self.has_lost_disk_since(&row.provider, row.start_time_ms).then_some(Exemption::DiskLoss)
+            // An overloaded ledger can delay a round or an anchor past the deadline.
+            (row.is_saved_late || self.list_accusers(row).len() < 2).then_some(Exemption::Uncorroborated)
         })
     }
 

@@ -1,32 +1,26 @@
 //! What each bucket has paid for: its creation, later purchases, and the move of its payments in a migration.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::error::check_limit;
-use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
-use bucketlog_proof::market::{
-    Agreement, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase,
-};
+use bucketlog_proof::market::{Agreement, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices};
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey};
 
 use super::MarketRejection;
 use super::escrow::EscrowBatch;
 use super::listings::Load;
 use crate::state::store::{Table, TableId};
-use crate::state::{ApplyError, Ledger, Rejection, Store, StoreError, Summary, View};
+use crate::state::{ApplyError, Ledger, Store, StoreError, Summary, View};
 
 pub(super) const AGREEMENTS: Table<BucketId, AgreementRow> = Table::new(TableId::Agreements);
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct AgreementRow {
     pub payer: PublicKey,
-    plan: Plan,
+    pub plan: Plan,
     write_limit_bytes: u64,
     /// The first billing period that is not paid.
-    end_period: u64,
+    pub end_period: u64,
     /// In the order of the bucket's primaries.
-    prices: [Prices; 3],
+    pub prices: [Prices; 3],
     /// The target of the open migration, with its prices when the migration opened.
     target: Option<Box<(Primaries, [Prices; 3])>>,
     is_closed: bool,
@@ -65,26 +59,26 @@ impl AgreementRow {
         payments.chain(primaries.0.into_iter().chain(joiners).map(move |provider| (provider, kept_period, capacity)))
     }
 
-    fn check_open(&self, bucket: BucketId) -> Result<(), MarketRejection> {
+    pub fn check_open(&self, bucket: BucketId) -> Result<(), MarketRejection> {
         if self.is_closed { Err(MarketRejection::Closed { bucket }) } else { Ok(()) }
     }
 
-    fn get_rate(&self, config: &MarketConfig) -> Credits {
+    pub fn get_rate(&self, config: &MarketConfig) -> Credits {
         self.prices.iter().map(|prices| prices.get_rate(&self.plan, config.billing_period_ms.get())).sum()
     }
 
     /// Returns the first billing period after the grace period.
-    fn get_kept_period(&self, config: &MarketConfig) -> u64 {
+    pub fn get_kept_period(&self, config: &MarketConfig) -> u64 {
         self.end_period + count_periods(config, config.grace_period_ms)
     }
 
     /// Includes the current period.
-    fn count_paid_periods(&self, summary: &Summary) -> u64 {
+    pub fn count_paid_periods(&self, summary: &Summary) -> u64 {
         self.end_period.saturating_sub(summary.get_billing_period())
     }
 
     /// Replaces the rest of the term, and the write allowance that it paid for, with `period_count` periods of `plan`.
-    fn set_term(&mut self, summary: &Summary, plan: Plan, period_count: u64) {
+    pub fn set_term(&mut self, summary: &Summary, plan: Plan, period_count: u64) {
         let period_ms = summary.market.config.billing_period_ms.get();
         let get_allowance = |plan: Plan, period_count: u64| {
             let bytes = u128::from(plan.monthly_write_bytes) * u128::from(period_count) * u128::from(period_ms);
@@ -140,18 +134,6 @@ impl<S: Store> Ledger<S> {
         self.commit_escrow(purchase.batch)
     }
 
-    /// Applies `purchase` to all of its buckets or to none.
-    pub(super) fn execute_purchase(&mut self, sender: &PublicKey, purchase: &Purchase) -> Result<(), ApplyError> {
-        let batch = self.view().prepare_purchase(sender, purchase)?;
-        let cost = batch.cost;
-        if cost > purchase.max_cost {
-            return Err(MarketRejection::CostTooHigh { cost, max_cost: purchase.max_cost }.into());
-        }
-        self.debit_account(sender, cost)?;
-        purchase.buckets.iter().try_for_each(|bucket| self.record_former_limits(bucket))?;
-        Ok(self.commit_escrow(batch)?)
-    }
-
     /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces
     /// an earlier target. With `is_price_limited`, no joiner may cost over twice the most expensive primary.
     pub(in crate::state) fn reserve_target(
@@ -183,14 +165,19 @@ impl<S: Store> Ledger<S> {
 
     /// Ends the migration from `source`, after which the bucket is on `primaries`.
     ///
-    /// If those are the target, the escrow now pays them, for as many periods as it covers at their prices.
+    /// If those are the target, the escrow now pays them, for as many periods as it covers at their prices. If
+    /// `requester` is the payer, it has accepted those prices for its renewals too.
     pub(in crate::state) fn move_agreement(
         &mut self,
         source: &BucketRecord,
         primaries: &Primaries,
+        requester: Option<PublicKey>,
     ) -> Result<(), StoreError> {
+        let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
+        if let Some(target) = row.target.as_ref().filter(|target| target.0 == *primaries) {
+            self.reprice_payer_terms(&source.bucket, &row, target.1, requester == Some(row.payer))?;
+        }
         let (view, config) = (self.view(), &self.summary.market.config);
-        let (mut batch, mut row, escrow) = view.reopen_agreement(source)?;
         if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
             row.prices = target.1;
             let max_period_count = count_periods(config, MAX_TERM_MS);
@@ -247,59 +234,6 @@ impl<S: Store> View<'_, S> {
         Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| row.payer))
     }
 
-    /// Returns the changes and the cost of `purchase`.
-    pub(super) fn prepare_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<EscrowBatch, ApplyError> {
-        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
-        let mut batch = EscrowBatch::default();
-        for bucket in purchase.buckets.iter().collect::<BTreeSet<_>>() {
-            self.extend_agreement(&mut batch, sender, *bucket, purchase)?;
-        }
-        Ok(batch)
-    }
-
-    /// Raises the plan and extends the term. The whole remaining term is bought again at the current offers.
-    fn extend_agreement(
-        &self,
-        batch: &mut EscrowBatch,
-        sender: &PublicKey,
-        bucket: BucketId,
-        purchase: &Purchase,
-    ) -> Result<(), ApplyError> {
-        let config = &self.summary.market.config;
-        let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
-        let mut row = AGREEMENTS.get_required(self.store, &bucket)?;
-        row.check_open(bucket)?;
-        if ![row.payer, record.owner].contains(sender) {
-            return Err(MarketRejection::NotPayer { bucket }.into());
-        }
-        let plan = Plan {
-            quota_bytes: row.plan.quota_bytes.max(purchase.min_plan.quota_bytes),
-            monthly_write_bytes: row.plan.monthly_write_bytes.max(purchase.min_plan.monthly_write_bytes),
-        };
-        plan.check_limits()?;
-        let end_period = row.end_period.max(count_periods(config, purchase.min_paid_until_ms));
-        let period_count = end_period.saturating_sub(self.summary.get_billing_period());
-        if period_count > count_periods(config, MAX_TERM_MS) {
-            return Err(MarketRejection::TermTooLong { bucket }.into());
-        }
-        let is_reserved = self.summary.get_billing_period() < row.get_kept_period(config);
-        let old_escrow = batch.remove_agreement(self, &record.primaries, &row)?;
-        for (provider, _, load) in row.list_loads(config, &record.primaries) {
-            let listing = batch.load_listing(self, &provider)?;
-            if load.reserved_bytes > 0 && (plan.quota_bytes > row.plan.quota_bytes || !is_reserved) {
-                let offer = listing.offer.as_ref().ok_or(Ineligibility::NoOffer);
-                let result =
-                    offer.and_then(|offer| offer.check_capacity(listing.load.reserved_bytes, plan.quota_bytes));
-                result.map_err(|reason| MarketRejection::PlanTooLarge { provider, reason })?;
-            }
-        }
-        for (prices, provider) in row.prices.iter_mut().zip(&record.primaries.0) {
-            *prices = batch.load_listing(self, provider)?.offer.as_ref().map_or(*prices, |offer| offer.prices);
-        }
-        row.set_term(self.summary, plan, period_count);
-        Ok(batch.add_agreement(self, bucket, record.primaries, row, old_escrow)?)
-    }
-
     /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its
     /// escrow.
     fn reopen_agreement(&self, record: &BucketRecord) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
@@ -313,7 +247,7 @@ pub(in crate::state) fn encode_agreement_key(bucket: &BucketId) -> Vec<u8> {
     AGREEMENTS.encode_key(bucket)
 }
 
-fn count_periods(config: &MarketConfig, duration_ms: u64) -> u64 {
+pub(super) fn count_periods(config: &MarketConfig, duration_ms: u64) -> u64 {
     duration_ms.div_ceil(config.billing_period_ms.get().into())
 }
 

@@ -255,7 +255,18 @@ impl<S: Store> View<'_, S> {
         pay_fees(&mut finances);
         let monthly_income = load.rate * MONTH_MS / self.summary.market.config.billing_period_ms.get().into();
         let (reserved_bytes, custody) = (load.reserved_bytes, self.get_custody(&record.provider)?);
-        Ok(Listing { record, is_exiting, offer, finances, track_record, reserved_bytes, custody, monthly_income })
+        let faults = self.get_fault_record(&record.provider)?;
+        Ok(Listing {
+            record,
+            is_exiting,
+            offer,
+            finances,
+            track_record,
+            faults,
+            reserved_bytes,
+            custody,
+            monthly_income,
+        })
     }
 
     /// Credits `provider` with each billing period that has ended, and ends the loads that have expired.

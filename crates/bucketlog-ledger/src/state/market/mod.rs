@@ -6,6 +6,7 @@ mod accounts;
 mod agreements;
 mod escrow;
 mod listings;
+mod purchases;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -88,6 +89,13 @@ pub enum MarketRejection {
     TermTooLong { bucket: BucketId },
     #[error("the purchase costs {cost} credits, more than its max_cost of {max_cost}; check the providers' offers")]
     CostTooHigh { cost: Credits, max_cost: Credits },
+    #[error(
+        "bucket {bucket} would cost {monthly_cost} credits a month, above the limit of {limit}; move it to cheaper \
+         providers, or accept that with --max-monthly-cost"
+    )]
+    MonthlyCostTooHigh { bucket: BucketId, monthly_cost: Credits, limit: Credits },
+    #[error("bucket {bucket} is listed twice")]
+    RepeatedBucket { bucket: BucketId },
 }
 
 impl Summary {
@@ -129,6 +137,7 @@ impl<S: Store> Ledger<S> {
         if let Some(provider) = operation.action.provider() {
             self.check_operator(sender, provider)?;
         }
+        let mut outcome = Outcome::Applied;
         match &operation.action {
             MarketAction::Transfer { recipient, amount } => self.transfer_credits(sender, recipient, *amount)?,
             MarketAction::Stake { provider, amount } => self.add_stake(sender, provider, *amount)?,
@@ -138,10 +147,11 @@ impl<S: Store> Ledger<S> {
             MarketAction::Withdraw { provider, amount } => self.withdraw_earnings(sender, provider, *amount)?,
             MarketAction::Close { provider, buckets } => self.close_buckets(provider, buckets)?,
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
+            MarketAction::Renew(renewal) => outcome = self.execute_renewal(sender, renewal)?,
         }
         self.update_account(sender, |account| account.nonce += 1)?;
         OPERATIONS.put(&mut self.store, &(*sender, operation.nonce), &digest);
-        Ok(Outcome::Applied)
+        Ok(outcome)
     }
 
     fn check_operator(&self, sender: &PublicKey, provider: &ProviderId) -> Result<(), Rejection> {
@@ -167,9 +177,10 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::ExpiredBuckets(self.list_expired_buckets(provider, from_index)?)
             }
             MarketQuery::Cost(sender, purchase) => {
-                let result = split_error(self.prepare_purchase(sender, purchase))?;
-                MarketAnswer::Cost(result.map(|batch| batch.cost).map_err(|rejection| rejection.to_string()))
+                let result = split_error(self.quote_purchase(sender, purchase))?;
+                MarketAnswer::Cost(result.map_err(|rejection| rejection.to_string()))
             }
+            MarketQuery::Renewal(sender, renewal) => MarketAnswer::Renewal(self.quote_renewal(sender, renewal)?),
         })
     }
 

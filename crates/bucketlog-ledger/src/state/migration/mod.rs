@@ -123,8 +123,9 @@ impl<S: Store> Ledger<S> {
         let Some(previous) = self.view().load_migration(bucket)? else { return Ok(None) };
         let mut migration = previous.clone();
         let result = update(self, &mut migration)?;
-        if previous.row.open.is_some() && migration.row.open.is_none() {
-            self.move_agreement(&previous.active, &migration.active.primaries)?;
+        if let Some(open) = previous.row.open.filter(|_| migration.row.open.is_none()) {
+            let requester = (open.cause == Cause::Owner).then_some(previous.active.owner);
+            self.move_agreement(&previous.active, &migration.active.primaries, requester)?;
         }
         if migration.row.is_sealed && migration.row.open.is_none() {
             let primaries = migration.active.primaries;

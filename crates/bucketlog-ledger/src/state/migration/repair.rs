@@ -89,19 +89,29 @@ impl<S: Store> Ledger<S> {
 
     /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.
     ///
-    /// An expensive replacement shortens the bucket's paid term without its owner's consent, so it is the last choice.
+    /// An expensive replacement shortens the bucket's paid term without its owner's consent, so only an avoided
+    /// provider is a later choice.
     pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
-        self.try_repair(migration, provider, true)?;
-        if migration.row.open.is_none() { self.try_repair(migration, provider, false) } else { Ok(()) }
+        let avoided: Vec<ProviderId> = self.view().list_avoided_providers()?.into_keys().collect();
+        let attempt_count = if avoided.is_empty() { 2 } else { 3 };
+        for (excluded, is_price_limited) in
+            [(&avoided[..], true), (&avoided, false), (&[], false)].into_iter().take(attempt_count)
+        {
+            if migration.row.open.is_none() {
+                self.try_repair(migration, provider, excluded, is_price_limited)?;
+            }
+        }
+        Ok(())
     }
 
     fn try_repair(
         &mut self,
         migration: &mut Migration,
         provider: ProviderId,
+        excluded: &[ProviderId],
         is_price_limited: bool,
     ) -> Result<(), StoreError> {
-        let mut ineligible = vec![provider];
+        let mut ineligible = [&[provider], excluded].concat();
         while let Some(primaries) = self.plan_repair(migration, provider, &ineligible) {
             match split_error(self.reserve_target(&migration.active, &primaries, is_price_limited))? {
                 Ok(()) => {

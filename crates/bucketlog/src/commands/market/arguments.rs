@@ -67,6 +67,9 @@ pub struct FundOptions {
     /// Fail if the total cost is higher
     #[arg(long, value_name = "CREDITS")]
     pub max_cost: Option<Credits>,
+    /// The most to pay for one bucket and month [default: the payer's plan at the prices that it has accepted]
+    #[arg(long, value_name = "CREDITS")]
+    pub max_monthly_cost: Option<Credits>,
     /// Show the cost, and pay nothing
     #[arg(long)]
     pub dry_run: bool,

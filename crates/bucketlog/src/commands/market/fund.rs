@@ -1,48 +1,130 @@
 //! `fund` and `account fund`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_client::{Client, Error};
 use bucketlog_proof::file::format_time;
-use bucketlog_proof::market::{MONTH_MS, Plan, Purchase};
+use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, Renewal, RenewalQuote};
 use bucketlog_proof::{BucketId, Credits, SigningKey};
+use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::FundOptions;
+use super::failures::Failures;
 use crate::context::Context;
+use crate::output::{format_count, print_diagnostic};
+use crate::progress::create_count_bar;
+
+/// The JSON result.
+#[derive(Default, Serialize)]
+struct Totals {
+    cost: Credits,
+    /// The buckets that the ledger accepted.
+    bucket_count: usize,
+    /// Those of them that are paid for less than the requested term.
+    shortened: Vec<ShortenedTerm>,
+    rejected: Failures,
+}
+
+#[derive(Serialize)]
+struct ShortenedTerm {
+    bucket: BucketId,
+    paid_until_ms: u64,
+    monthly_cost: Credits,
+}
+
+impl Totals {
+    fn add_result(&mut self, renewal: &Renewal, bucket: BucketId, result: Result<RenewalQuote, Error>) {
+        match result {
+            Err(error) => self.rejected.add_failure(bucket, error),
+            Ok(RenewalQuote { cost, paid_until_ms, monthly_cost, .. }) => {
+                self.cost += cost;
+                self.bucket_count += 1;
+                if paid_until_ms < renewal.purchase.min_paid_until_ms {
+                    self.shortened.push(ShortenedTerm { bucket, paid_until_ms, monthly_cost });
+                }
+            }
+        }
+    }
+}
+
+impl FundOptions {
+    pub fn get_min_plan(&self) -> Plan {
+        Plan { quota_bytes: self.quota.unwrap_or(0), monthly_write_bytes: self.writes.unwrap_or(0) }
+    }
+
+    pub fn get_term_ms(&self) -> Option<u64> {
+        self.term.or((self.get_min_plan() == Plan::default()).then_some(MONTH_MS))
+    }
+}
 
 pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result<()> {
     let session = context.open_session().await?;
     fund_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], options).await
 }
 
-/// `buckets` is not empty.
 pub async fn fund_buckets(
     context: &Context,
     key: &SigningKey,
-    buckets: Vec<BucketId>,
+    mut buckets: Vec<BucketId>,
     options: &FundOptions,
 ) -> Result<()> {
+    buckets.sort_unstable();
+    buckets.dedup();
     let client = context.create_transient_client()?;
-    let (bucket_count, time_ms) = (buckets.len(), client.get_agreement(buckets[0]).await?.time_ms);
-    let min_plan = Plan { quota_bytes: options.quota.unwrap_or(0), monthly_write_bytes: options.writes.unwrap_or(0) };
-    let term_ms = options.term.or((min_plan == Plan::default()).then_some(MONTH_MS));
-    let min_paid_until_ms = term_ms.map_or(0, |term_ms| time_ms + term_ms);
-    let mut purchase = Purchase { buckets, min_plan, min_paid_until_ms, max_cost: Credits::ZERO };
-    let cost = client.quote_purchase(key.public_key(), &purchase).await?;
-    let mut json = json!({ "cost": cost, "bucket_count": bucket_count, "is_paid": !options.dry_run });
-    if options.dry_run {
-        return context.print_result(json, &format!("This would cost {cost} credits."));
-    }
-    purchase.max_cost = options.max_cost.unwrap_or(cost + cost / 50);
-    ensure!(cost <= purchase.max_cost, "the cost of {cost} credits exceeds --max-cost; nothing was paid");
-    client.fund_buckets(key, &purchase).await?;
-    let mut text = match cost {
-        Credits::ZERO => "There was nothing to pay. To buy more, pass a longer --term, such as 90d.".to_owned(),
-        _ => format!("Paid {cost} credits."),
+    let time_ms = client.get_ledger_time_ms().await?;
+    let purchase = Purchase {
+        buckets,
+        min_plan: options.get_min_plan(),
+        min_paid_until_ms: options.get_term_ms().map_or(0, |term_ms| time_ms + term_ms),
+        max_cost: options.max_cost.unwrap_or(Credits(u128::MAX)),
     };
-    if let [bucket] = purchase.buckets[..] {
-        let limits = client.get_agreement(bucket).await?.limits;
+    let renewal = Renewal { purchase, max_monthly_cost: options.max_monthly_cost };
+    if let Some(max_cost) = options.max_cost.filter(|_| !options.dry_run) {
+        let cost = run_renewal(&client, key, &renewal, true).await?.cost;
+        ensure!(cost <= max_cost, "the cost of {cost} credits exceeds --max-cost; nothing was paid");
+    }
+    let totals = run_renewal(&client, key, &renewal, options.dry_run).await?;
+    if totals.bucket_count == 0 && renewal.purchase.buckets.len() == 1 {
+        return totals.rejected.check_empty("pay for");
+    }
+    let (mut json, count) = (json!(totals), format_count(totals.bucket_count, "bucket"));
+    json["is_paid"] = (!options.dry_run).into();
+    let mut text = match totals.cost {
+        cost if options.dry_run => format!("This would cost {cost} credits for {count}."),
+        Credits::ZERO => "There was nothing to pay. To buy more, pass a longer --term, such as 90d.".to_owned(),
+        cost => format!("Paid {cost} credits for {count}."),
+    };
+    if let ([bucket], false) = (&renewal.purchase.buckets[..], options.dry_run) {
+        let limits = client.get_agreement(*bucket).await?.limits;
         text += &format!(" The bucket is paid until {}.", format_time(limits.paid_until_ms));
         json["limits"] = json!(limits);
     }
-    context.print_result(json, &text)
+    context.print_result(json, &text)?;
+    if let Some(first) = totals.shortened.iter().min_by_key(|term| term.paid_until_ms) {
+        print_diagnostic(&format!(
+            "warning: a larger plan or a move has raised the cost of {} above the monthly limit, so the payment covers \
+             a shorter term. The first to end is {}, at {}. To pay for its whole term, pass --max-monthly-cost {}",
+            format_count(totals.shortened.len(), "bucket"),
+            first.bucket,
+            format_time(first.paid_until_ms),
+            first.monthly_cost,
+        ));
+    }
+    totals.rejected.check_empty("pay for")
+}
+
+async fn run_renewal(client: &Client, key: &SigningKey, renewal: &Renewal, is_dry_run: bool) -> Result<Totals> {
+    let bar = create_count_bar(if is_dry_run { "quoting" } else { "paying" }, renewal.purchase.buckets.len());
+    let mut totals = Totals::default();
+    let add_result = |bucket, result| {
+        totals.add_result(renewal, bucket, result);
+        bar.inc(1);
+    };
+    if is_dry_run {
+        client.quote_renewal(key.public_key(), renewal, add_result).await?;
+    } else {
+        let result = client.renew_buckets(key, renewal, add_result).await;
+        result.context("the payment is not complete; repeating the command pays only for the rest")?;
+    }
+    Ok(totals)
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod arguments;
+mod failures;
 mod fund;
 mod genesis;
 mod operator;

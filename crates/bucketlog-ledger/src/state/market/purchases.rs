@@ -1,0 +1,320 @@
+//! Purchases of more time or a larger plan, and the bound on what they cost a payer.
+//!
+//! An owner can raise its bucket's plan or move it to other prices, and a provider can raise its prices. None of that
+//! raises what the payer pays per billing period: its payment then buys a shorter term, or the purchase is rejected.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::market::{
+    Ineligibility, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase, Renewal, RenewalQuote,
+};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, PublicKey};
+
+use super::MarketRejection;
+use super::agreements::{AGREEMENTS, AgreementRow, count_periods};
+use super::escrow::EscrowBatch;
+use crate::state::store::{Table, TableId};
+use crate::state::{
+    ApplyError, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, Summary, View, split_error,
+};
+
+/// A bucket has a row only once its terms differ from [`PayerTerms::from_agreement`].
+pub(super) const PAYER_TERMS: Table<BucketId, PayerTerms> = Table::new(TableId::PayerTerms);
+
+/// The part of an agreement that its payer has chosen and paid for.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PayerTerms {
+    plan: Plan,
+    pub prices: [Prices; 3],
+    /// The payer has paid `rate` for each billing period before this one.
+    end_period: u64,
+    rate: Credits,
+}
+
+/// What a purchase does to one bucket.
+struct Extension {
+    record: BucketRecord,
+    old_row: AgreementRow,
+    row: AgreementRow,
+    cost: Credits,
+    /// The row of [`PAYER_TERMS`] to write.
+    payer_terms: Option<PayerTerms>,
+}
+
+/// The extensions of one purchase.
+#[derive(Default)]
+struct PurchaseBatch {
+    escrow: EscrowBatch,
+    /// The changed buckets, each with [`Extension::payer_terms`].
+    buckets: Vec<(BucketId, Option<PayerTerms>)>,
+}
+
+impl PayerTerms {
+    pub fn from_agreement(row: &AgreementRow, config: &MarketConfig) -> Self {
+        Self { plan: row.plan, prices: row.prices, end_period: row.end_period, rate: row.get_rate(config) }
+    }
+
+    /// Returns what the payer has paid for the current and later billing periods.
+    pub fn get_prepaid(&self, summary: &Summary) -> Credits {
+        self.rate * self.end_period.saturating_sub(summary.get_billing_period())
+    }
+}
+
+impl PurchaseBatch {
+    fn add_extension(&mut self, view: &View<'_, impl Store>, extension: Extension) -> Result<RenewalQuote, StoreError> {
+        let Extension { record, old_row, row, cost, payer_terms } = extension;
+        let quote = RenewalQuote {
+            cost,
+            paid_until_ms: row.get_limits(&view.summary.market.config).paid_until_ms,
+            monthly_cost: get_monthly_cost(&row.prices, &row.plan),
+            is_changed: row != old_row || view.summary.rules < RulesVersion::V2,
+        };
+        if quote.is_changed {
+            let old_escrow = self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
+            self.escrow.add_agreement(view, record.bucket, record.primaries, row, old_escrow)?;
+            self.buckets.push((record.bucket, payer_terms));
+        }
+        Ok(quote)
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Applies `purchase` to all of its buckets or to none.
+    pub(super) fn execute_purchase(&mut self, sender: &PublicKey, purchase: &Purchase) -> Result<(), ApplyError> {
+        let batch = self.view().prepare_purchase(sender, purchase)?;
+        if batch.escrow.cost > purchase.max_cost {
+            return Err(MarketRejection::CostTooHigh { cost: batch.escrow.cost, max_cost: purchase.max_cost }.into());
+        }
+        self.commit_purchase(sender, batch)
+    }
+
+    /// Applies `renewal` to each of its buckets that it can be applied to.
+    pub(super) fn execute_renewal(&mut self, sender: &PublicKey, renewal: &Renewal) -> Result<Outcome, ApplyError> {
+        let (balance, max_cost) = (self.view().get_balance(sender)?, renewal.purchase.max_cost);
+        let check_total = |cost| match cost {
+            _ if cost > max_cost => Err(MarketRejection::CostTooHigh { cost, max_cost }),
+            _ if cost > balance => {
+                Err(MarketRejection::InsufficientBalance { account: *sender, balance, required: cost })
+            }
+            _ => Ok(()),
+        };
+        let mut batch = PurchaseBatch::default();
+        let results = self.view().prepare_renewal(&mut batch, sender, renewal, check_total)?;
+        self.commit_purchase(sender, batch)?;
+        Ok(Outcome::Items(results.into_iter().map(|result| result.map(drop)).collect()))
+    }
+
+    /// Updates the payer's terms of a bucket whose agreement `row` is about to get `prices` in a migration.
+    pub(super) fn reprice_payer_terms(
+        &mut self,
+        bucket: &BucketId,
+        row: &AgreementRow,
+        prices: [Prices; 3],
+        is_accepted: bool,
+    ) -> Result<(), StoreError> {
+        let is_rise = get_monthly_cost(&prices, &row.plan) > get_monthly_cost(&row.prices, &row.plan);
+        let terms = match PAYER_TERMS.get(&self.store, bucket)? {
+            Some(terms) if is_accepted => PayerTerms { prices, ..terms },
+            None if is_rise && !is_accepted && self.summary.rules >= RulesVersion::V2 => {
+                PayerTerms::from_agreement(row, &self.summary.market.config)
+            }
+            _ => return Ok(()),
+        };
+        PAYER_TERMS.put(&mut self.store, bucket, &terms);
+        Ok(())
+    }
+
+    fn commit_purchase(&mut self, sender: &PublicKey, batch: PurchaseBatch) -> Result<(), ApplyError> {
+        self.debit_account(sender, batch.escrow.cost)?;
+        for (bucket, payer_terms) in &batch.buckets {
+            self.record_former_limits(bucket)?;
+            if let Some(terms) = payer_terms {
+                PAYER_TERMS.put(&mut self.store, bucket, terms);
+            }
+        }
+        Ok(self.commit_escrow(batch.escrow)?)
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    pub(super) fn quote_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<Credits, ApplyError> {
+        Ok(self.prepare_purchase(sender, purchase)?.escrow.cost)
+    }
+
+    pub(super) fn quote_renewal(
+        &self,
+        sender: &PublicKey,
+        renewal: &Renewal,
+    ) -> Result<Vec<Result<RenewalQuote, String>>, StoreError> {
+        let result = split_error(self.prepare_renewal(&mut PurchaseBatch::default(), sender, renewal, |_| Ok(())))?;
+        Ok(result.unwrap_or_else(|rejection| vec![Err(rejection.to_string())]))
+    }
+
+    fn prepare_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<PurchaseBatch, ApplyError> {
+        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
+        let mut batch = PurchaseBatch::default();
+        for bucket in purchase.buckets.iter().collect::<BTreeSet<_>>() {
+            let extension = self.plan_extension(&mut batch.escrow, sender, *bucket, purchase, None)?;
+            batch.add_extension(self, extension)?;
+        }
+        Ok(batch)
+    }
+
+    /// Adds to `batch` each bucket with which `check_total` accepts the total cost.
+    fn prepare_renewal(
+        &self,
+        batch: &mut PurchaseBatch,
+        sender: &PublicKey,
+        Renewal { purchase, max_monthly_cost }: &Renewal,
+        check_total: impl Fn(Credits) -> Result<(), MarketRejection>,
+    ) -> Result<Vec<Result<RenewalQuote, String>>, ApplyError> {
+        check_limit("bucket count", purchase.buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
+        let mut seen_buckets = BTreeSet::new();
+        let mut renew_bucket = |bucket: BucketId| -> Result<RenewalQuote, ApplyError> {
+            if !seen_buckets.insert(bucket) {
+                return Err(MarketRejection::RepeatedBucket { bucket }.into());
+            }
+            let extension = self.plan_extension(&mut batch.escrow, sender, bucket, purchase, *max_monthly_cost)?;
+            check_total(batch.escrow.cost + extension.cost)?;
+            Ok(batch.add_extension(self, extension)?)
+        };
+        let results = purchase.buckets.iter().map(|bucket| split_error(renew_bucket(*bucket)));
+        results.map(|result| Ok(result?.map_err(|rejection| rejection.to_string()))).collect()
+    }
+
+    /// Raises the plan and extends the term. The whole remaining term is bought again at the current offers.
+    fn plan_extension(
+        &self,
+        batch: &mut EscrowBatch,
+        sender: &PublicKey,
+        bucket: BucketId,
+        purchase: &Purchase,
+        max_monthly_cost: Option<Credits>,
+    ) -> Result<Extension, ApplyError> {
+        let config = &self.summary.market.config;
+        let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
+        let old_row = AGREEMENTS.get_required(self.store, &bucket)?;
+        old_row.check_open(bucket)?;
+        if ![old_row.payer, record.owner].contains(sender) {
+            return Err(MarketRejection::NotPayer { bucket }.into());
+        }
+        let plan = raise_plan(old_row.plan, purchase.min_plan);
+        plan.check_limits()?;
+        let end_period = old_row.end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let period_count = end_period.saturating_sub(self.summary.get_billing_period());
+        if period_count > count_periods(config, MAX_TERM_MS) {
+            return Err(MarketRejection::TermTooLong { bucket }.into());
+        }
+        self.check_plan_capacity(batch, &record, &old_row, &plan)?;
+        let mut row = old_row.clone();
+        for (prices, provider) in row.prices.iter_mut().zip(&record.primaries.0) {
+            *prices = batch.load_listing(self, provider)?.offer.as_ref().map_or(*prices, |offer| offer.prices);
+        }
+        row.set_term(self.summary, plan, period_count);
+        let cost = row.get_escrow(self.summary).saturating_sub(old_row.get_escrow(self.summary));
+        let mut extension = Extension { record, old_row, row, cost, payer_terms: None };
+        if self.summary.rules < RulesVersion::V2 || cost == Credits::ZERO {
+            return Ok(extension);
+        }
+        if (plan, end_period) == (extension.old_row.plan, extension.old_row.end_period) {
+            // Nothing is bought, so the prices of the paid term stay.
+            return Ok(Extension { row: extension.old_row.clone(), cost: Credits::ZERO, ..extension });
+        }
+        let stored_terms = PAYER_TERMS.get(self.store, &bucket)?;
+        let mut terms = stored_terms.unwrap_or_else(|| PayerTerms::from_agreement(&extension.old_row, config));
+        if *sender == record.owner && *sender != extension.row.payer {
+            check_monthly_cost(bucket, get_monthly_cost(&extension.row.prices, &plan), max_monthly_cost)?;
+        } else {
+            terms = self.limit_payment(&mut extension, terms, purchase, max_monthly_cost)?;
+        }
+        let is_needed = stored_terms.is_some() || terms != PayerTerms::from_agreement(&extension.row, config);
+        Ok(Extension { payer_terms: is_needed.then_some(terms), ..extension })
+    }
+
+    /// Shortens the term of `extension` to what the payer's monthly limit pays for. Returns the payer's new terms.
+    fn limit_payment(
+        &self,
+        Extension { record, old_row, row, cost, .. }: &mut Extension,
+        terms: PayerTerms,
+        purchase: &Purchase,
+        max_monthly_cost: Option<Credits>,
+    ) -> Result<PayerTerms, MarketRejection> {
+        let (config, bucket) = (&self.summary.market.config, record.bucket);
+        let plan = raise_plan(terms.plan, purchase.min_plan);
+        let limit = max_monthly_cost.unwrap_or_else(|| get_monthly_cost(&terms.prices, &plan));
+        // After a repair or the owner's migration, the agreed prices may be above those that the payer has accepted.
+        let max_offered_cost = max_monthly_cost.unwrap_or_else(|| limit.max(get_monthly_cost(&old_row.prices, &plan)));
+        check_monthly_cost(bucket, get_monthly_cost(&row.prices, &plan), Some(max_offered_cost))?;
+
+        let end_period = terms.end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let period_count = end_period.saturating_sub(self.summary.get_billing_period());
+        let period_ms = config.billing_period_ms.get();
+        let max_rate = match max_monthly_cost {
+            // The three primaries' rates are rounded up separately, which adds at most 2 units.
+            Some(limit) => Credits(limit.0.saturating_mul(period_ms.into()).div_ceil(MONTH_MS.into()) + 2),
+            None => terms.prices.iter().map(|prices| prices.get_rate(&plan, period_ms)).sum(),
+        };
+        // An earlier payment under a higher limit does not count against later billing periods.
+        let prepaid = PayerTerms { rate: terms.rate.min(max_rate), ..terms }.get_prepaid(self.summary);
+        let budget = Credits(max_rate.0.saturating_mul(period_count.into())) - prepaid;
+        let old_escrow = old_row.get_escrow(self.summary);
+        if *cost > budget {
+            let affordable_count = ((old_escrow + budget).0 / row.get_rate(config).0) as u64;
+            if affordable_count < old_row.count_paid_periods(self.summary) {
+                let monthly_cost = get_monthly_cost(&row.prices, &row.plan);
+                return Err(MarketRejection::MonthlyCostTooHigh { bucket, monthly_cost, limit });
+            }
+            row.set_term(self.summary, row.plan, affordable_count);
+            row.end_period = if affordable_count == 0 { old_row.end_period } else { row.end_period };
+            *cost = row.get_escrow(self.summary).saturating_sub(old_escrow);
+        }
+        let prices =
+            if max_monthly_cost.is_some() || terms.prices == old_row.prices { row.prices } else { terms.prices };
+        let rate = Credits((prepaid + *cost).0.div_ceil(period_count.max(1).into()));
+        Ok(PayerTerms { plan, prices, end_period, rate })
+    }
+
+    /// Checks that each provider of `row` can reserve the quota of `plan`.
+    fn check_plan_capacity(
+        &self,
+        batch: &mut EscrowBatch,
+        record: &BucketRecord,
+        row: &AgreementRow,
+        plan: &Plan,
+    ) -> Result<(), ApplyError> {
+        let config = &self.summary.market.config;
+        let is_reserved = self.summary.get_billing_period() < row.get_kept_period(config);
+        if is_reserved && plan.quota_bytes == row.plan.quota_bytes {
+            return Ok(());
+        }
+        for (provider, _, load) in row.list_loads(config, &record.primaries).filter(|item| item.2.reserved_bytes > 0) {
+            let listing = batch.load_listing(self, &provider)?;
+            let other_bytes = listing.load.reserved_bytes - if is_reserved { load.reserved_bytes } else { 0 };
+            let offer = listing.offer.as_ref().ok_or(Ineligibility::NoOffer);
+            let result = offer.and_then(|offer| offer.check_capacity(other_bytes, plan.quota_bytes));
+            result.map_err(|reason| MarketRejection::PlanTooLarge { provider, reason })?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn get_monthly_cost(prices: &[Prices; 3], plan: &Plan) -> Credits {
+    prices.iter().map(|prices| prices.get_monthly_cost(plan)).sum()
+}
+
+fn raise_plan(plan: Plan, min_plan: Plan) -> Plan {
+    Plan {
+        quota_bytes: plan.quota_bytes.max(min_plan.quota_bytes),
+        monthly_write_bytes: plan.monthly_write_bytes.max(min_plan.monthly_write_bytes),
+    }
+}
+
+fn check_monthly_cost(bucket: BucketId, monthly_cost: Credits, limit: Option<Credits>) -> Result<(), MarketRejection> {
+    match limit {
+        Some(limit) if monthly_cost > limit => Err(MarketRejection::MonthlyCostTooHigh { bucket, monthly_cost, limit }),
+        _ => Ok(()),
+    }
+}
