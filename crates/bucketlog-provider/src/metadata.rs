@@ -1,14 +1,18 @@
 //! The provider's own durable state, kept in the store's metadata and so ordered with every other journal record.
 
+use std::collections::BTreeSet;
+
 use borsh::BorshDeserialize;
-use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch, decode, encode};
-use bucketlog_protocol::StorageError;
+use bucketlog_proof::{BucketId, ProviderId, ProviderRecord, SignedBatch, decode, encode};
 use bucketlog_protocol::storage::JournalSequence;
+use bucketlog_protocol::{Losses, StorageError};
 use bucketlog_store::{ScrubCursor, Store};
 
 pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
 pub(crate) const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
+pub(crate) const LOSSES_KEY: &str = "2/losses";
+pub(crate) const REPLAYED_BUCKETS_KEY: &str = "2/replayed-buckets";
 pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
 pub(crate) const LAST_BATCH_PREFIX: &str = "1/last-batch/";
 
@@ -17,12 +21,49 @@ pub(crate) fn load_incarnation(store: &Store) -> Result<Option<u32>, StorageErro
     load_value(store, INCARNATION_KEY)
 }
 
-/// Records a new incarnation and rewinds the feed, because the effect of any of its records may have been lost.
-pub(crate) fn save_incarnation(store: &Store, incarnation: u32) -> Result<JournalSequence, StorageError> {
-    let mut changes =
-        vec![(INCARNATION_KEY.to_owned(), Some(encode(&incarnation))), (FEED_CURSOR_KEY.to_owned(), None)];
+/// Returns which votes of earlier incarnations this disk holds.
+pub(crate) fn load_losses(store: &Store) -> Result<Losses, StorageError> {
+    let intact_incarnation = load_incarnation(store)?;
+    Ok(load_value(store, LOSSES_KEY)?.unwrap_or(Losses { intact_incarnation, ..Losses::default() }))
+}
+
+/// Makes the next session register an incarnation, because another disk has registered one.
+pub(crate) fn forget_incarnation(store: &Store) -> Result<(), StorageError> {
+    store.write_metadata(&[(LOSSES_KEY, Some(&encode(&load_losses(store)?))), (INCARNATION_KEY, None)]).map(drop)
+}
+
+/// Records a new incarnation after a loss in any bucket, and rewinds the feed, whose records' effects may be lost too.
+pub(crate) fn save_total_loss(store: &Store, incarnation: u32) -> Result<(), StorageError> {
+    let mut changes = vec![(INCARNATION_KEY.to_owned(), Some(encode(&incarnation)))];
+    changes.extend([FEED_CURSOR_KEY, LOSSES_KEY, REPLAYED_BUCKETS_KEY].map(|key| (key.to_owned(), None)));
     changes.extend(store.list_metadata(PROVIDER_PREFIX).into_iter().map(|(key, _)| (key, None)));
-    write_changes(store, &changes)
+    write_changes(store, &changes).map(drop)
+}
+
+/// Records a new incarnation after a loss in `buckets` only.
+pub(crate) fn save_bucket_loss(
+    store: &Store,
+    incarnation: u32,
+    mut buckets: BTreeSet<BucketId>,
+) -> Result<(), StorageError> {
+    let mut losses = load_losses(store)?;
+    losses.buckets.extend(buckets.iter().map(|bucket| (*bucket, incarnation)));
+    buckets.extend(load_replayed_buckets(store)?);
+    let changes = [
+        (INCARNATION_KEY, encode(&incarnation)),
+        (LOSSES_KEY, encode(&losses)),
+        (REPLAYED_BUCKETS_KEY, encode(&buckets)),
+    ];
+    write_changes(store, &changes.map(|(key, value)| (key.to_owned(), Some(value)))).map(drop)
+}
+
+/// Returns the buckets to which the feed's records before its cursor must be applied again.
+pub(crate) fn load_replayed_buckets(store: &Store) -> Result<BTreeSet<BucketId>, StorageError> {
+    Ok(load_value(store, REPLAYED_BUCKETS_KEY)?.unwrap_or_default())
+}
+
+pub(crate) fn clear_replayed_buckets(store: &Store) -> Result<(), StorageError> {
+    store.write_metadata(&[(REPLAYED_BUCKETS_KEY, None)]).map(drop)
 }
 
 /// Returns the history index at which the feed continues.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::SessionError;
 use crate::metrics::ProviderMonitor;
 use crate::session::run_session;
-use crate::{HookFactory, ProviderConfig, RunError};
+use crate::{HookFactory, ProviderConfig, RunError, metadata};
 
 /// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
@@ -94,6 +94,7 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
         match (error, store_failure) {
             (SessionError::Damaged(_) | SessionError::Fatal(RunError::Storage(_)), Some(SessionError::Damaged(_))) => {}
             (SessionError::Fatal(error), _) | (_, Some(SessionError::Fatal(error))) => return Err(error),
+            (SessionError::Superseded(_), None) => metadata::forget_incarnation(&store).map_err(RunError::Storage)?,
             _ => run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage)?,
         }
         close_store(current_store).await;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::{BatchPosition, MigrationStep, ProviderId};
-use bucketlog_protocol::{Identity, Input};
+use bucketlog_proof::{BatchPosition, BucketId, MigrationStep, ProviderId};
+use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
 use bucketlog_rpc::{Routes, bind_listener, serve_with_peers};
 use bucketlog_store::Store;
 use futures::FutureExt;
@@ -72,6 +72,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
             network: node.tls.network(),
             incarnation,
             boot_id: store.boot_id(),
+            losses: metadata::load_losses(store)?.into(),
         },
         store: store.clone(),
         shards: ShardRouter::new(node.config.threads),
@@ -166,11 +167,26 @@ impl Session {
         self.error_sender.try_send(error).ok();
     }
 
+    /// Lists the buckets in which the provider may have forgotten a vote.
+    pub async fn list_recovering_buckets(&self) -> Result<Vec<BucketId>, StorageError> {
+        let (store, identity) = (self.store.clone(), self.identity.clone());
+        run_blocking(move || {
+            let mut buckets = match identity.losses.intact_incarnation {
+                Some(incarnation @ 2..) => store.list_buckets_below_incarnation(incarnation)?,
+                _ => Vec::new(),
+            };
+            for bucket in identity.losses.buckets.keys() {
+                let state = store.load_bucket(bucket)?;
+                buckets.extend(state.is_some_and(|state| identity.needs_recovery(&state.info)).then_some(bucket));
+            }
+            Ok(buckets)
+        })
+        .await
+    }
+
     /// Checks that this disk holds everything that it held when the provider signed at `position`.
     pub fn check_position(&self, position: &BatchPosition, witness: &str) -> Result<(), SessionError> {
-        let incarnation = self.identity.incarnation;
-        if position.incarnation < incarnation
-            || (position.incarnation == incarnation && self.store.covers_position(position))
+        if Some(position.incarnation) < self.identity.losses.intact_incarnation || self.store.covers_position(position)
         {
             return Ok(());
         }
@@ -199,10 +215,7 @@ async fn serve_callers(session: Arc<Session>, listener: TcpListener) -> Result<(
 /// Names every bucket with an unfinished round, catch-up or recovery to its shard.
 async fn resume_buckets(session: Arc<Session>) -> Result<(), SessionError> {
     let mut buckets = session.store.list_pending_buckets();
-    let (store, incarnation) = (session.store.clone(), session.identity.incarnation);
-    if incarnation > 1 {
-        buckets.extend(run_blocking(move || store.list_buckets_below_incarnation(incarnation)).await?);
-    }
+    buckets.extend(session.list_recovering_buckets().await?);
     for batch in buckets.chunks(RESUME_BATCH_LENGTH) {
         session.shards.send_inputs(batch.iter().copied().map(Input::Resume).collect(), 0).await;
     }

@@ -53,7 +53,8 @@ impl Process {
         let image = &disk.0.borrow().current;
         let incarnation = image.incarnation;
         let key = env.topology.provider_keys[index].clone();
-        let identity = Identity { key, network: env.topology.network, incarnation, boot_id };
+        let identity =
+            Identity { key, network: env.topology.network, incarnation, boot_id, losses: Default::default() };
         let unfinished_buckets = image
             .buckets
             .iter()

@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 
 use crate::Store;
 use crate::journal::compacted::CompactedWriter;
-use crate::journal::frame::{HEADER_BYTES, Header};
+use crate::journal::frame::{HEADER_BYTES, Header, Location};
 use crate::journal::scan::{ScanItem, scan_segment};
+use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
 use crate::pack::get_unix_seconds;
 use crate::progress::{is_data_unreadable, is_disk_full};
@@ -42,7 +43,7 @@ impl Store {
 impl Shared {
     pub fn run_journal_compactions(&self) {
         let signal = &self.journal_compactor.signal;
-        while signal.wait_for_work() && signal.wait_for(START_DELAY) {
+        while signal.wait_for_work_or(self.get_time_mark_interval()) && signal.wait_for(START_DELAY) {
             let result = std::iter::repeat_with(|| self.run_compaction_step()).find(|step| !matches!(step, Ok(true)));
             if let Some(Err(error)) = result.filter(|_| self.journal.progress.check_failure().is_ok()) {
                 tracing::warn!(%error, "cannot compact the journal");
@@ -58,8 +59,9 @@ impl Shared {
         let mut is_running = self.journal_compactor.lock.lock();
         let journal = &self.journal;
         journal.progress.check_failure()?;
+        self.update_time_marks()?;
         // Removing rows faster than they are flushed would stop writes. The flush signals its end.
-        if !self.is_flush_due() && self.remove_deleted_rows()? {
+        if self.release_deleted_entries()? || (!self.is_flush_due() && self.remove_deleted_rows()?) {
             return Ok(true);
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
@@ -110,10 +112,12 @@ impl Shared {
             self.journal.progress.check_failure()?;
             let (kind, location, body) = match item {
                 ScanItem::Record { kind, location, body } => (kind, location, body),
-                // An invalid byte makes a later replay find the gap too.
+                // A later replay must find the gap too, and needs its bytes to attribute it to a bucket.
                 ScanItem::Gap(range) => {
                     retention.handle_replay_start();
-                    return Ok(writer.append_bytes(range.start - start, &[0xff])?);
+                    let length = (range.end - range.start).min(MAX_EXAMINED_BYTES) as u32;
+                    let bytes = self.journal.read_bytes(Location { position: range.start, length })?;
+                    return Ok(writer.append_bytes(range.start - start, bytes.as_deref().unwrap_or(&[0xff]))?);
                 }
                 ScanItem::Compacted => return Ok(()),
             };

@@ -1,12 +1,14 @@
 //! The data directory: its lock, its identity and its marker files.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{NetworkId, ProviderId, decode, encode};
+use bucketlog_proof::random::generate_bytes;
+use bucketlog_proof::{BucketId, NetworkId, ProviderId, decode, encode};
 use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
 
@@ -14,7 +16,9 @@ use crate::StoreConfig;
 use crate::journal::frame::HEADER_BYTES;
 use crate::journal::segments::Segments;
 
-const FORMAT_VERSION: u32 = 1;
+/// A journal of version 1 is read as it is. Its index is rebuilt.
+const FORMAT_VERSION: u32 = 2;
+const LOST_BUCKET_PREFIX: &str = "lost-bucket-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -69,7 +73,7 @@ impl DiskIdentity {
 
     fn check_owner(&self, config: &StoreConfig) -> Result<(), OpenError> {
         let fields = [
-            ("format version", FORMAT_VERSION.to_string(), self.version.to_string()),
+            ("format version", self.version.clamp(1, FORMAT_VERSION).to_string(), self.version.to_string()),
             ("network", config.network.to_string(), self.network.to_string()),
             ("key", config.provider.to_string(), self.provider.to_string()),
         ];
@@ -87,6 +91,8 @@ impl DiskIdentity {
 pub(crate) enum Marker {
     /// Durable records were lost, and the provider has not acknowledged it.
     LostState,
+    /// The same, for records of one bucket only.
+    LostBucket(BucketId),
     /// The next start must discard the index.
     RebuildIndex,
 }
@@ -135,13 +141,18 @@ impl Directory {
             copy.check_owner(config)?;
         }
         let identity = match segment_copy.or(file_copy) {
-            Some(identity) => identity,
+            Some(identity) => {
+                if file_copy.unwrap_or(identity).version < FORMAT_VERSION {
+                    self.set_marker(Marker::RebuildIndex)?;
+                }
+                DiskIdentity { version: FORMAT_VERSION, ..identity }
+            }
             None => {
                 if !starts.is_empty() {
                     self.set_marker(Marker::LostState)?;
                 }
                 let (network, provider) = (config.network, config.provider);
-                DiskIdentity { version: FORMAT_VERSION, network, provider, secret: rand::random() }
+                DiskIdentity { version: FORMAT_VERSION, network, provider, secret: generate_bytes() }
             }
         };
         if file_copy != Some(identity) {
@@ -155,6 +166,13 @@ impl Directory {
 
     pub fn has_marker(&self, marker: Marker) -> io::Result<bool> {
         self.get_marker_path(marker).try_exists()
+    }
+
+    /// Lists the buckets that have a [`Marker::LostBucket`].
+    pub fn list_lost_buckets(&self) -> io::Result<BTreeSet<BucketId>> {
+        let parse_name =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(LOST_BUCKET_PREFIX)?.parse().ok();
+        fs::read_dir(&self.path)?.filter_map(|entry| entry.map(parse_name).transpose()).collect()
     }
 
     pub fn set_marker(&self, marker: Marker) -> io::Result<()> {
@@ -185,8 +203,9 @@ impl Directory {
 
     fn get_marker_path(&self, marker: Marker) -> PathBuf {
         self.path.join(match marker {
-            Marker::LostState => "lost-state",
-            Marker::RebuildIndex => "rebuild-index",
+            Marker::LostState => "lost-state".to_owned(),
+            Marker::LostBucket(bucket) => format!("{LOST_BUCKET_PREFIX}{bucket}"),
+            Marker::RebuildIndex => "rebuild-index".to_owned(),
         })
     }
 }

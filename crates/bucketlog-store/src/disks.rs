@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use bucketlog_proof::random::generate_bytes;
+
 use crate::directory::{Directory, Marker, create_directory, sync_directory};
 use crate::{OpenError, StoreConfig};
 
@@ -14,11 +16,14 @@ const MAX_EXTRA_DIRECTORIES: usize = 63;
 const ID_FILE_NAME: &str = "disk-id";
 const LIST_FILE_NAME: &str = "disks";
 
-/// Returns the journal's directories, the data directory's first. Reports lost state if a disk in use is missing.
+/// Returns the journal's directories, the data directory's first. Reports lost state if a disk in use is no longer configured.
 pub(crate) fn open_disks(config: &StoreConfig, directory: &Directory) -> Result<Vec<PathBuf>, OpenError> {
     let list_path = config.directory.join(LIST_FILE_NAME);
     let list = read_text(&list_path)?.unwrap_or_default();
     let (mut ids, mut journal_paths) = (Vec::new(), vec![directory.get_journal_path()]);
+    let read_id = |path: &PathBuf| read_text(&path.join(ID_FILE_NAME)).transpose();
+    let present_ids = config.extra_directories.iter().filter_map(read_id).collect::<io::Result<Vec<_>>>()?;
+    let missing_id = list.lines().find(|listed_id| present_ids.iter().all(|id| id != listed_id));
     for path in &config.extra_directories {
         let refuse = |reason| Err(OpenError::ExtraDirectory { directory: path.clone(), reason });
         if ids.len() == MAX_EXTRA_DIRECTORIES {
@@ -39,8 +44,15 @@ pub(crate) fn open_disks(config: &StoreConfig, directory: &Directory) -> Result<
                     "holds segments that the data directory does not list; empty it to use it as a new disk",
                 );
             }
+            // An empty mount point cannot be told from a new disk, and abandoning a disk cannot be undone.
+            _ if missing_id.is_some() => {
+                return refuse(
+                    "is empty while a disk in use is missing; mount that disk, or if it is lost, start once without this \
+                     directory in extra_data_directories",
+                );
+            }
             _ => {
-                let id = format!("{:032x}", rand::random::<u128>());
+                let id = format!("{:032x}", u128::from_le_bytes(generate_bytes()));
                 write_text(&path.join(ID_FILE_NAME), &id)?;
                 id
             }
@@ -48,8 +60,8 @@ pub(crate) fn open_disks(config: &StoreConfig, directory: &Directory) -> Result<
         ids.push(id);
         journal_paths.push(journal_path);
     }
-    if let Some(missing_id) = list.lines().find(|listed_id| ids.iter().all(|id| id != listed_id)) {
-        tracing::error!(missing_id, "a data disk was replaced or removed, so its records are lost");
+    if let Some(missing_id) = missing_id {
+        tracing::error!(missing_id, "a data disk was removed from the configuration, so its records are lost");
         directory.set_marker(Marker::LostState)?;
         directory.set_marker(Marker::RebuildIndex)?;
     }

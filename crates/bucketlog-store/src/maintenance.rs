@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bucketlog_proof::random::generate_u64;
 use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
@@ -53,6 +54,14 @@ impl Signal {
     pub fn wait_for_work(&self) -> bool {
         let mut flags = self.flags.lock();
         self.condition.wait_while(&mut flags, |flags| !flags.has_work && !flags.is_stopped);
+        flags.has_work = false;
+        !flags.is_stopped
+    }
+
+    /// Like [`Self::wait_for_work`], but returns after `timeout` at the latest.
+    pub fn wait_for_work_or(&self, timeout: Duration) -> bool {
+        let mut flags = self.flags.lock();
+        self.condition.wait_while_for(&mut flags, |flags| !flags.has_work && !flags.is_stopped, timeout);
         flags.has_work = false;
         !flags.is_stopped
     }
@@ -129,7 +138,7 @@ impl Shared {
         if !self.is_flush_due() {
             return Ok(());
         }
-        let nonce: u64 = rand::random();
+        let nonce = generate_u64();
         let memtables = self.state.start_flush(|| {
             let location = self.journal.start_append()?.append_record(RecordKind::IndexSnapshot, &nonce);
             Ok(SnapshotId { location, nonce })

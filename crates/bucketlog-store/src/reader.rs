@@ -4,14 +4,14 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest, EntryHeader, Leaf, NodeId, SignedCheckpoint, SignedEntry};
+use bucketlog_proof::mmr::prove_inclusion;
+use bucketlog_proof::{BucketId, Digest, EntryHeader, EntryProof, Leaf, NodeId, SignedCheckpoint, SignedEntry};
 use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
 use bucketlog_protocol::{LogReader, StorageError};
 use bytes::Bytes;
 use foldhash::HashMap;
 
 use crate::Store;
-use crate::directory::Marker;
 use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Table, Varint, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
@@ -40,10 +40,7 @@ impl LogReader for Store {
     }
 
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
-        let shared = &*self.shared;
-        let bucket_key = shared.hasher.hash_bucket(bucket);
-        let Some(prefix) = shared.get_head_prefix(bucket_key)? else { return Ok(None) };
-        Ok(shared.find_entry_row(bucket_key, &prefix, entry_id)?.map(|(sequence, _)| sequence))
+        Ok(self.shared.find_entry_row(self.shared.get_log_key(bucket)?, entry_id)?.map(|(sequence, _)| sequence))
     }
 
     fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError> {
@@ -82,7 +79,8 @@ impl LogReader for Store {
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
-        self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, &[Marker::LostState]))
+        // The next start finds the damaged vote, and reports its bucket.
+        self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, &[]))
     }
 }
 
@@ -95,8 +93,7 @@ impl Store {
             // Compaction may have removed the record since it was the latest.
             if result.is_ok() || get_location()? == Some(location) {
                 // The rebuild takes the bucket back to its last intact update, from which it can catch up.
-                return result
-                    .map_err(|error| self.shared.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex]));
+                return result.map_err(|error| self.shared.handle_index_error(error));
             }
         }
     }
@@ -110,8 +107,47 @@ impl Store {
         bucket: &BucketId,
         sequence: u64,
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
+        match self.find_checkpoint_in_log(bucket, self.shared.get_log_key(bucket)?, sequence) {
+            Err(StorageError::Damaged(reason)) if self.get_failure().is_none() => {
+                tracing::warn!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
+                self.get_latest_checkpoint(bucket)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the earliest stored checkpoint that includes the entry with `entry_id`, and the entry's proof in it.
+    ///
+    /// It also searches the bucket's logs that were deleted less than `dispute_retention` ago. Blocks.
+    pub fn prove_saved_entry(
+        &self,
+        bucket: &BucketId,
+        entry_id: &Digest,
+    ) -> Result<Option<(StoredCheckpoint, EntryProof)>, StorageError> {
+        let (shared, bucket_key) = (&*self.shared, self.shared.hasher.hash_bucket(bucket));
+        for (index, log_start) in shared.list_log_starts(bucket)?.into_iter().enumerate().rev() {
+            let log_key = bucket_key.to_log_key(log_start);
+            let Some((sequence, _)) = shared.find_entry_row(log_key, entry_id)? else { continue };
+            let stored = match index {
+                0 => self.find_earliest_checkpoint(bucket, sequence)?,
+                _ => self.find_checkpoint_in_log(bucket, log_key, sequence)?,
+            };
+            let Some(stored) = stored else { continue };
+            let byte_offset = shared.get_entry_row(bucket, log_key, sequence)?.byte_offset;
+            let get_node = |node| shared.get_node(bucket, log_key, node);
+            let path = prove_inclusion(sequence, stored.signed.checkpoint.size, get_node)?;
+            return Ok(Some((stored, EntryProof { sequence, byte_offset, path })));
+        }
+        Ok(None)
+    }
+
+    fn find_checkpoint_in_log(
+        &self,
+        bucket: &BucketId,
+        log_key: BucketKey,
+        sequence: u64,
+    ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
-        let log_key = shared.get_log_key(bucket)?;
         let get_row = || shared.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence));
         let Some(row) = get_row()? else { return Ok(None) };
         let location = match &row {
@@ -130,10 +166,8 @@ impl Store {
         };
         match location.map(|location| shared.read_checkpoint(location)).transpose() {
             // The entry has been packed since its row was read.
-            Err(StorageError::Damaged(_)) if get_row()? != Some(row) => self.find_earliest_checkpoint(bucket, sequence),
-            Err(StorageError::Damaged(reason)) => {
-                tracing::warn!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
-                self.get_latest_checkpoint(bucket)
+            Err(StorageError::Damaged(_)) if get_row()? != Some(row) => {
+                self.find_checkpoint_in_log(bucket, log_key, sequence)
             }
             result => result,
         }
@@ -200,14 +234,13 @@ impl Shared {
         Ok(self.get_head_prefix(bucket_key)?.unwrap_or_default().get_log_key(bucket_key))
     }
 
-    /// Returns the sequence number and the row of the entry with `entry_id` in the log of `prefix`.
+    /// Returns the sequence number and the row of the entry with `entry_id` in the log of `log_key`.
     pub fn find_entry_row(
         &self,
-        bucket_key: BucketKey,
-        prefix: &HeadPrefix,
+        log_key: BucketKey,
         entry_id: &Digest,
     ) -> Result<Option<(u64, IndexedEntry)>, StorageError> {
-        let (log_key, id_key) = (prefix.get_log_key(bucket_key), self.hasher.hash_entry_id(entry_id));
+        let id_key = self.hasher.hash_entry_id(entry_id);
         let Some(Varint(sequence)) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else {
             return Ok(None);
         };
@@ -217,8 +250,7 @@ impl Shared {
     }
 
     /// Returns the location of the pack that holds the entry at `sequence`, if that entry is packed.
-    pub fn find_pack(&self, bucket: &BucketId, sequence: u64) -> Result<Option<Location>, StorageError> {
-        let log_key = self.get_log_key(bucket)?;
+    pub fn find_pack(&self, log_key: BucketKey, sequence: u64) -> Result<Option<Location>, StorageError> {
         Ok(match self.get_row(log_key, &Key::for_entry(log_key, sequence))? {
             Some(IndexedEntry::Packed(location)) => Some(location),
             _ => None,

@@ -16,6 +16,7 @@ use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
 use crate::journal::segments::Segments;
 use crate::journal::verify_record;
+use crate::loss::DamagedRecord;
 use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
@@ -27,11 +28,11 @@ pub(crate) struct Recovery<'a> {
     pub tree: Tree,
     /// The position at which the journal continues.
     pub end: u64,
-    hasher: KeyHasher,
-    seed: u64,
+    pub hasher: KeyHasher,
+    pub seed: u64,
     /// For each bucket, the positions of the references whose pack is missing.
     broken_references: HashMap<BucketId, Vec<u64>>,
-    segments: &'a Segments,
+    pub segments: &'a Segments,
 }
 
 /// Replays the journal, and drops its torn tail. Rebuilds the index if it is damaged or does not fit the journal.
@@ -45,7 +46,7 @@ pub(crate) fn recover_state<'a>(
     if directory.has_marker(Marker::RebuildIndex)? {
         directory.remove_index()?;
     }
-    let mut recovery = match replay_journal(config, directory, segments, identity) {
+    let recovery = match replay_journal(config, directory, segments, identity) {
         Err(StorageError::Damaged(reason)) => {
             tracing::warn!(reason, "rebuilding the index from the journal");
             directory.remove_index()?;
@@ -53,11 +54,6 @@ pub(crate) fn recover_state<'a>(
         }
         result => result?,
     };
-    let gaps = &recovery.state.global.get_mut().summary.unreported_gaps;
-    if let Some(first_gap) = gaps.first() {
-        tracing::error!(gap_count = gaps.len(), ?first_gap, "durable journal records are damaged or missing");
-        directory.set_marker(Marker::LostState)?;
-    }
     segments.truncate(recovery.end)?;
     Ok(recovery)
 }
@@ -103,7 +99,17 @@ fn replay_journal<'a>(
         }
         Ok(())
     })?;
-    if start > 0 && segments.has_compacted() && !recovery.state.global.get_mut().summary.unreported_gaps.is_empty() {
+    let gaps = recovery.state.global.get_mut().summary.unreported_gaps.clone();
+    let effect = recovery.attribute_gaps(&gaps)?;
+    if let Some(first_gap) = gaps.first() {
+        let (gap_count, buckets, is_attributed) = (gaps.len(), &effect.buckets, !effect.is_unknown);
+        tracing::error!(gap_count, ?first_gap, ?buckets, is_attributed, "journal records are damaged or missing");
+    }
+    let markers = effect.buckets.into_iter().map(Marker::LostBucket);
+    markers
+        .chain(effect.is_unknown.then_some(Marker::LostState))
+        .try_for_each(|marker| directory.set_marker(marker))?;
+    if start > 0 && segments.has_compacted() && (effect.is_unknown || effect.has_pack) {
         // If the lost record is a pack, the flushed rows point to records that compaction has removed since.
         return Err(StorageError::Damaged("a record after the index's end is lost".into()));
     }
@@ -113,7 +119,11 @@ fn replay_journal<'a>(
 }
 
 fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> Result<bool, StorageError> {
-    Ok(read_record(segments, seed, RecordKind::IndexSnapshot, id.location)? == Some(id.nonce))
+    let record = DamagedRecord::read(segments, seed, id.location.position..id.location.get_end())?;
+    // A flipped bit leaves the header or the nonce, and either shows that the journal was not replaced.
+    Ok(record.is_some_and(|record| {
+        record.kind == RecordKind::IndexSnapshot && (!record.is_body_intact || record.body == id.nonce.to_le_bytes())
+    }))
 }
 
 /// Returns `None` if the record is damaged or gone.

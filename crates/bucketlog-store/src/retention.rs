@@ -60,7 +60,7 @@ impl<'a> Retention<'a> {
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
                 self.referenced_packs.insert(pack.position);
-                let is_current = self.shared.find_pack(&bucket, previous_size.0)? == Some(pack);
+                let is_current = self.find_pack(&bucket, position, previous_size.0)? == Some(pack);
                 whole_record.filter(|_| is_current)
             }
             RecordKind::Metadata => {
@@ -102,14 +102,10 @@ impl<'a> Retention<'a> {
         let find_row = || {
             // A repair journals the new copy before it changes the row.
             let _row_lock = shared.state.lock_rows(bucket_key);
-            Ok::<_, StorageError>(
-                match shared.find_entry_row(bucket_key, &shared.get_prefix(bucket)?, &header.id())? {
-                    Some((sequence, IndexedEntry::Row(row))) if row.location.position == position => {
-                        Some((sequence, row))
-                    }
-                    _ => None,
-                },
-            )
+            Ok::<_, StorageError>(match shared.find_entry_row(shared.get_log_key(bucket)?, &header.id())? {
+                Some((sequence, IndexedEntry::Row(row))) if row.location.position == position => Some((sequence, row)),
+                _ => None,
+            })
         };
         let mut found = find_row()?;
         if let Some((sequence, row)) = &found
@@ -134,11 +130,12 @@ impl<'a> Retention<'a> {
         position: u64,
         whole_record: Retained<'b>,
     ) -> Result<Retained<'b>, StorageError> {
-        let prefix = self.shared.get_prefix(&record.bucket)?;
         // Each update replaces the pending votes, so a later checkpoint supersedes an update of those alone.
-        let needed_from =
-            if record.is_pending_only() { prefix.get_round_start() } else { prefix.log_start.unwrap_or(0) };
-        if position < needed_from {
+        let is_needed = match record.is_pending_only() {
+            true => position >= self.shared.get_prefix(&record.bucket)?.get_round_start(),
+            false => self.shared.find_log_key(&record.bucket, position)?.is_some(),
+        };
+        if !is_needed {
             return Ok(None);
         }
         let pack = if record.entries.is_empty() { None } else { self.find_replacing_pack(record, position)? };
@@ -156,7 +153,7 @@ impl<'a> Retention<'a> {
         record: &UpdateRecord<'_>,
         position: u64,
     ) -> Result<Option<Location>, StorageError> {
-        let Some(location) = self.shared.find_pack(&record.bucket, record.previous_size)? else { return Ok(None) };
+        let Some(location) = self.find_pack(&record.bucket, position, record.previous_size)? else { return Ok(None) };
         if !self.packed_updates.contains_key(&location.position) {
             let pack: PackRecord = match self.shared.journal.read_record(RecordKind::Pack, location) {
                 Err(StorageError::Damaged(_)) => return Ok(None),
@@ -167,11 +164,16 @@ impl<'a> Retention<'a> {
         Ok(self.packed_updates[&location.position].contains(&position).then_some(location))
     }
 
+    /// Returns the pack of entry `sequence`, in the log of `bucket` to which the record at `position` belongs.
+    fn find_pack(&self, bucket: &BucketId, position: u64, sequence: u64) -> Result<Option<Location>, StorageError> {
+        self.shared.find_log_key(bucket, position)?.map_or(Ok(None), |log_key| self.shared.find_pack(log_key, sequence))
+    }
+
     fn retain_pack(&self, mut record: PackRecord, position: u64) -> Result<Option<Vec<u8>>, StorageError> {
         if record.unix_seconds <= self.shared.get_expired_unix_seconds() {
             record.remove_dispute_checkpoints();
         }
-        let current_pack = self.shared.find_pack(&record.bucket, record.get_sequences().start)?;
+        let current_pack = self.find_pack(&record.bucket, position, record.get_sequences().start)?;
         Ok(current_pack.filter(|location| location.position == position).map(|_| encode(&record)))
     }
 }

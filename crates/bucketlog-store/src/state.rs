@@ -58,8 +58,10 @@ pub(crate) struct GlobalSummary {
     /// True if replay has passed a gap or a compacted segment, after which an update may lack its predecessor.
     pub has_gaps: bool,
     pub usage: JournalUsage,
-    /// Deleted logs whose index rows still exist.
-    pub deleted_logs: VecDeque<DeletedLog>,
+    /// Deleted logs whose index rows still exist, by the position of the update that deleted them.
+    pub deleted_logs: BTreeMap<u64, DeletedLog>,
+    /// Deleted logs whose entry records `usage` still counts as needed.
+    pub unreleased_logs: VecDeque<DeletedLog>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

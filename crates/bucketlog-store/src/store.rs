@@ -3,10 +3,12 @@
 use std::io;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 
+use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BatchPosition, BucketId};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
@@ -28,7 +30,7 @@ use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
 use crate::state::State;
 use crate::stripe::StripeSummary;
-use crate::{OpenError, StoreConfig};
+use crate::{Loss, OpenError, StoreConfig};
 
 /// The most bytes of keys and values in one [`Store::write_metadata`] call.
 const MAX_METADATA_WRITE_BYTES: usize = 16 << 20;
@@ -77,11 +79,14 @@ impl Store {
         let segments = Segments::open(open_disks(&config, &directory)?)?;
         let identity = directory.load_identity(&config, &segments)?;
         let Recovery { mut state, tree, end, .. } = recover_state(&config, &directory, &segments, &identity)?;
-        let journal = Journal::new(segments, identity, end);
+        let get_alignment = |directory: &PathBuf| config.file_layer.get_write_alignment(directory);
+        let alignments = segments.directories().iter().map(get_alignment).collect::<io::Result<Vec<_>>>()?;
+        let journal = Journal::new(segments, identity, end, alignments.into_iter().max().unwrap_or(0));
 
         let global = state.global.get_mut();
         let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
-        let boot_id = std::iter::repeat_with(rand::random).find(is_unused).expect("the iterator is infinite");
+        let boot_id =
+            std::iter::repeat_with(|| generate_u64() as u32).find(is_unused).expect("the iterator is infinite");
         let record = BootRecord { boot_id, previous_end: end, reported_gaps: global.summary.unreported_gaps.clone() };
         let mut appender = journal.start_append()?;
         appender.append_record(RecordKind::Boot, &record);
@@ -90,7 +95,10 @@ impl Store {
         drop(appender);
 
         let shared = Arc::new(Shared {
-            has_lost_state: AtomicBool::new(directory.has_marker(Marker::LostState)?),
+            loss: Mutex::new(match directory.has_marker(Marker::LostState)? {
+                true => Loss::Unknown,
+                false => Loss::Buckets(directory.list_lost_buckets()?),
+            }),
             hasher: KeyHasher(identity.secret),
 
             state,
@@ -170,24 +178,38 @@ impl Store {
 
     /// Returns true if durable records were lost since the last [`Self::acknowledge_lost_state`].
     pub fn has_lost_state(&self) -> bool {
-        self.shared.has_lost_state.load(Ordering::Relaxed)
+        self.get_loss() != Loss::Buckets(Default::default())
+    }
+
+    /// Returns what was lost since the last [`Self::acknowledge_lost_state`].
+    pub fn get_loss(&self) -> Loss {
+        self.shared.loss.lock().clone()
     }
 
     /// Durably sets [`Self::has_lost_state`], for a loss that the provider has detected. Blocks.
     pub fn report_lost_state(&self) -> Result<(), StorageError> {
-        Ok(self.shared.report_lost_state()?)
+        self.shared.directory.set_marker(Marker::LostState)?;
+        *self.shared.loss.lock() = Loss::Unknown;
+        Ok(())
+    }
+
+    /// Durably adds `bucket` to [`Self::get_loss`]. Blocks.
+    pub(crate) fn report_lost_bucket(&self, bucket: BucketId) -> Result<(), StorageError> {
+        self.shared.directory.set_marker(Marker::LostBucket(bucket))?;
+        if let Loss::Buckets(buckets) = &mut *self.shared.loss.lock() {
+            buckets.insert(bucket);
+        }
+        Ok(())
     }
 
     /// Syncs the journal, then durably clears [`Self::has_lost_state`]. Blocks.
     pub fn acknowledge_lost_state(&self) -> Result<(), StorageError> {
         self.sync_journal()?;
-        self.shared.directory.clear_marker(Marker::LostState)?;
-        self.shared.has_lost_state.store(false, Ordering::Relaxed);
-        // A loss that was found meanwhile is not the one being acknowledged.
-        if let Some(error) = self.get_failure() {
-            self.report_lost_state()?;
-            return Err(error);
-        }
+        // Damage that is found while the store is open is attributed by the next start, so no new marker can appear.
+        let directory = &self.shared.directory;
+        let markers = directory.list_lost_buckets()?.into_iter().map(Marker::LostBucket);
+        markers.chain([Marker::LostState]).try_for_each(|marker| directory.clear_marker(marker))?;
+        *self.shared.loss.lock() = Loss::Buckets(Default::default());
         Ok(())
     }
 
@@ -269,17 +291,11 @@ pub(crate) struct Shared {
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
     directory: Directory,
-    has_lost_state: AtomicBool,
+    loss: Mutex<Loss>,
     boot_id: u32,
 }
 
 impl Shared {
-    pub fn report_lost_state(&self) -> io::Result<()> {
-        self.directory.set_marker(Marker::LostState)?;
-        self.has_lost_state.store(true, Ordering::Relaxed);
-        Ok(())
-    }
-
     /// If `error` reports damage, stops the store and makes the next start rebuild the index. Returns `error`.
     pub fn handle_index_error(&self, error: StorageError) -> StorageError {
         self.handle_damage(error, &[Marker::RebuildIndex])

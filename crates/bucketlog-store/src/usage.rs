@@ -40,13 +40,22 @@ impl JournalUsage {
 
     /// Releases the records of consecutive entries: their own and their updates, or their packs.
     pub fn release_entries(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
+        self.release_entry_records(segments, entries);
+        self.release_updates(segments, entries);
+    }
+
+    pub fn release_entry_records(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
+        for row in entries.iter().filter_map(IndexedEntry::as_row) {
+            self.release_bytes(segments, row.location.position, row.blob.get_record_length());
+        }
+    }
+
+    /// Releases the updates or packs of consecutive entries.
+    pub fn release_updates(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
         let mut previous_location = None;
         for entry in entries {
             let location = match entry {
-                IndexedEntry::Row(row) => {
-                    self.release_bytes(segments, row.location.position, row.blob.get_record_length());
-                    row.update
-                }
+                IndexedEntry::Row(row) => row.update,
                 IndexedEntry::Packed(location) => *location,
             };
             if previous_location.replace(location) != Some(location) {

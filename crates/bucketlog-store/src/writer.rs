@@ -109,7 +109,7 @@ impl Store {
                     continue;
                 }
             }
-            self.report_lost_state()?;
+            self.report_lost_bucket(bucket)?;
             let Some(state) = self.load_bucket(&bucket)? else { continue };
             self.clone().write_update(BucketUpdate { pending: None, ..state.to_update() })?;
         }

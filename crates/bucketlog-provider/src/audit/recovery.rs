@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.
@@ -99,7 +98,7 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             None if lagging_ticks > LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),
             Some(Recovery { kind, record_index, .. })
                 if current_ticks >= CURRENT_TICK_COUNT
-                    && (kind == RecoveryKind::Lag || has_recovered(&session).await?) =>
+                    && (kind == RecoveryKind::Lag || session.list_recovering_buckets().await?.is_empty()) =>
             {
                 Some(AuditOperation::FinishRecovery { record_index })
             }
@@ -114,11 +113,6 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             report_refused_range(&session, request, checkpoint).await;
         }
     }
-}
-
-async fn has_recovered(session: &Session) -> Result<bool, SessionError> {
-    let (store, incarnation) = (session.store.clone(), session.identity.incarnation);
-    Ok(run_blocking(move || store.list_buckets_below_incarnation(incarnation)).await?.is_empty())
 }
 
 /// The last resort of a catch-up, for entries that are older than any recovery period allows.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::Record;
+use bucketlog_proof::{BucketId, Record};
 use bucketlog_protocol::Input;
 use bucketlog_rpc::ledger::{FeedBatch, FeedRecord};
 use futures::stream::BoxStream;
@@ -50,6 +50,7 @@ impl FeedState {
 pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
     let cursor = metadata::load_feed_cursor(&session.store)?;
     restore_disputes(&session, cursor).await?;
+    replay_damaged_buckets(&session, cursor).await?;
     let mut batches = session.node.ledger.follow(session.id(), cursor);
     let mut is_connected = false;
     loop {
@@ -71,6 +72,37 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             .feed
             .is_current
             .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
+    }
+}
+
+/// Applies the records before `cursor` again to the buckets whose damage may have undone them.
+///
+/// Those buckets recover only afterwards, when the feed reaches the provider's new incarnation.
+async fn replay_damaged_buckets(session: &Session, cursor: u64) -> Result<(), SessionError> {
+    let buckets = metadata::load_replayed_buckets(&session.store)?;
+    if buckets.is_empty() {
+        return Ok(());
+    }
+    let (mut batches, mut next_index) = (session.node.ledger.follow(session.id(), 0), 0);
+    while next_index < cursor
+        && let Some(batch) = receive_merged_batch(&mut batches).await
+    {
+        let inputs = batch.records.iter().filter(|item| item.index < cursor).filter_map(to_bucket_input);
+        let inputs = inputs.filter_map(|(bucket, input)| buckets.contains(&bucket).then_some(input));
+        session.shards.send_inputs(inputs.collect(), 0).await;
+        next_index = batch.next_index;
+    }
+    session.shards.wait_until_handled().await;
+    Ok(metadata::clear_replayed_buckets(&session.store)?)
+}
+
+fn to_bucket_input(item: &FeedRecord) -> Option<(BucketId, Input)> {
+    match &item.record {
+        Record::Bucket(record) => Some((record.bucket, Input::Bucket(*record))),
+        Record::Migration(record) => Some((record.bucket(), Input::Migration(record.clone()))),
+        Record::Decision(value) => Some((value.bucket, Input::Decision(*value))),
+        Record::Agreement(record) => Some((record.bucket, Input::Agreement(*record))),
+        _ => None,
     }
 }
 
@@ -96,12 +128,8 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
     for item in records {
         match &item.record {
             Record::Provider(record) => providers.push(record.clone()),
-            Record::Bucket(record) => inputs.push(Input::Bucket(*record)),
-            Record::Migration(record) => inputs.push(Input::Migration(record.clone())),
-            Record::Decision(value) => inputs.push(Input::Decision(*value)),
-            Record::Agreement(record) => inputs.push(Input::Agreement(*record)),
             Record::Audit(record) => crate::audit::handle_record(session, record),
-            Record::Anchor(_) | Record::Checkpoint(_) | Record::Verdict(_) | Record::Dispute(_) => {}
+            _ => inputs.extend(to_bucket_input(item).map(|(_, input)| input)),
         }
     }
     if !inputs.is_empty() {
@@ -124,7 +152,7 @@ async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::{BucketId, Checkpoint};
+    use bucketlog_proof::Checkpoint;
     use futures::stream;
 
     use super::*;

@@ -6,7 +6,7 @@ use bucketlog_proof::Operation;
 use bucketlog_proof::transaction::Registration;
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::ProviderEntry;
-use bucketlog_store::Store;
+use bucketlog_store::{Loss, Store};
 
 use super::submit_operation;
 use crate::error::SessionError;
@@ -16,12 +16,23 @@ use crate::{RunError, metadata};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Registers the next incarnation for a disk that is new or has lost state. Waits for as long as the ledger is down.
+/// Registers the next incarnation for a disk that is new, has lost state or was superseded.
+/// Waits for as long as the ledger is down.
 pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u32, SessionError> {
     let entry = get_own_entry(node).await;
     let incarnation = entry.as_ref().map_or(0, |entry| entry.record.incarnation).saturating_add(1);
+    // The new incarnation's anchors replace this position, so it is checked first.
+    let position = entry.as_ref().and_then(|entry| entry.position);
+    let is_current = metadata::load_losses(store)?.intact_incarnation.is_some_and(|intact_incarnation| {
+        intact_incarnation < incarnation
+            && position
+                .is_none_or(|position| position.incarnation < intact_incarnation || store.covers_position(&position))
+    });
     register_provider(node, incarnation, entry).await?;
-    metadata::save_incarnation(store, incarnation)?;
+    match store.get_loss() {
+        Loss::Buckets(buckets) if is_current => metadata::save_bucket_loss(store, incarnation, buckets)?,
+        _ => metadata::save_total_loss(store, incarnation)?,
+    }
     let store = store.clone();
     run_blocking(move || store.acknowledge_lost_state()).await?;
     tracing::info!(incarnation, "registered on the ledger");
@@ -37,7 +48,7 @@ pub(super) async fn check_registration(session: &Session) -> Result<(), SessionE
     };
     if entry.record.incarnation > incarnation {
         let reason = format!("the disk has incarnation {incarnation}, the ledger {}", entry.record.incarnation);
-        return Err(SessionError::LostState(reason));
+        return Err(SessionError::Superseded(reason));
     }
     if let Some(position) = &entry.position {
         session.check_position(position, "the ledger")?;

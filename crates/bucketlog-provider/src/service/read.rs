@@ -173,10 +173,7 @@ impl Access {
     fn check_state(&self, session: &Session, state: &BucketState) -> Result<(), Refusal> {
         // The shard decides whether a provider that is not an active primary refuses the read or holds it.
         let is_active = matches!(state.info.role, Role::Active { .. });
-        if !is_active
-            || state.info.incarnation < session.identity.incarnation
-            || state.checkpoint.round < self.min_round
-        {
+        if !is_active || session.identity.needs_recovery(&state.info) || state.checkpoint.round < self.min_round {
             return Err(Refusal::CatchingUp);
         }
         if !session.is_disk_confirmed(&state.info.record.primaries) {

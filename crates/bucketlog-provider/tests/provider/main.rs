@@ -6,4 +6,5 @@ mod cluster;
 mod collusion;
 mod faults;
 mod limits;
+mod losses;
 mod service;

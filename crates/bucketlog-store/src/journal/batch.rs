@@ -6,11 +6,13 @@ use borsh::BorshSerialize;
 
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 
-/// Batches start and end on a block boundary, so a write never touches a block that is already durable.
+/// The smallest unit of a write.
 pub(crate) const BLOCK_BYTES: usize = 4096;
+/// The largest sector that Linux supports.
+const BUFFER_ALIGNMENT: usize = 64 << 10;
 const MIN_CAPACITY_BYTES: usize = 64 << 10;
 
-/// A growable buffer whose contents start at a multiple of [`BLOCK_BYTES`].
+/// A growable buffer whose contents start at a multiple of [`BUFFER_ALIGNMENT`].
 #[derive(Default)]
 pub(crate) struct AlignedBuffer {
     storage: Vec<u8>,
@@ -49,8 +51,8 @@ impl AlignedBuffer {
     #[cold]
     fn grow(&mut self, additional_bytes: usize) {
         let capacity = (self.as_slice().len() + additional_bytes).next_power_of_two().max(MIN_CAPACITY_BYTES);
-        let mut storage = Vec::<u8>::with_capacity(capacity + BLOCK_BYTES);
-        let offset = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let mut storage = Vec::<u8>::with_capacity(capacity + BUFFER_ALIGNMENT);
+        let offset = storage.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
         storage.resize(offset, 0);
         storage.extend_from_slice(self.as_slice());
         *self = Self { storage, offset };
@@ -95,12 +97,12 @@ impl Batch {
         self.append_frame(seed, kind, |buffer| body.serialize(buffer).expect("writing to memory cannot fail"))
     }
 
-    /// Appends the record that ends the batch on a block boundary.
-    pub fn append_commit(&mut self, seed: u64) {
+    /// Appends the record that ends the batch at a multiple of `alignment`, so that no write touches a durable sector.
+    pub fn append_commit(&mut self, seed: u64, alignment: usize) {
         let start = self.start;
         self.append_frame(seed, RecordKind::Commit, |buffer| {
             start.serialize(buffer).expect("writing to memory cannot fail");
-            buffer.pad_to_block();
+            buffer.append_zeros(buffer.as_slice().len().wrapping_neg() % alignment);
         });
     }
 

@@ -18,6 +18,14 @@ pub trait FileLayer: Debug + Send + Sync {
 
     /// Returns the free space of the file system that holds `directory`.
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64>;
+
+    /// Returns the multiple of bytes at which the journal's writes in `directory` must start and end.
+    fn get_write_alignment(&self, directory: &Path) -> io::Result<usize> {
+        // Only a regular file has an alignment.
+        let path = directory.join("alignment");
+        let alignment = get_direct_alignment(&File::create(&path)?);
+        std::fs::remove_file(path).map(|()| alignment)
+    }
 }
 
 /// The store reads bytes from the file only after `sync` has covered them, so a wrapper may hold writes until then.
@@ -38,7 +46,7 @@ impl FileLayer for DiskLayer {
     fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
         let buffered = File::create(path)?;
         path.parent().map_or(Ok(()), sync_directory)?;
-        Ok(Box::new(DiskFile { buffered, direct: open_direct(path) }))
+        Ok(Box::new(DiskFile { alignment: get_direct_alignment(&buffered), buffered, direct: open_direct(path) }))
     }
 
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
@@ -50,11 +58,12 @@ impl FileLayer for DiskLayer {
 struct DiskFile {
     buffered: File,
     direct: Option<File>,
+    alignment: usize,
 }
 
 impl SegmentFile for DiskFile {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let is_aligned = (bytes.as_ptr().addr() | bytes.len() | offset as usize).is_multiple_of(BLOCK_BYTES);
+        let is_aligned = (bytes.as_ptr().addr() | bytes.len() | offset as usize).is_multiple_of(self.alignment);
         self.direct.as_ref().filter(|_| is_aligned).unwrap_or(&self.buffered).write_all_at(bytes, offset)
     }
 
@@ -72,6 +81,16 @@ fn open_direct(path: &Path) -> Option<File> {
 #[cfg(not(target_os = "linux"))]
 fn open_direct(_path: &Path) -> Option<File> {
     None
+}
+
+/// Returns the alignment of direct I/O. Kernels that do not report one support no sector above [`BLOCK_BYTES`].
+fn get_direct_alignment(_file: &File) -> usize {
+    #[cfg(target_os = "linux")]
+    if let Ok(status) = rustix::fs::statx(_file, "", rustix::fs::AtFlags::EMPTY_PATH, rustix::fs::StatxFlags::DIOALIGN)
+    {
+        return BLOCK_BYTES.max(status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize);
+    }
+    BLOCK_BYTES
 }
 
 /// Turns off read-ahead, which could cache blocks that a direct write is about to replace.

@@ -84,6 +84,16 @@ impl Header {
         (header.to_bytes(seed, position) == *bytes).then_some(header)
     }
 
+    /// Recomputes the damaged header of `record` from its intact body. One half of the stored header must confirm it.
+    pub fn restore(record: &[u8], seed: u64, position: u64) -> Option<Self> {
+        let (stored, body) = record.split_first_chunk::<HEADER_BYTES>()?;
+        let header = Self::new(RecordKind::Identity, body);
+        RecordKind::ALL.into_iter().map(|kind| Self { kind, ..header }).find(|header| {
+            let bytes = header.to_bytes(seed, position);
+            bytes.chunks(HEADER_BYTES / 2).zip(stored.chunks(HEADER_BYTES / 2)).any(|(left, right)| left == right)
+        })
+    }
+
     pub fn to_bytes(self, seed: u64, position: u64) -> [u8; HEADER_BYTES] {
         let fields =
             u64::from((self.kind as u32) << LENGTH_BITS | self.body_length) | u64::from(self.body_checksum) << 32;

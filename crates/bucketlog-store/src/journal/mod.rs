@@ -32,6 +32,8 @@ const EAGER_BATCH_BYTES: u64 = 4 << 20;
 pub(crate) struct Journal {
     pub progress: Progress,
     pub seed: u64,
+    /// Batches start and end at multiples of this power of two within their segment.
+    alignment: usize,
     pub sync_count: AtomicU64,
     /// The free space of all disks at the last check.
     pub available_bytes: AtomicU64,
@@ -66,7 +68,7 @@ struct Queue {
 
 impl Journal {
     /// Continues the journal in a new segment at `end`. Everything before `end` must be durable.
-    pub fn new(segments: Segments, identity: DiskIdentity, end: u64) -> Self {
+    pub fn new(segments: Segments, identity: DiskIdentity, end: u64, alignment: usize) -> Self {
         let (seed, identity) = (identity.get_frame_seed(), identity.to_bytes());
         let mut open_batch = Batch { start: end, segment_start: end, buffer: AlignedBuffer::default() };
         open_batch.append_record(seed, RecordKind::Identity, &identity);
@@ -76,6 +78,7 @@ impl Journal {
         Self {
             progress,
             seed,
+            alignment,
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 
 use super::Journal;
-use super::batch::{AlignedBuffer, BLOCK_BYTES, Batch};
+use super::batch::{AlignedBuffer, Batch};
 use super::frame::RecordKind;
 use crate::progress::is_disk_full;
 use crate::{SegmentFile, StoreConfig};
@@ -109,7 +109,7 @@ impl<'a> SyncWorker<'a> {
         };
         self.needs_trailer = has_records;
         queue.is_sync_requested = false;
-        queue.open_batch.append_commit(journal.seed);
+        queue.open_batch.append_commit(journal.seed, journal.alignment);
         let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
         let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
         if has_records && (mem::take(&mut queue.is_segment_ending) || self.is_segment_full(start - segment_start)) {
@@ -181,7 +181,7 @@ impl<'a> SyncWorker<'a> {
         self.file_length = end_offset;
         let remaining_bytes = self.segment_bytes.saturating_sub(end_offset);
         let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
-        let fill_length = (fill_bytes as usize).next_multiple_of(BLOCK_BYTES);
+        let fill_length = (fill_bytes as usize).next_multiple_of(self.journal.alignment);
         if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
             self.zeros.append_zeros(fill_length.saturating_sub(self.zeros.as_slice().len()));
             match file.write_at(&self.zeros.as_slice()[..fill_length], end_offset) {

@@ -8,7 +8,6 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::{Pack, PackRecord};
-use crate::directory::Marker;
 use crate::index::EntryRow;
 use crate::journal::frame::{Location, RecordKind};
 use crate::progress::build_input_error;
@@ -59,7 +58,7 @@ impl Shared {
                 Err(build_input_error(format!("the log of bucket {bucket} was deleted during the read")))
             }
             // The pack held the only copy of its entries' hashes. The rebuild takes the bucket back to before it.
-            result => result.map_err(|error| self.handle_damage(error, &[Marker::LostState, Marker::RebuildIndex])),
+            result => result.map_err(|error| self.handle_index_error(error)),
         }
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use bucketlog_proof::BatchPosition;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
-use bucketlog_store::Store;
+use bucketlog_store::{Loss, Store};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -31,7 +31,8 @@ fn recover_buckets(disk: &TestDisk, expected_buckets: &[ModelBucket]) -> bool {
     let mut store = disk.open_store();
     let verify_store = |store: &Store| {
         let mut buckets = expected_buckets.to_vec();
-        for bucket in buckets.iter_mut().filter(|_| store.has_lost_state()) {
+        let is_lost = |id| !matches!(store.get_loss(), Loss::Buckets(lost) if !lost.contains(&id));
+        for bucket in buckets.iter_mut().filter(|bucket| is_lost(bucket.id)) {
             bucket.roll_back(store.load_bucket(&bucket.id)?);
         }
         verify_buckets(&buckets, store).map(|()| buckets)
@@ -141,6 +142,32 @@ fn damaged_record_is_not_taken_for_the_end_of_the_journal() {
 }
 
 #[test]
+fn flipped_bit_in_any_part_of_an_update_loses_only_its_bucket() {
+    let disk = TestDisk::without_flushes();
+    let mut store = disk.open_store();
+    let mut buckets = fill_buckets(&mut store, 3, 1);
+    let mut write_update = |bucket: &mut ModelBucket| {
+        let start = store.write_metadata(&[]).unwrap();
+        bucket.set_incarnation(&mut store, 1).unwrap();
+        (bucket.id, start as usize..bucket.sequence as usize)
+    };
+    // The second update creates its bucket.
+    let updates = [write_update(&mut buckets[0]), write_update(&mut ModelBucket::new(9))];
+    store.close();
+    let backup = disk.back_up("");
+    for (bucket, offsets) in updates {
+        for offset in offsets.step_by(7).take(20) {
+            backup.restore();
+            flip_bit(&disk.list_files("journal")[0], offset, (offset % 8) as u8);
+            let store = disk.open_store();
+            let Loss::Buckets(lost) = store.get_loss() else { panic!("offset {offset} is not attributed") };
+            assert!(lost.contains(&bucket) && buckets[1..].iter().all(|other| !lost.contains(&other.id)));
+            verify_buckets(&buckets, &store).unwrap();
+        }
+    }
+}
+
+#[test]
 fn flipped_bit_in_the_last_batch_before_a_power_loss_is_lost_state() {
     let disk = TestDisk::without_flushes();
     let mut store = disk.open_store();
@@ -151,7 +178,7 @@ fn flipped_bit_in_the_last_batch_before_a_power_loss_is_lost_state() {
     disk.cut_power(&store);
     disk.damage_pattern(b"newer value");
     store = disk.open_store();
-    assert!(store.has_lost_state());
+    assert_eq!(store.get_loss(), Loss::Unknown);
     assert_eq!(store.get_metadata("cursor").unwrap(), b"older value");
     assert_eq!(store.get_metadata("other").unwrap(), b"later record");
 }
@@ -196,7 +223,7 @@ fn damaged_staged_entry_drops_the_vote_as_lost_state() {
     let (disk, buckets) = build_disk();
     disk.damage_pattern(&buckets[0].staged.as_ref().unwrap().1[0].entry.blob);
     let store = disk.open_store();
-    assert!(store.has_lost_state());
+    assert_eq!(store.get_loss(), Loss::Buckets([buckets[0].id].into()));
     assert_eq!(store.list_pending_buckets(), []);
     assert_eq!(store.load_bucket(&buckets[0].id).unwrap().unwrap().end, buckets[0].state.end);
 }

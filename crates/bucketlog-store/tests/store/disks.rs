@@ -1,10 +1,11 @@
 //! A journal on several disks.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
 
 use bucketlog_protocol::Storage;
-use bucketlog_store::{OpenError, Store};
+use bucketlog_store::{DiskLayer, FileLayer, OpenError, SegmentFile, Store};
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
@@ -48,6 +49,65 @@ fn unmounted_disk_is_refused_without_loss() {
     let store = disk.open_store();
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn empty_mount_point_is_refused_without_loss() {
+    let (disk, second, buckets) = fill_two_disks();
+    fs::rename(&second, second.with_extension("unmounted")).unwrap();
+    fs::create_dir(&second).unwrap();
+    let error = Store::open(disk.config.clone()).unwrap_err();
+    assert!(error.to_string().contains("mount that disk"), "{error}");
+    fs::remove_dir_all(&second).unwrap();
+    fs::rename(second.with_extension("unmounted"), &second).unwrap();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+/// Refuses unaligned writes, as direct I/O does on a disk with 16 KiB sectors.
+#[derive(Debug)]
+struct LargeSectors<T>(T);
+const SECTOR_BYTES: usize = 16 << 10;
+
+impl FileLayer for LargeSectors<DiskLayer> {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        Ok(Box::new(LargeSectors(self.0.create_segment(path)?)))
+    }
+
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    fn get_write_alignment(&self, _directory: &Path) -> io::Result<usize> {
+        Ok(SECTOR_BYTES)
+    }
+}
+
+impl SegmentFile for LargeSectors<Box<dyn SegmentFile>> {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        match (bytes.as_ptr().addr() | bytes.len() | offset as usize) % SECTOR_BYTES {
+            0 => self.0.write_at(bytes, offset),
+            _ => Err(io::ErrorKind::InvalidInput.into()),
+        }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+#[test]
+fn journal_writes_whole_sectors_of_16_kib() {
+    let mut disk = TestDisk::new();
+    let mut buckets = fill_buckets(&mut disk.open_store(), 2, 3);
+    disk.config.file_layer = Arc::new(LargeSectors(DiskLayer));
+    let mut store = disk.open_store();
+    for length in (0..100_000).step_by(9_000) {
+        buckets[0].save(&mut store, &[length]);
+        store.sync_journal().unwrap();
+    }
+    verify_buckets(&buckets, &disk.reopen_without_index(store)).unwrap();
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::mmr::hash_leaf;
+use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::{Canonical, Digest, Entry};
 use bucketlog_protocol::storage::NewEntries;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
@@ -144,7 +145,8 @@ fn journal_that_ends_before_a_pack_is_lost_state_at_the_rebuild() {
 #[test]
 fn deleted_log_whose_packs_are_removed_before_their_references_is_not_lost_state() {
     let mut bucket = ModelBucket::new(0);
-    let disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    let mut disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    disk.config.dispute_retention = Duration::ZERO;
     let mut store = open_compacted(&disk);
     let first_path = disk.list_segments().remove(0);
     let references = fs::read(&first_path).unwrap();
@@ -271,6 +273,7 @@ fn packing_matches_the_model_across_power_losses() {
 fn index_rows_of_a_deleted_log_are_reclaimed() {
     let mut disk = TestDisk::new();
     (disk.config.segment_bytes, disk.config.memtable_bytes) = (4 << 20, 1 << 20);
+    disk.config.dispute_retention = Duration::ZERO;
     let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
     (0..10).for_each(|_| bucket.copy(&mut store, &[0; 4000], false).unwrap());
     wait_until(|| store.get_statistics().index_bytes > 3 << 20);
@@ -278,4 +281,29 @@ fn index_rows_of_a_deleted_log_are_reclaimed() {
     let count_bytes = |path: &std::path::PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.len());
     wait_until(|| disk.list_files("index").iter().map(count_bytes).sum::<u64>() < 1 << 20);
     bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn released_log_frees_its_blobs_and_proves_its_entries_until_the_retention_ends() {
+    let mut bucket = ModelBucket::new(0);
+    let mut disk = fill_disk(|store| save_and_delete(store, &mut bucket, 100, 20));
+    let mut store = open_compacted(&disk);
+    bucket.save(&mut store, &[BLOB_BYTES; 100]);
+    store.seal_anchor().unwrap();
+    let entries = bucket.entries.clone();
+    // The bucket returns and leaves again.
+    (0..2).for_each(|_| bucket.delete_log(&mut store).unwrap());
+    store.compact_journal().unwrap();
+    let store = disk.reopen_without_index(store);
+    for entry in &entries {
+        let (stored, proof) = store.prove_saved_entry(&bucket.id, &entry.header.id()).unwrap().unwrap();
+        let (leaf, checkpoint) = (proof.to_leaf(&entry.header).hash(), stored.signed.checkpoint);
+        verify_inclusion(leaf, proof.sequence, checkpoint.size, &proof.path, &checkpoint.root).unwrap();
+        assert!(store.prove_anchor(&stored).unwrap().is_some());
+    }
+    drop(store);
+    assert!(!disk.contains_pattern(&entries.last().unwrap().blob));
+    disk.config.dispute_retention = Duration::ZERO;
+    let store = disk.open_store();
+    wait_until(|| matches!(store.prove_saved_entry(&bucket.id, &entries[0].header.id()), Ok(None)));
 }

@@ -1,7 +1,7 @@
 //! Finds the checkpoint that answers a dispute.
 
 use bucketlog_proof::dispute::{Defense, DisputeAnswer, Promise, is_revoked_by};
-use bucketlog_proof::{BucketId, EntryKind, SignedCheckpoint};
+use bucketlog_proof::{EntryKind, SignedCheckpoint};
 use bucketlog_protocol::api::prove_entry;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
@@ -18,23 +18,15 @@ pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = 2;
 pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<DisputeAnswer>, StorageError> {
     let bucket = &promise.entry.bucket;
     let Some(state) = store.load_bucket(bucket)? else { return Ok(Vec::new()) };
-    let defenses = match store.find_entry(bucket, &promise.entry.id())? {
-        Some(sequence) => Vec::from_iter(prove_saved(store, bucket, sequence)?),
+    let defenses = match store.prove_saved_entry(bucket, &promise.entry.id())? {
+        Some((stored, proof)) => {
+            let anchor = store.prove_anchor(&stored)?.filter(|anchor| anchor.is_confirmed);
+            vec![(stored.signed, Defense::Saved { proof, anchor: anchor.map(|anchor| anchor.inclusion) })]
+        }
         None => prove_invalid(store, promise, state.checkpoint.size)?,
     };
     let build_answer = |(checkpoint, defense)| DisputeAnswer { promise: promise.clone(), checkpoint, defense };
     Ok(defenses.into_iter().map(build_answer).collect())
-}
-
-fn prove_saved(
-    store: &Store,
-    bucket: &BucketId,
-    sequence: u64,
-) -> Result<Option<(SignedCheckpoint, Defense)>, StorageError> {
-    let Some(stored) = store.find_earliest_checkpoint(bucket, sequence)? else { return Ok(None) };
-    let (_, proof) = prove_entry(store, bucket, sequence, stored.signed.checkpoint.size)?;
-    let anchor = store.prove_anchor(&stored)?.filter(|anchor| anchor.is_confirmed).map(|anchor| anchor.inclusion);
-    Ok(Some((stored.signed, Defense::Saved { proof, anchor })))
 }
 
 /// Only the ledger knows the limits that applied then. Without a revocation, this returns the checkpoints with the most

@@ -11,7 +11,7 @@ pub(super) fn build_testimony(session: &Session, promise: &Promise) -> Result<Op
     let (store, bucket) = (&session.store, &promise.entry.bucket);
     let Some(state) = store.load_bucket(bucket)? else { return Ok(None) };
     let is_behind = state.pending.as_ref().is_some_and(|pending| pending.get_target().is_some())
-        || state.info.incarnation < session.identity.incarnation;
+        || session.identity.needs_recovery(&state.info);
     if is_behind || store.find_entry(bucket, &promise.entry.id())?.is_some() {
         return Ok(None);
     }

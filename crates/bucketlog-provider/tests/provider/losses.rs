@@ -1,0 +1,111 @@
+//! Damage and missing volumes on all three primaries.
+
+use std::fs;
+
+use crate::bucket::Bucket;
+use crate::cluster::Cluster;
+
+/// Flips a bit in each copy of `pattern` in the journal of provider `index`, which is stopped.
+fn damage_pattern(cluster: &Cluster, index: usize, pattern: &[u8]) {
+    let mut copy_count = 0;
+    for segment in fs::read_dir(cluster.configs[index].data_directory.join("journal")).unwrap() {
+        let path = segment.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        while let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern) {
+            bytes[offset] ^= 1;
+            copy_count += 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(copy_count > 0);
+}
+
+/// Saves one entry in each of two buckets. Returns the first bucket, the second, and the second's root.
+async fn fill_buckets(cluster: &Cluster) -> (Bucket, Bucket, [u8; 32]) {
+    let [first, second] = [Bucket::create(cluster).await, Bucket::create(cluster).await];
+    let client = cluster.connect_provider(0);
+    first.append_blob(&client, "first").await;
+    second.append_blob(&client, "second").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 2).await;
+    }
+    let root = client.read(second.build_read(0)).await.unwrap().checkpoint.unwrap().checkpoint.root;
+    (first, second, root.0)
+}
+
+#[tokio::test]
+async fn damage_to_one_bucket_on_every_primary_leaves_the_others_in_service() {
+    let mut cluster = Cluster::start().await;
+    let (intact, _, root) = fill_buckets(&cluster).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for index in 0..3 {
+        damage_pattern(&cluster, index, &root);
+        cluster.start_provider(index).await;
+        assert_eq!(cluster.get_metric(index, "incarnation").await, Some(2));
+    }
+    assert_eq!(intact.append_blob(&cluster.connect_provider(0), "later").await, 1);
+    for index in 0..3 {
+        assert_eq!(intact.read_blobs(&cluster.connect_provider(index), 2).await, ["first", "later"]);
+    }
+}
+
+#[tokio::test]
+async fn damaged_bucket_alone_waits_for_a_dead_peer() {
+    let mut cluster = Cluster::start().await;
+    let (intact, damaged, root) = fill_buckets(&cluster).await;
+    cluster.stop_provider(0);
+    cluster.stop_provider(1);
+    damage_pattern(&cluster, 0, &root);
+    cluster.start_provider(0).await;
+    let client = cluster.connect_provider(0);
+    assert_eq!(intact.append_blob(&client, "later").await, 1);
+    assert!(damaged.try_append(&client, &damaged.sign_blob("refused")).await.is_err());
+
+    cluster.start_provider(1).await;
+    assert_eq!(damaged.read_blobs(&client, 1).await, ["second"]);
+    cluster.stop_provider(2);
+    assert_eq!(damaged.append_blob(&client, "later").await, 1);
+}
+
+#[tokio::test]
+async fn volumes_that_return_to_every_primary_are_served_again() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, ..) = fill_buckets(&cluster).await;
+    let directories = cluster.configs.each_ref().map(|config| config.data_directory.clone());
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for (index, directory) in directories.iter().enumerate() {
+        fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+        cluster.start_provider(index).await;
+    }
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for (index, directory) in directories.iter().enumerate() {
+        fs::remove_dir_all(directory).unwrap();
+        fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+        cluster.start_provider(index).await;
+        cluster.wait_for_metric(index, "incarnation", 3).await;
+    }
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "later").await, 1);
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(1), 2).await, ["first", "later"]);
+}
+
+#[tokio::test]
+async fn volume_that_returns_after_another_has_voted_is_not_trusted() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, ..) = fill_buckets(&cluster).await;
+    let directory = cluster.configs[0].data_directory.clone();
+    cluster.stop_provider(0);
+    fs::rename(&directory, directory.with_extension("unmounted")).unwrap();
+    cluster.start_provider(0).await;
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "later").await, 1);
+    cluster.wait_for_metric(2, "entries", 3).await;
+    cluster.stop_provider(0);
+    cluster.stop_provider(1);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+    cluster.start_provider(0).await;
+    cluster.wait_for_metric(0, "lagging_buckets", 2).await;
+    let client = cluster.connect_provider(0);
+    assert!(bucket.try_append(&client, &bucket.sign_blob("refused")).await.is_err());
+    cluster.start_provider(1).await;
+    assert_eq!(bucket.read_blobs(&client, 2).await, ["first", "later"]);
+}

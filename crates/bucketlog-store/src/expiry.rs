@@ -1,0 +1,69 @@
+//! Finds the journal position before which every record is older than `dispute_retention`.
+//!
+//! Records have no time. The compaction thread notes the journal's end at intervals, in the store's metadata.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{decode, encode};
+use bucketlog_protocol::StorageError;
+
+use crate::journal::frame::RecordKind;
+use crate::record::MetadataRecord;
+use crate::state::GlobalSummary;
+use crate::store::Shared;
+
+const TIME_MARKS_KEY: &str = "store/time-marks";
+/// A record expires at most two intervals between marks late.
+const MARKS_PER_RETENTION: u32 = 16;
+const MIN_MARK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct TimeMarks {
+    expired_position: u64,
+    /// The Unix time in milliseconds and the journal's end at that time, oldest first.
+    marks: Vec<(u64, u64)>,
+}
+
+impl GlobalSummary {
+    /// Returns the position before which no dispute can need a record.
+    pub fn get_expired_position(&self) -> u64 {
+        self.load_time_marks().expired_position
+    }
+
+    fn load_time_marks(&self) -> TimeMarks {
+        self.metadata.get(TIME_MARKS_KEY).and_then(|value| decode(value).ok()).unwrap_or_default()
+    }
+}
+
+impl Shared {
+    pub fn get_time_mark_interval(&self) -> Duration {
+        (self.config.dispute_retention / MARKS_PER_RETENTION).max(MIN_MARK_INTERVAL)
+    }
+
+    /// Adds a mark if one is due, and advances the expired position.
+    pub fn update_time_marks(&self) -> Result<(), StorageError> {
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let retention_ms = self.config.dispute_retention.as_millis() as u64;
+        let mut state = self.state.global.write();
+        let previous = state.summary.load_time_marks();
+        let TimeMarks { mut expired_position, mut marks } = previous.clone();
+        let (last_time_ms, last_position) = marks.last().copied().unwrap_or((0, expired_position));
+        // Only anchors and deleted logs expire, so an idle store writes no marks.
+        let deletion_position = state.summary.deleted_logs.keys().next_back().copied().unwrap_or(0);
+        if state.summary.anchors.last_position.max(deletion_position) > last_position
+            && now_ms.abs_diff(last_time_ms) >= retention_ms / u64::from(MARKS_PER_RETENTION)
+        {
+            marks.push((now_ms, self.journal.get_end()));
+        }
+        let expired_count = marks.iter().take_while(|mark| mark.0.saturating_add(retention_ms) <= now_ms).count();
+        expired_position = marks.drain(..expired_count).next_back().map_or(expired_position, |mark| mark.1);
+        let current = TimeMarks { expired_position, marks };
+        if current != previous {
+            let record: MetadataRecord = vec![(TIME_MARKS_KEY.into(), Some(encode(&current)))];
+            self.journal.start_append()?.append_record(RecordKind::Metadata, &record);
+            state.apply_metadata(record);
+        }
+        Ok(())
+    }
+}
