@@ -43,10 +43,10 @@ fn get_head_number(user: &User, key: &str) -> u64 {
 }
 
 /// A command that is killed when the test ends.
-struct RunningCommand(Child);
+pub struct RunningCommand(pub Child);
 
 impl RunningCommand {
-    fn spawn(user: &User, arguments: &[&str]) -> Self {
+    pub fn spawn(user: &User, arguments: &[&str]) -> Self {
         Self(user.build_command(arguments).stdout(Stdio::null()).stderr(Stdio::inherit()).spawn().unwrap())
     }
 }

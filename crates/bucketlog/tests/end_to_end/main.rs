@@ -18,3 +18,4 @@ mod migration;
 mod migration_sdk;
 mod repair;
 mod stored_formats;
+mod trees;

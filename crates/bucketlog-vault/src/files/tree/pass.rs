@@ -108,21 +108,32 @@ impl Pass {
 impl Trees {
     /// Leaves `path` and its descendants as they are for the rest of the pass.
     pub fn fail_path(&mut self, path: &VaultPath, error: FileError) {
+        let reason = self.record_error(error);
+        self.local.skip_path(path.clone(), reason);
+    }
+
+    /// Reports that the attributes of `path` were not changed. Its contents and descendants are still transferred.
+    pub fn fail_attributes(&mut self, path: &VaultPath, error: FileError) {
+        let reason = self.record_error(error);
+        self.report.skipped.push(Skipped { path: self.local.mapping.to_local(path), reason });
+    }
+
+    fn record_error(&mut self, error: FileError) -> SkipReason {
         let message = match (&error, error.source()) {
             (FileError::Io { source, .. }, _) => source.to_string(),
             (_, Some(source)) => format!("{error}: {source}"),
             (_, None) => error.to_string(),
         };
-        self.local.skip_path(path.clone(), SkipReason::Failed(message));
         // Another device may have replaced and collected the version during its download.
         self.needs_next_pass |= matches!(error, FileError::ContentDeleted { .. });
         self.error.get_or_insert(error);
+        SkipReason::Failed(message)
     }
 
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.save()?;
-        self.report.skipped = self.local.list_skipped();
+        self.report.skipped.extend(self.local.list_skipped());
         let to_skipped = |(path, reason)| Skipped { path: self.local.mapping.to_local(&path), reason };
         self.report.skipped.extend(skipped.into_iter().rev().map(to_skipped));
         Ok((std::mem::take(&mut self.report), self.error.take()))

@@ -326,12 +326,12 @@ impl Trees {
                 }
                 read_local_item(&local_path, &item)
             };
-            match set_attributes() {
+            match set_attributes().with_path(&local_path) {
                 Ok(local) => {
                     let base = Base::new(item.version, item.node.to_summary(), &LocalItem { mount, ..local });
                     self.record_download(&item.path, base);
                 }
-                Err(error) => self.fail_local_path(&item.path, error),
+                Err(error) => self.fail_attributes(&item.path, error),
             }
         }
     }

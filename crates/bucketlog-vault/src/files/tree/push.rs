@@ -162,14 +162,18 @@ impl Trees {
         resolve_intents(&shared.state.read().catalog, &self.local, &mut self.state.tree);
         self.report.conflicts.extend(commit.conflicts);
         for (change, outcome) in changes.into_iter().zip(commit.outcomes) {
+            let is_attribute_change = matches!(change, Change::SetAttributes { .. });
             let (path, applied_paths) = match change {
                 Change::Remove { path, .. } => (path, &mut self.report.removed_remotely),
                 Change::Write { path, .. } | Change::SetAttributes { path, .. } => (path, &mut self.report.uploaded),
             };
             match (&outcome, refusal) {
                 (Outcome::Applied { .. }, _) => applied_paths.push(path),
+                (Outcome::Failed(error), _) if is_attribute_change => {
+                    self.fail_attributes(&path, FileError::clone(error))
+                }
                 (Outcome::Failed(error), _) | (Outcome::ContentMissing, Some(error)) => {
-                    self.fail_path(&path, error.clone_refusal());
+                    self.fail_path(&path, FileError::clone(error));
                 }
                 (Outcome::ContentMissing, None) if !is_repeated => {
                     self.fail_path(&path, FileError::ConcurrentCollection)
@@ -182,7 +186,7 @@ impl Trees {
     fn fail_refused_repairs(&mut self, shared: &Shared, repairs: &[VaultPath], refusal: &Option<Arc<FileError>>) {
         let Some(error) = refusal else { return };
         for (path, _) in self.list_files_to_upload(shared, repairs.to_vec()) {
-            self.fail_path(&path, error.clone_refusal());
+            self.fail_path(&path, FileError::clone(error));
         }
     }
 }

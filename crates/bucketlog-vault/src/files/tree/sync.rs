@@ -92,7 +92,7 @@ impl SyncSession {
         let selection = Selection::Unignored { includes_editor_rules: true };
         let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
         pass.run_step(|trees, _| {
-            trees.report = report;
+            trees.report = SyncReport { skipped: Vec::new(), ..report };
             trees.check_root().map(|()| trees.clear_state_of_other_directory())
         })
         .await?;
