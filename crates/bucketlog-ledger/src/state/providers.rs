@@ -137,8 +137,10 @@ impl<S: Store> Ledger<S> {
         self.check_incarnation(provider, position.incarnation)?;
         let get_order = |position: BatchPosition| (position.incarnation, position.journal_sequence);
         let clock = self.summary.clock;
+        // An empty disk claims no position, and must not erase the one that shows whether its predecessor is current.
+        let is_claimed = position.journal_sequence > 0 || self.summary.rules < super::RulesVersion::V2;
         self.update_provider_row(provider, |row| {
-            if row.position.map(get_order) <= Some(get_order(position)) {
+            if is_claimed && row.position.map(get_order) <= Some(get_order(position)) {
                 row.position = Some(position);
             }
             row.mark_online(&clock);

@@ -37,12 +37,15 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
     loop {
         let start_time = Instant::now();
         let anchor = prepare_anchor(store).await?;
+        let statistics = store.get_statistics();
+        // A start without the data volume leaves the ledger's position as it is, so that the volume can return.
+        let is_empty = anchor.is_none() && statistics.entry_count == 0 && statistics.pending_bucket_count == 0;
         let record = AnchorRecord {
             provider: session.id(),
             position: BatchPosition {
                 incarnation: session.identity.incarnation,
                 boot_id: session.identity.boot_id,
-                journal_sequence: store.get_durable_sequence(),
+                journal_sequence: if is_empty { 0 } else { store.get_durable_sequence() },
             },
             checkpoint_count: anchor.as_ref().map_or(0, |anchor| anchor.checkpoint_count),
             root: anchor.as_ref().map_or_else(get_empty_root, |anchor| anchor.root),
