@@ -1,0 +1,117 @@
+//! What one device knows about one bucket.
+
+mod epochs;
+mod known;
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, NetworkId, ProviderId, ReadGrant, SignedCheckpoint, SigningKey,
+};
+
+use self::epochs::KnownEpochs;
+pub use self::epochs::MAX_EARLIER_EPOCH_COUNT;
+pub use self::known::{KnownCheckpoints, Prefix};
+use crate::{Fork, OperationId};
+
+/// The verified epochs and checkpoints of a bucket. The application's handles and their operations share it, and the
+/// core keeps nothing about a bucket that has no operation. Use each state with one [`crate::ClientCore`] only.
+pub struct BucketState {
+    id: BucketId,
+    is_stored: bool,
+    fields: Mutex<Fields>,
+}
+
+pub(crate) struct Fields {
+    epochs: KnownEpochs,
+    pub known: KnownCheckpoints,
+    /// The highest checkpoint whose signatures are known. A primary may lack it if its proposer failed.
+    pub signed: Option<Box<SignedCheckpoint>>,
+    /// The index of the provider that the bucket's requests go to while the leader has no connection.
+    pub home_index: Option<usize>,
+    /// The grant that was used last.
+    grant: Option<Box<(ProviderId, ReadGrant)>>,
+    pub subscriptions: Vec<OperationId>,
+    /// The latest read that the core started to prove that the known checkpoints agree. It may have ended.
+    pub consistency_check: Option<OperationId>,
+    /// The latest lookup at a provider. It may have ended.
+    pub lookup: Option<OperationId>,
+    /// The earliest time of the next lookup at the ledger.
+    pub ledger_lookup_at: Duration,
+}
+
+impl BucketState {
+    /// Creates the state from trusted values. Only a state that `is_stored` gets [`crate::CheckpointUpdate`]s.
+    pub fn new(
+        record: BucketRecord,
+        known: KnownCheckpoints,
+        signed: Option<SignedCheckpoint>,
+        is_stored: bool,
+    ) -> Self {
+        let fields = Fields {
+            epochs: KnownEpochs::new(record),
+            known,
+            signed: signed.map(Box::new),
+            home_index: None,
+            grant: None,
+            subscriptions: Vec::new(),
+            consistency_check: None,
+            lookup: None,
+            ledger_lookup_at: Duration::ZERO,
+        };
+        Self { id: record.bucket, is_stored, fields: Mutex::new(fields) }
+    }
+
+    /// Returns the bucket's ID.
+    pub fn id(&self) -> BucketId {
+        self.id
+    }
+
+    /// Returns true if the driver stores the state.
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// Returns the record of the latest known epoch.
+    pub fn get_record(&self) -> BucketRecord {
+        *self.lock().epochs.current()
+    }
+
+    /// Returns the record of `epoch`. Every signature check resolves its epoch here.
+    pub fn find_record(&self, epoch: u32) -> Option<BucketRecord> {
+        self.lock().epochs.find_record(epoch).copied()
+    }
+
+    /// Adds a verified record of the ledger. If it returns true, call [`crate::ClientCore::handle_new_epoch`].
+    pub fn insert_record(&self, record: BucketRecord) -> bool {
+        assert_eq!(record.bucket, self.id, "the record is of another bucket");
+        self.lock().epochs.insert_record(record)
+    }
+
+    /// Returns the highest verified checkpoint.
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.lock().known.highest()
+    }
+
+    /// Returns the number of checkpoints that await a consistency proof.
+    pub fn count_unlinked_checkpoints(&self) -> usize {
+        self.lock().known.unlinked_count()
+    }
+
+    /// Adds a checkpoint that the caller has verified. The next read must extend it.
+    pub fn insert_checkpoint(&self, checkpoint: Checkpoint, prefixes: &[Prefix]) -> Result<(), Fork> {
+        self.lock().known.insert_checkpoint(checkpoint, prefixes).map(drop)
+    }
+
+    pub(crate) fn get_grant(&self, key: &SigningKey, network: &NetworkId, provider: ProviderId) -> ReadGrant {
+        let cached = &mut self.lock().grant;
+        cached.take_if(|cached| (cached.0, cached.1.reader) != (provider, key.public_key()));
+        let sign_grant = || Box::new((provider, ReadGrant::sign_for_provider(key, network, &self.id, &provider)));
+        cached.get_or_insert_with(sign_grant).1.clone()
+    }
+
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Fields> {
+        self.fields.lock().expect("no code panics while it holds the lock")
+    }
+}

@@ -1,0 +1,186 @@
+//! One connection to a provider: its frames, its pending requests and its measurements.
+
+mod progress;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bucketlog_proof::VerifyError;
+use bucketlog_protocol::device::{Decoded, FrameDecoder, FrameEncoder, MAX_RESPONSE_BYTES, Request, Response};
+
+pub(crate) use self::progress::{Lane, Progress, Wait};
+use self::window::SendWindow;
+use crate::{ConnectionId, OperationId};
+
+/// A write of small messages delays the next one by the provider's append latency over this divisor, so that appends
+/// share a packet. See journal/client-send-interval.md.
+const SEND_INTERVAL_DIVISOR: u32 = 16;
+const MAX_SEND_INTERVAL: Duration = Duration::from_millis(4);
+/// The resolution of common timers. A shorter interval is not applied.
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// With fewer pending requests, as a device has, no write is delayed.
+const MIN_DELAYED_REQUEST_COUNT: usize = 3;
+/// This many bytes fill their packets, and are not delayed.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
+
+pub(crate) struct Connection {
+    pub id: ConnectionId,
+    pub started_at: Duration,
+    /// The shortest round trip, or `None` until the handshake has ended.
+    pub round_trip: Option<Duration>,
+    /// The IDs of the attempts that were sent on it, or that wait for the handshake.
+    pub request_ids: BTreeSet<u64>,
+    pub progress: Progress,
+    pub ping: Option<Ping>,
+    pub last_used_at: Duration,
+    /// When the first request after the latest received byte was queued.
+    pub silent_since: Option<Duration>,
+    /// Its entry in the deadline queue.
+    pub timer_at: Option<Duration>,
+    /// True while it is in the core's list of connections to flush.
+    pub is_flush_queued: bool,
+    encoder: FrameEncoder,
+    decoder: FrameDecoder,
+    window: SendWindow,
+    chains: Vec<Chain>,
+    next_write_at: Duration,
+}
+
+/// At most one ping is pending on a connection.
+pub(crate) struct Ping {
+    pub request_id: u64,
+    pub sent_at: Duration,
+    /// The operations that wait for its round trip.
+    pub operations: Vec<OperationId>,
+}
+
+/// Requests that keep their order although the encoder would let shorter ones overtake.
+struct Chain {
+    /// The chunked message that must be written completely before the first of `requests`.
+    blocking_id: u64,
+    requests: VecDeque<(u64, Request)>,
+}
+
+impl Connection {
+    pub fn new(id: ConnectionId, now: Duration) -> Self {
+        Self {
+            id,
+            started_at: now,
+            round_trip: None,
+            request_ids: BTreeSet::new(),
+            progress: Progress::default(),
+            ping: None,
+            last_used_at: now,
+            silent_since: None,
+            timer_at: None,
+            is_flush_queued: false,
+            encoder: FrameEncoder::default(),
+            decoder: FrameDecoder::new(MAX_RESPONSE_BYTES),
+            window: SendWindow::default(),
+            chains: Vec::new(),
+            next_write_at: now,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.request_ids.is_empty() && self.ping.is_none()
+    }
+
+    /// Queues `request`, so that it arrives after the request `predecessor_id` if that is given.
+    pub fn push_request(&mut self, id: u64, request: Request, predecessor_id: Option<u64>, now: Duration) {
+        if !matches!(request, Request::Cancel | Request::Credit(_) | Request::Checkpoint(_)) {
+            self.silent_since.get_or_insert(now);
+        }
+        if let Some(predecessor_id) = predecessor_id {
+            let is_last = |chain: &&mut Chain| chain.requests.back().is_some_and(|(id, _)| *id == predecessor_id);
+            if let Some(chain) = self.chains.iter_mut().find(is_last) {
+                return chain.requests.push_back((id, request));
+            }
+            if self.encoder.has_chunks(predecessor_id) {
+                return self.chains.push(Chain { blocking_id: predecessor_id, requests: [(id, request)].into() });
+            }
+        }
+        self.encoder.push_message(id, &request);
+    }
+
+    /// Returns true if a part of request `id` is not yet written.
+    pub fn is_uploading(&self, id: u64) -> bool {
+        self.encoder.has_chunks(id) || self.chains.iter().flat_map(|chain| &chain.requests).any(|item| item.0 == id)
+    }
+
+    /// Discards what is unsent of request `id`, or else tells the provider to drop it.
+    pub fn cancel_request(&mut self, id: u64) {
+        let remove = |chain: &mut Chain| chain.requests.remove(chain.requests.iter().position(|item| item.0 == id)?);
+        if self.chains.iter_mut().find_map(remove).is_none() && !self.encoder.cancel_message(id) {
+            self.encoder.push_message(id, &Request::Cancel);
+            self.decoder.discard_message(id);
+        }
+    }
+
+    /// Returns the next bytes to write. `append_latency` is the provider's.
+    pub fn poll_bytes(&mut self, append_latency: Option<Duration>, now: Duration) -> Option<Vec<u8>> {
+        self.release_chains();
+        if self.get_delayed_write_time().is_some_and(|time| now < time) {
+            return None;
+        }
+        let mut bytes = Vec::new();
+        self.encoder.write_frames(&mut bytes, self.window.get_part_length());
+        self.window.record_write(self.encoder.count_sent_chunk_bytes(), now);
+        if bytes.is_empty() {
+            return None;
+        }
+        let interval = (append_latency.unwrap_or_default() / SEND_INTERVAL_DIVISOR).min(MAX_SEND_INTERVAL);
+        if interval >= MIN_SEND_INTERVAL && self.request_ids.len() >= MIN_DELAYED_REQUEST_COUNT {
+            self.next_write_at = now + interval;
+        }
+        Some(bytes)
+    }
+
+    /// Returns the time until which the queued small messages wait for others.
+    pub fn get_delayed_write_time(&self) -> Option<Duration> {
+        let is_small = self.encoder.has_whole_frames() && self.encoder.count_unsent_bytes() < LARGE_WRITE_BYTES;
+        is_small.then_some(self.next_write_at)
+    }
+
+    /// Consumes `input` up to the next complete response to a request. An error ends the connection.
+    pub fn decode_response(
+        &mut self,
+        input: &mut &[u8],
+        now: Duration,
+    ) -> Result<Option<(u64, Response)>, VerifyError> {
+        self.silent_since = None;
+        loop {
+            let previous_count = self.decoder.count_chunk_bytes();
+            let Some(decoded) = self.decoder.decode_next(input)? else { return Ok(None) };
+            if let byte_count @ 1.. = self.decoder.count_chunk_bytes() - previous_count {
+                self.progress.record_work(Lane::Download, byte_count, now);
+            }
+            match decoded {
+                Decoded::Message { message: Response::Received { chunk_byte_count }, .. } => {
+                    let byte_count = self.window.record_acknowledgement(chunk_byte_count, now);
+                    self.progress.record_work(Lane::Upload, byte_count, now);
+                }
+                Decoded::Message { id, message } => return Ok(Some((id, message))),
+                Decoded::Started { id, .. } if !self.request_ids.contains(&id) => self.decoder.discard_message(id),
+                Decoded::Started { .. } | Decoded::Progress { .. } | Decoded::Aborted { .. } => {}
+            }
+        }
+    }
+
+    fn release_chains(&mut self) {
+        self.chains.retain_mut(|chain| {
+            while !self.encoder.has_chunks(chain.blocking_id)
+                && let Some((id, request)) = chain.requests.pop_front()
+            {
+                self.encoder.push_message(id, &request);
+                chain.blocking_id = id;
+            }
+            !chain.requests.is_empty()
+        });
+    }
+}

@@ -1,0 +1,132 @@
+//! Limits the unacknowledged bytes of uploads, so that a small message never waits long behind them.
+//!
+//! The kernel would accept megabytes, which take minutes on a slow link. The window is the number of bytes that the
+//! link delivers in the target delay.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const MIN_WINDOW_BYTES: u64 = 8 << 10;
+const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// The delay that uploads may add to the round trip of a nearby provider.
+const QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// On an empty link, the window grows by this factor per round trip. TCP's slow start grows by 2.
+const ROUND_TRIP_FACTOR: f64 = 2.25;
+/// The window is written in this many parts, each of which is acknowledged separately.
+const PART_COUNT: u64 = 4;
+const MIN_PART_BYTES: u64 = 4 << 10;
+const MAX_PART_BYTES: u64 = 256 << 10;
+
+#[derive(Debug)]
+pub(crate) struct SendWindow {
+    window_bytes: u64,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+    parts: VecDeque<Part>,
+    /// The shortest delay of an acknowledgement since the window was last at its minimum.
+    base_delay: Duration,
+}
+
+#[derive(Debug)]
+struct Part {
+    /// The value of `sent_bytes` after this part.
+    end: u64,
+    /// The unacknowledged bytes up to `end` when it was sent.
+    flight_bytes: u64,
+    sent_at: Duration,
+}
+
+impl Default for SendWindow {
+    fn default() -> Self {
+        let (parts, base_delay) = (VecDeque::new(), Duration::MAX);
+        Self { window_bytes: INITIAL_WINDOW_BYTES, sent_bytes: 0, acknowledged_bytes: 0, parts, base_delay }
+    }
+}
+
+impl SendWindow {
+    /// Returns the most chunk bytes to write now, which may be 0.
+    pub fn get_part_length(&self) -> usize {
+        let free_bytes = self.window_bytes.saturating_sub(self.sent_bytes - self.acknowledged_bytes);
+        let part_bytes = (self.window_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
+        if free_bytes < MIN_PART_BYTES { 0 } else { free_bytes.min(part_bytes) as usize }
+    }
+
+    /// Records that the chunks written so far have `total_bytes`.
+    pub fn record_write(&mut self, total_bytes: u64, now: Duration) {
+        if total_bytes > std::mem::replace(&mut self.sent_bytes, total_bytes) {
+            let flight_bytes = total_bytes - self.acknowledged_bytes;
+            self.parts.push_back(Part { end: total_bytes, flight_bytes, sent_at: now });
+        }
+    }
+
+    /// Records the provider's claim that it has received `total_bytes`. Returns the number of new bytes.
+    pub fn record_acknowledgement(&mut self, total_bytes: u64, now: Duration) -> u64 {
+        let total_bytes = total_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
+        while let Some(part) = self.parts.pop_front_if(|part| part.end <= total_bytes) {
+            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)));
+        }
+        total_bytes - std::mem::replace(&mut self.acknowledged_bytes, total_bytes)
+    }
+
+    fn resize_window(&mut self, flight_bytes: u64, delay: Duration) {
+        // At the minimum window, the delay is not caused by uploads: the path has changed or the provider is busy.
+        let is_minimal = self.window_bytes.max(flight_bytes) <= MIN_WINDOW_BYTES;
+        self.base_delay = if is_minimal { delay } else { self.base_delay.min(delay) };
+        let target_delay = self.base_delay.mul_f64(ROUND_TRIP_FACTOR).max(self.base_delay + QUEUE_DELAY);
+        let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
+        // A short delay with few bytes in flight shows only a lower bound of the link's rate.
+        let window_bytes = if delay < target_delay { self.window_bytes.max(target_bytes) } else { target_bytes };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::get_transfer_time;
+
+    /// Uploads for 60 s over a link with an unbounded queue. Returns its utilization and the longest queueing delay.
+    fn simulate_upload(window: &mut SendWindow, bytes_per_second: u64, round_trip: Duration) -> (f64, Duration) {
+        let (mut now, mut link_free_at, mut max_delay) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+        let (first_bytes, mut acknowledgements) = (window.sent_bytes, VecDeque::new());
+        loop {
+            while now.as_secs() < 60
+                && let length @ 1.. = window.get_part_length() as u64
+            {
+                window.record_write(window.sent_bytes + length, now);
+                link_free_at = link_free_at.max(now) + get_transfer_time(length, bytes_per_second);
+                max_delay = max_delay.max(link_free_at - now);
+                acknowledgements.push_back((link_free_at + round_trip, window.sent_bytes));
+            }
+            let Some((time, total_bytes)) = acknowledgements.pop_front() else { break };
+            now = time;
+            window.record_acknowledgement(total_bytes, now);
+        }
+        (get_transfer_time(window.sent_bytes - first_bytes, bytes_per_second).div_duration_f64(now), max_delay)
+    }
+
+    #[test]
+    fn window_fills_every_link_and_keeps_its_queue_short() {
+        for bytes_per_second in [32_000, 125_000, 2_500_000] {
+            for round_trip in [50, 100, 600].map(Duration::from_millis) {
+                let (utilization, max_delay) =
+                    simulate_upload(&mut SendWindow::default(), bytes_per_second, round_trip);
+                let initial_delay = get_transfer_time(INITIAL_WINDOW_BYTES, bytes_per_second);
+                let limit = (2 * round_trip + 2 * QUEUE_DELAY).max(initial_delay);
+                assert!(
+                    utilization > 0.9 && max_delay <= limit,
+                    "{bytes_per_second}, {round_trip:?}: {utilization}, {max_delay:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn window_recovers_after_the_round_trip_grows() {
+        let mut window = SendWindow::default();
+        simulate_upload(&mut window, 500_000, Duration::from_millis(10));
+        let (utilization, _) = simulate_upload(&mut window, 500_000, Duration::from_millis(600));
+        assert!(utilization > 0.8, "{utilization}");
+    }
+}

@@ -1,0 +1,91 @@
+//! Applies the verified receipts and saved replies of appends.
+
+use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
+use bucketlog_proof::{Checkpoint, Receipt};
+use bucketlog_protocol::device::MAX_KNOWN_SIZES;
+
+use super::operation::{PendingOperation, Purpose};
+use super::{ClientCore, Completion};
+use crate::{Answer, CheckpointUpdate, Event, Fork, OperationError, OperationId, Prefix, Query, Saved, Target, Task};
+
+/// The number of unlinked checkpoints at which an append starts a read to link them.
+const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
+
+/// Saved replies whose sequence numbers a known checkpoint already assigns.
+///
+/// Repeated appends and reordered replies have such numbers, and only a consistency proof tells them from a fork.
+pub(super) struct Overlap {
+    pub known: Checkpoint,
+    pub received: Checkpoint,
+    appends: Vec<(OperationId, Saved)>,
+}
+
+impl ClientCore {
+    pub(super) fn accept_receipt(&mut self, operation: &mut PendingOperation, receipt: Receipt) {
+        // A backdated receipt counts as none, or a provider could date its receipts so that they cannot be disputed.
+        let is_backdated = self.unix_ms.saturating_sub(receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2;
+        let key = (receipt.proposal.epoch, receipt.proposal.proposer);
+        if !is_backdated && !operation.receipts.contains(&key) {
+            operation.receipts.push(key);
+            self.push_event(operation.id, Event::Acknowledged(receipt), None);
+        }
+    }
+
+    pub(super) fn accept_saved(
+        &mut self,
+        operation: &mut PendingOperation,
+        saved: Saved,
+        prefixes: Vec<Prefix>,
+    ) -> Completion {
+        let received = *saved.checkpoint.checkpoint();
+        let bucket = operation.request.bucket.lock();
+        let known = bucket.known.find_overlap(&received, saved.sequence);
+        let known = known.filter(|_| bucket.known.check_checkpoint(&received, &prefixes).is_ok());
+        let (unlinked_count, check_id) = (bucket.known.unlinked_count(), bucket.consistency_check);
+        drop(bucket);
+        let running_check = check_id.and_then(|id| self.operations.get_mut(&id)).map(|check| &mut check.purpose);
+        let Some(known) = known else {
+            if unlinked_count >= LINK_THRESHOLD && running_check.is_none() {
+                self.start_consistency_check(operation, None);
+            }
+            let (result, update) = self.record_checkpoint(operation, saved.checkpoint.signed(), prefixes);
+            return Completion { result: result.map(|()| Answer::Saved(saved)).map_err(Into::into), update };
+        };
+        let append = (operation.id, saved.clone());
+        match running_check {
+            Some(Purpose::Consistency(Some(overlap))) if (overlap.known, overlap.received) == (known, received) => {
+                overlap.appends.push(append);
+            }
+            _ => self
+                .start_consistency_check(operation, Some(Box::new(Overlap { known, received, appends: vec![append] }))),
+        }
+        // The check now reports the result to the application.
+        operation.purpose = Purpose::Consistency(None);
+        Completion { result: Ok(Answer::Saved(saved)), update: None }
+    }
+
+    pub(super) fn finish_overlapping_appends(
+        &mut self,
+        Overlap { known, received, appends }: Overlap,
+        result: Result<Answer, OperationError>,
+        update: Option<CheckpointUpdate>,
+    ) {
+        let result = match result {
+            // Two primaries cannot prove that two co-signed checkpoints are of one log, and an honest one could.
+            Err(OperationError::Invalid(_)) => {
+                Err(Fork { known: Box::new(known), received: Box::new(received) }.into())
+            }
+            result => result.map(drop),
+        };
+        for (id, saved) in appends {
+            self.push_event(id, Event::Finished(result.clone().map(|()| Answer::Saved(saved))), update.clone());
+        }
+    }
+
+    fn start_consistency_check(&mut self, operation: &PendingOperation, overlap: Option<Box<Overlap>>) {
+        let id = self.allocate_internal_id();
+        operation.request.bucket.lock().consistency_check = Some(id);
+        let request = operation.derive_request(Task::Read(Query::default()), Target::Primaries);
+        self.insert_operation(id, request, Purpose::Consistency(overlap));
+    }
+}

@@ -1,0 +1,251 @@
+//! Starts, ends and times the attempts of an operation.
+//!
+//! There is one failover rule: an operation gets another attempt when all of its attempts have failed or are late.
+
+use std::time::Duration;
+
+use super::ClientCore;
+use super::operation::{Attempt, PendingOperation, Phase, Retries};
+use crate::connection::Wait;
+use crate::health::{Fault, RequestClass};
+use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
+use crate::{Event, Failure, OperationError, Target, Task};
+
+/// The timeout stops doubling after this many late attempts.
+const MAX_LATE_COUNT: u32 = 4;
+/// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
+const MAX_POSTPONING_ATTEMPTS: u32 = 6;
+
+impl ClientCore {
+    /// Does whatever is due for `operation`, and returns the time at which it must be called again.
+    pub(super) fn advance_operation(&mut self, operation: &mut PendingOperation) -> Result<Duration, OperationError> {
+        self.follow_epoch(operation)?;
+        let mut wake_at = Duration::MAX;
+        if matches!(operation.request.task, Task::Subscribe { .. }) {
+            wake_at = self.advance_subscription(operation);
+            if !operation.needs_entries() {
+                return Ok(wake_at);
+            }
+        }
+        let mut retry_at = self.get_retry_time(operation);
+        let is_append = operation.get_class() == RequestClass::Append;
+        let deadline =
+            operation.progress_at + if is_append { self.config.append_timeout } else { self.config.read_timeout };
+        if self.now >= deadline {
+            return Err(self.report_timeout(operation));
+        }
+        if self.now >= retry_at {
+            self.start_attempt(operation);
+            retry_at = self.get_retry_time(operation);
+        }
+        if is_append && !operation.is_slow {
+            let slow_at = operation.started_at + SLOW_APPEND_DELAY;
+            operation.is_slow = self.now >= slow_at;
+            if operation.is_slow { self.push_event(operation.id, Event::Slow, None) } else { wake_at = slow_at }
+        }
+        Ok(wake_at.min(retry_at).min(deadline).min(self.check_epoch_at_ledger(operation)))
+    }
+
+    /// Starts over at the primaries of the bucket's latest known epoch, unless the operation has them already.
+    fn follow_epoch(&mut self, operation: &mut PendingOperation) -> Result<(), OperationError> {
+        if let Some(candidates) = operation.candidates {
+            let is_once = matches!(operation.request.target, Target::Once(_));
+            if is_once || candidates.epoch == operation.request.bucket.get_record().epoch {
+                return Ok(());
+            }
+            self.cancel_attempts(operation, |_, _| true);
+            operation.retries = Retries::default();
+            if operation.get_class() == RequestClass::Read {
+                operation.progress_at = self.now;
+            }
+        }
+        operation.candidates = Some(self.rank_candidates(&operation.request)?);
+        Ok(())
+    }
+
+    /// Accounts for the progress of the attempts, and returns the time at which the next one is due.
+    pub(super) fn get_retry_time(&self, operation: &mut PendingOperation) -> Duration {
+        for attempt in operation.attempts.iter_mut().filter(|attempt| attempt.phase == Phase::Sent) {
+            let previous = attempt.wait.progress_at;
+            self.get_connection(attempt.provider_index).progress.update_wait(&mut attempt.wait);
+            if attempt.wait.progress_at > previous && operation.retries.attempt_count <= MAX_POSTPONING_ATTEMPTS {
+                operation.progress_at = operation.progress_at.max(attempt.wait.progress_at);
+            }
+        }
+        if operation.attempts.is_empty() {
+            return operation.retries.retry_at;
+        }
+        if matches!(operation.request.target, Target::Once(_)) {
+            return Duration::MAX;
+        }
+        let has_free_candidate = operation.attempts.len() < operation.list_candidates().len();
+        let min_timeout = if has_free_candidate { 2 * self.get_median_latency(operation) } else { MAX_ATTEMPT_TIMEOUT };
+        let min_timeout = min_timeout.min(MAX_ATTEMPT_TIMEOUT);
+        let get_late_time = |attempt: &Attempt| attempt.wait.progress_at + self.get_timeout(attempt).max(min_timeout);
+        operation.attempts.iter().map(get_late_time).fold(operation.retries.retry_at, Duration::max)
+    }
+
+    /// Returns the time without progress after which `attempt` is late, given what is known of its link.
+    fn get_timeout(&self, attempt: &Attempt) -> Duration {
+        let connection = self.get_connection(attempt.provider_index);
+        let Some(round_trip) = connection.round_trip else { return attempt.timeout };
+        let mut allowance = round_trip.max(2 * connection.progress.get_answer_interval());
+        if attempt.wait.is_transfer {
+            // TCP needs several round trips to recover from a loss, and a repetition wastes the time spent so far.
+            allowance += 3 * round_trip + (attempt.wait.progress_at - attempt.wait.started_at).min(MAX_TRANSFER_STALL);
+        }
+        attempt.timeout + allowance.min(MAX_ATTEMPT_TIMEOUT)
+    }
+
+    /// Returns the median of the candidates' latencies, with 0 for an unknown one. One primary cannot raise it, so it
+    /// loses its requests if it alone is slow. General overload raises it, and so causes few retries.
+    fn get_median_latency(&self, operation: &PendingOperation) -> Duration {
+        let mut latencies = [Duration::ZERO; 3];
+        for (latency, index) in latencies.iter_mut().zip(operation.list_candidates()) {
+            let health = &self.providers[*index].health;
+            *latency = health.get_recent_latency(operation.get_class(), self.now).unwrap_or_default();
+        }
+        latencies.sort_unstable();
+        latencies[1]
+    }
+
+    fn start_attempt(&mut self, operation: &mut PendingOperation) {
+        let provider_index = self.select_provider(operation);
+        let retries = &mut operation.retries;
+        let is_after_failure = operation.attempts.iter().all(|attempt| attempt.wait.started_at < retries.retry_at);
+        retries.late_count += u32::from(!is_after_failure);
+        retries.attempt_count += 1;
+        self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
+        let (request_id, now) = (operation.allocate_request_id(), self.now);
+        let wait = Wait::new(now);
+        // A handshake takes two round trips of unknown length.
+        let timeout = self.get_base_timeout(operation) * 3 / 2;
+        let connection = self.open_connection(provider_index);
+        connection.request_ids.insert(request_id);
+        let is_open = connection.is_open();
+        let attempt =
+            Attempt { provider_index, request_id, phase: Phase::Connecting, wait, timeout, known: Vec::new() };
+        operation.attempts.reserve_exact(1);
+        operation.attempts.push(attempt);
+        if is_open {
+            self.send_attempt(operation, request_id);
+        }
+    }
+
+    pub(super) fn get_base_timeout(&self, operation: &PendingOperation) -> Duration {
+        let minimum = self.config.min_failover_timeout;
+        (minimum * (1 << operation.retries.late_count.min(MAX_LATE_COUNT))).min(MAX_ATTEMPT_TIMEOUT).max(minimum)
+    }
+
+    /// Removes an attempt that has had its last response, or whose connection is closing.
+    pub(super) fn remove_attempt(&mut self, operation: &mut PendingOperation, attempt_index: usize) -> Attempt {
+        let (mut attempt, now) = (operation.attempts.remove(attempt_index), self.now);
+        let connection = self.edit_connection(attempt.provider_index);
+        assert!(connection.request_ids.remove(&attempt.request_id), "a connection lists each of its attempts");
+        connection.progress.end_wait(&mut attempt.wait);
+        connection.last_used_at = now;
+        attempt
+    }
+
+    /// Withdraws the attempts that satisfy `predicate`.
+    pub(super) fn cancel_attempts(
+        &mut self,
+        operation: &mut PendingOperation,
+        predicate: impl Fn(&Self, &Attempt) -> bool,
+    ) {
+        while let Some(index) = operation.attempts.iter().position(|attempt| predicate(self, attempt)) {
+            let attempt = self.remove_attempt(operation, index);
+            if attempt.phase != Phase::Connecting {
+                self.edit_connection(attempt.provider_index).cancel_request(attempt.request_id);
+            }
+        }
+    }
+
+    /// Records that attempt `request_id` has a verified answer, and withdraws all others.
+    pub(super) fn record_success(&mut self, operation: &mut PendingOperation, request_id: u64) {
+        let (class, now) = (operation.get_class(), self.now);
+        let winner = &operation.attempts[operation.find_request(request_id).expect("the attempt is pending")];
+        for attempt in operation.attempts.iter().filter(|attempt| attempt.phase != Phase::Connecting) {
+            // A transfer's duration shows the link's rate, and not the provider's load.
+            let latency =
+                now - if attempt.wait.is_transfer { attempt.wait.progress_at } else { attempt.wait.started_at };
+            let stalled_since = now.saturating_sub(self.config.min_failover_timeout);
+            let is_link_busy =
+                self.get_connection(attempt.provider_index).progress.has_transferred_since(stalled_since);
+            let health = &mut self.providers[attempt.provider_index].health;
+            if attempt.request_id == request_id {
+                health.record_answer(class, latency, now);
+                continue;
+            }
+            health.record_cancellation(class, latency, now);
+            // A provider that answers other requests may be waiting for a faulty peer of this bucket.
+            let is_overtaken = attempt.wait.started_at < winner.wait.started_at;
+            if is_overtaken && !is_link_busy && !health.has_answered_since(class, stalled_since) {
+                health.record_fault(Fault::Degraded, now);
+            }
+        }
+        if operation.retries.attempt_count > 1 && operation.list_candidates().len() > 1 {
+            operation.request.bucket.lock().home_index = Some(winner.provider_index);
+        }
+        self.cancel_attempts(operation, |_, attempt| attempt.request_id != request_id);
+    }
+
+    /// Ends attempt `request_id` with `failure`. Returns an error if that ends the operation.
+    pub(super) fn fail_attempt(
+        &mut self,
+        operation: &mut PendingOperation,
+        request_id: u64,
+        failure: Failure,
+    ) -> Result<(), OperationError> {
+        let Some(attempt_index) = operation.find_request(request_id) else { return Ok(()) };
+        let Attempt { provider_index, phase, .. } = self.remove_attempt(operation, attempt_index);
+        if phase == Phase::Subscribed {
+            (operation.progress_at, operation.retries.attempt_count) = (self.now, 1);
+        }
+        let provider = self.providers[provider_index].id;
+        tracing::debug!(?provider, %failure, "request failed");
+        if matches!(failure, Failure::Invalid(_) | Failure::UnknownEpoch(_)) {
+            self.edit_connection(provider_index).cancel_request(request_id);
+        }
+        if matches!(failure, Failure::Invalid(_)) {
+            self.statistics.invalid_reply_count += 1;
+            self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
+        }
+        self.check_epoch_after_failure(operation, provider_index, &failure);
+        if matches!(operation.request.target, Target::Once(_)) {
+            return Err(OperationError::Attempt(provider, Box::new(failure)));
+        }
+        // Each candidate is tried once without a pause, unless one reports overload or a later epoch.
+        let candidate_count = operation.list_candidates().len();
+        let retries = &mut operation.retries;
+        let mut pause = match failure {
+            Failure::Overloaded(overload) => {
+                Some(Duration::from_millis(overload.retry_after_ms.into()).min(MAX_BACKOFF))
+            }
+            _ => (failure.suggests_migration() || retries.attempt_count as usize >= candidate_count)
+                .then_some(Duration::ZERO),
+        };
+        if let Some(pause) = &mut pause {
+            *pause = get_backoff(retries.backoff_count, &operation.request.bucket.id()).max(*pause);
+            retries.backoff_count += 1;
+        }
+        retries.retry_at = self.now + pause.unwrap_or_default();
+        retries.failures.record_failure((provider, failure), candidate_count, self.now)
+    }
+
+    fn report_timeout(&self, operation: &PendingOperation) -> OperationError {
+        let mut failures = operation.retries.failures.list_failures();
+        for attempt in &operation.attempts {
+            let provider = self.providers[attempt.provider_index].id;
+            if operation.retries.failures.get_last_failure_time(&provider).is_none() {
+                let reason = match attempt.phase {
+                    Phase::Connecting => "the connection is not established",
+                    Phase::Acknowledged => "it has only sent a receipt",
+                    Phase::Sent | Phase::Subscribed => "it has not answered",
+                };
+                failures.0.push((provider, Failure::Unreachable(reason.to_owned())));
+            }
+        }
+        OperationError::Timeout(failures)
+    }
+}

@@ -1,0 +1,135 @@
+//! Follows migrations and changes of address.
+//!
+//! Only a record that the ledger signed changes a bucket's primaries, but any provider can pass one on. The ledger
+//! itself is asked only if an operation has tried every primary, and fewer than two have shown that they serve it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{BucketLookup, ProviderId, Record};
+use bucketlog_protocol::api::Refusal;
+
+use super::operation::{PendingOperation, Phase, Purpose};
+use super::{ClientCore, get_bucket_key};
+use crate::timing::{ADDRESS_LOOKUP_INTERVAL, LEDGER_LOOKUP_INTERVAL};
+use crate::{BucketState, Failure, Now, OperationId, Output, Target, Task};
+
+/// The most lookups at the ledger at a time. It bounds the load that an outage of providers moves to the ledger.
+const MAX_LEDGER_LOOKUPS: usize = 16;
+
+impl ClientCore {
+    /// Reports the result of [`Output::LookUpBucket`], which is `None` if it failed or found nothing.
+    pub fn handle_ledger_lookup(&mut self, bucket: &Arc<BucketState>, lookup: Option<Box<BucketLookup>>, now: Now) {
+        self.set_time(now);
+        self.ledger_lookup_count -= 1;
+        bucket.lock().ledger_lookup_at = self.now + LEDGER_LOOKUP_INTERVAL;
+        let Some(lookup) = lookup else { return };
+        match lookup.verify(&bucket.id(), &self.genesis, &*self.signature_cache) {
+            Ok(_) => self.adopt_lookup(bucket, lookup),
+            Err(error) => tracing::warn!(bucket = ?bucket.id(), %error, "the ledger's lookup is invalid"),
+        }
+    }
+
+    /// Reports that [`BucketState::insert_record`] added an epoch. Pending appends are resent in their order.
+    pub fn handle_new_epoch(&mut self, bucket: &Arc<BucketState>) {
+        let key = get_bucket_key(bucket);
+        for (_, id) in self.bucket_operations.range((key, OperationId(0))..=(key, OperationId(u64::MAX))) {
+            let Some(operation) = self.operations.get_mut(id) else { continue };
+            if Arc::ptr_eq(&operation.request.bucket, bucket) {
+                operation.retries.retry_at = Duration::ZERO;
+                self.woken_operations.insert(*id);
+            }
+        }
+    }
+
+    /// Requires that `lookup` is verified for `bucket`.
+    pub(super) fn adopt_lookup(&mut self, bucket: &Arc<BucketState>, lookup: Box<BucketLookup>) {
+        let Record::Bucket(record) = lookup.bucket.record else { unreachable!("the lookup is verified") };
+        self.outputs.push_back(Output::Located { bucket: bucket.clone(), lookup });
+        if bucket.insert_record(record) {
+            tracing::debug!(bucket = ?record.bucket, epoch = record.epoch, "learned an epoch");
+            self.handle_new_epoch(bucket);
+        }
+    }
+
+    /// Asks a provider for the bucket's records if `failure` suggests that the known ones are outdated.
+    pub(super) fn check_epoch_after_failure(
+        &mut self,
+        operation: &PendingOperation,
+        provider_index: usize,
+        failure: &Failure,
+    ) {
+        let is_once = matches!(operation.request.target, Target::Once(_));
+        let provider = &mut self.providers[provider_index];
+        match failure {
+            Failure::UnknownEpoch(epoch) => {
+                let epoch = Some(*epoch).filter(|epoch| *epoch < operation.request.bucket.get_record().epoch);
+                let id = provider.id;
+                self.start_lookup(operation, epoch, Some(id));
+            }
+            // A provider that is copying the bucket is asked for its progress only.
+            Failure::Refused(Refusal::Copying { .. } | Refusal::UnknownBucket) if is_once => {}
+            _ if failure.suggests_migration() => {
+                let id = provider.id;
+                self.start_lookup(operation, None, Some(id));
+            }
+            Failure::Unreachable(_) if !provider.is_connected() && self.now >= provider.address_lookup_at => {
+                provider.address_lookup_at = self.now + ADDRESS_LOOKUP_INTERVAL;
+                self.start_lookup(operation, None, None);
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks the primaries, starting at `provider`, for the records of `epoch`, unless the bucket has a lookup running.
+    pub(super) fn start_lookup(
+        &mut self,
+        operation: &PendingOperation,
+        epoch: Option<u32>,
+        provider: Option<ProviderId>,
+    ) {
+        let mut bucket = operation.request.bucket.lock();
+        let is_running = |id: OperationId| id == operation.id || self.operations.contains_key(&id);
+        if bucket.lookup.is_some_and(is_running) {
+            return;
+        }
+        let id = *bucket.lookup.insert(self.allocate_internal_id());
+        drop(bucket);
+        let request =
+            operation.derive_request(Task::Locate { epoch }, provider.map_or(Target::Primaries, Target::StartingAt));
+        self.insert_operation(id, request, Purpose::Lookup);
+    }
+
+    /// Asks the ledger if all known primaries may be gone. Returns the time at which to consider that again.
+    pub(super) fn check_epoch_at_ledger(&mut self, operation: &PendingOperation) -> Duration {
+        let candidates = operation.list_candidates();
+        let attempt_count = operation.retries.attempt_count as usize;
+        if attempt_count < 3 && self.now < operation.progress_at + LEDGER_LOOKUP_INTERVAL {
+            return operation.progress_at + LEDGER_LOOKUP_INTERVAL;
+        }
+        let is_serving = |index: &&usize| match operation.find_attempt(**index) {
+            Some(attempt) if attempt.phase == Phase::Acknowledged => true,
+            _ => operation.retries.failures.is_overloaded(&self.providers[**index].id),
+        };
+        let has_serving_majority = 2 * candidates.iter().filter(is_serving).count() > candidates.len();
+        let is_progressing =
+            operation.progress_at > operation.started_at && self.now < operation.progress_at + LEDGER_LOOKUP_INTERVAL;
+        // The last primary gets its timeout, or its failure, before the ledger is asked.
+        let is_last_pending = attempt_count <= candidates.len()
+            && operation.attempts.last().is_some_and(|last| self.now < last.wait.progress_at + LEDGER_LOOKUP_INTERVAL);
+        let is_exempt =
+            matches!(operation.request.target, Target::Once(_)) || matches!(operation.purpose, Purpose::Lookup);
+        let mut bucket = operation.request.bucket.lock();
+        if attempt_count >= candidates.len()
+            && !(has_serving_majority || is_progressing || is_last_pending || is_exempt)
+            && self.now >= bucket.ledger_lookup_at
+            && self.ledger_lookup_count < MAX_LEDGER_LOOKUPS
+        {
+            bucket.ledger_lookup_at = Duration::MAX;
+            drop(bucket);
+            self.ledger_lookup_count += 1;
+            self.outputs.push_back(Output::LookUpBucket { bucket: operation.request.bucket.clone() });
+        }
+        self.now + LEDGER_LOOKUP_INTERVAL
+    }
+}

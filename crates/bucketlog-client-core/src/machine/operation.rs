@@ -1,0 +1,154 @@
+//! The state of one operation and of its attempts.
+
+use std::time::Duration;
+
+use bucketlog_proof::{Checkpoint, ProviderId, ReadNonce};
+
+use super::appends::Overlap;
+use super::subscriptions::Subscription;
+use crate::connection::Wait;
+use crate::failure::FailureLog;
+use crate::health::RequestClass;
+use crate::{Operation, OperationId, Target, Task};
+
+/// A request ID is its operation's ID followed by the attempt's number.
+const ATTEMPT_BITS: u32 = u16::BITS;
+
+pub(super) struct PendingOperation {
+    pub id: OperationId,
+    pub request: Operation,
+    pub purpose: Purpose,
+    /// One nonce serves all attempts of a fresh read, because each is sent after the read began.
+    pub nonce: ReadNonce,
+    /// `None` until the operation first advances.
+    pub candidates: Option<Candidates>,
+    /// At most one per candidate. An earlier attempt stays valid after a failover.
+    pub attempts: Vec<Attempt>,
+    pub retries: Retries,
+    /// The time from which its timeout counts: its start, or the latest progress of a transfer.
+    pub progress_at: Duration,
+    pub started_at: Duration,
+    /// Its entry in the deadline queue.
+    pub timer_at: Option<Duration>,
+    /// The number of times that it was written to a connection.
+    pub send_count: u32,
+    /// The epoch and proposer of each receipt that was reported.
+    pub receipts: Vec<(u32, ProviderId)>,
+    /// True once [`crate::Event::Slow`] was reported.
+    pub is_slow: bool,
+    pub subscription: Option<Box<Subscription>>,
+    last_attempt_number: u16,
+}
+
+/// Who gets an operation's result.
+pub(super) enum Purpose {
+    Application,
+    /// A read that proves that the known checkpoints agree. Appends may wait for it.
+    Consistency(Option<Box<Overlap>>),
+    /// A fresh read that checks the source of this subscription.
+    SourceCheck(OperationId),
+    /// A lookup of a bucket's records, which are adopted when they arrive.
+    Lookup,
+}
+
+/// The providers that may serve an operation in one epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Candidates {
+    pub epoch: u32,
+    /// Provider indexes, in leader order at the operation's start. Only the first `count` are used.
+    pub indexes: [usize; 3],
+    pub count: usize,
+}
+
+/// What has gone wrong since the operation started at its candidates.
+#[derive(Default)]
+pub(super) struct Retries {
+    pub failures: FailureLog,
+    pub attempt_count: u32,
+    /// The attempts that started because all others were late. Each doubles the timeout.
+    pub late_count: u32,
+    pub backoff_count: u32,
+    /// No attempt starts before this time.
+    pub retry_at: Duration,
+}
+
+pub(super) struct Attempt {
+    pub provider_index: usize,
+    pub request_id: u64,
+    pub phase: Phase,
+    pub wait: Wait,
+    /// The time without progress after which it is late, apart from what depends on measurements.
+    pub timeout: Duration,
+    /// The checkpoints that its next response must extend, highest first.
+    pub known: Vec<Checkpoint>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// It waits for the handshake of its connection.
+    Connecting,
+    /// It is queued or written, and has had no response.
+    Sent,
+    /// An append has a receipt, and waits to be saved.
+    Acknowledged,
+    /// A subscription is established, and its source owes no entry.
+    Subscribed,
+}
+
+impl PendingOperation {
+    pub fn new(id: OperationId, request: Operation, purpose: Purpose, nonce: ReadNonce, now: Duration) -> Self {
+        Self {
+            id,
+            request,
+            purpose,
+            nonce,
+            candidates: None,
+            attempts: Vec::new(),
+            retries: Retries::default(),
+            progress_at: now,
+            started_at: now,
+            timer_at: None,
+            send_count: 0,
+            receipts: Vec::new(),
+            is_slow: false,
+            subscription: None,
+            last_attempt_number: 0,
+        }
+    }
+
+    pub fn get_class(&self) -> RequestClass {
+        if matches!(self.request.task, Task::Append { .. }) { RequestClass::Append } else { RequestClass::Read }
+    }
+
+    pub fn list_candidates(&self) -> &[usize] {
+        self.candidates.as_ref().map_or(&[], |candidates| &candidates.indexes[..candidates.count])
+    }
+
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.last_attempt_number = self.last_attempt_number.wrapping_add(1);
+        to_request_id(self.id, self.last_attempt_number)
+    }
+
+    /// Returns the index in `attempts` of request `request_id`.
+    pub fn find_request(&self, request_id: u64) -> Option<usize> {
+        self.attempts.iter().position(|attempt| attempt.request_id == request_id)
+    }
+
+    pub fn find_attempt(&self, provider_index: usize) -> Option<&Attempt> {
+        self.attempts.iter().find(|attempt| attempt.provider_index == provider_index)
+    }
+
+    /// Returns a request for the same bucket with the same key.
+    pub fn derive_request(&self, task: Task, target: Target) -> Operation {
+        let (bucket, key) = (self.request.bucket.clone(), self.request.key.clone());
+        Operation { bucket, key, target, task, is_uncached: false }
+    }
+}
+
+pub(super) fn to_request_id(operation: OperationId, attempt_number: u16) -> u64 {
+    operation.0 << ATTEMPT_BITS | u64::from(attempt_number)
+}
+
+pub(super) fn to_operation_id(request_id: u64) -> OperationId {
+    OperationId(request_id >> ATTEMPT_BITS)
+}

@@ -1,0 +1,170 @@
+//! Subscriptions. One primary, the source, pushes entries as far as it has credit.
+//!
+//! A source that withholds entries looks like an idle bucket. So a fresh read at intervals, like any other operation
+//! on the bucket, reveals entries that the source owes. It then has an ordinary timeout to deliver them.
+
+use std::time::Duration;
+
+use bucketlog_protocol::device::Request;
+
+use super::operation::{PendingOperation, Phase, Purpose, Retries};
+use super::{ClientCore, Completion};
+use crate::health::Preference;
+use crate::verify::report_malformed;
+use crate::{
+    Answer, Event, Failure, LogEntry, OperationError, OperationId, Output, Prefix, Query, Target, Task, VerifiedHead,
+};
+
+/// The most [`Event::Entries`] that are in transit or not yet consumed. It bounds an unpolled subscription's memory.
+const MAX_CREDIT: u16 = 4;
+
+pub(super) struct Subscription {
+    /// The running fresh read.
+    pub check: Option<OperationId>,
+    check_at: Duration,
+    unconsumed_count: u16,
+    /// The attempt that has delivered a response, if any.
+    source_request_id: Option<u64>,
+}
+
+impl PendingOperation {
+    pub fn get_subscription_credit(&self) -> u16 {
+        self.subscription.as_ref().map_or(0, |subscription| MAX_CREDIT - subscription.unconsumed_count)
+    }
+
+    /// Returns true if a subscription waits for a response, so that timeouts apply to it.
+    pub fn needs_entries(&self) -> bool {
+        self.get_subscription_credit() > 0 && self.attempts.iter().all(|attempt| attempt.phase != Phase::Subscribed)
+    }
+}
+
+impl ClientCore {
+    /// Reports that the application has consumed one [`Event::Entries`] of subscription `id`.
+    pub fn release_entries(&mut self, id: OperationId, now: crate::Now) {
+        self.set_time(now);
+        self.update_operation(id, |core, operation| {
+            if !operation.needs_entries() {
+                operation.progress_at = core.now;
+            }
+            let subscription = operation.subscription.as_mut()?;
+            subscription.unconsumed_count = subscription.unconsumed_count.checked_sub(1)?;
+            core.send_credit(operation);
+            None
+        });
+    }
+
+    /// Starts a check if one is due, and a timeout if the source owes entries. Returns the time of the next check.
+    pub(super) fn advance_subscription(&mut self, operation: &mut PendingOperation) -> Duration {
+        let next_check_at = self.now + self.config.subscription_check_interval;
+        if operation.subscription.is_none() {
+            operation.request.bucket.lock().subscriptions.push(operation.id);
+            let subscription =
+                Subscription { check: None, check_at: next_check_at, unconsumed_count: 0, source_request_id: None };
+            operation.subscription = Some(Box::new(subscription));
+        }
+        let source = operation.attempts.first().filter(|attempt| attempt.phase == Phase::Subscribed);
+        let source = source.map(|attempt| self.providers[attempt.provider_index].id);
+        if source.is_some() && operation.get_subscription_credit() > 0 && is_behind(operation) {
+            (operation.progress_at, operation.retries.attempt_count) = (self.now, 1);
+            self.start_wait(operation, 0);
+        }
+        let target = match (operation.request.target, source) {
+            (Target::Primaries | Target::StartingAt(_), Some(source)) => Target::StartingAt(source),
+            (target, _) => target,
+        };
+        let subscription = operation.subscription.as_mut().expect("the subscription was created above");
+        if self.now < subscription.check_at {
+            return subscription.check_at;
+        }
+        subscription.check_at = next_check_at;
+        if subscription.check.is_none() {
+            let id = *subscription.check.insert(self.allocate_internal_id());
+            let request = operation.derive_request(Task::FreshRead(Query::default()), target);
+            self.insert_operation(id, request, Purpose::SourceCheck(operation.id));
+        }
+        next_check_at
+    }
+
+    /// Changes the source unless the fresh read succeeded and the source is still trusted.
+    ///
+    /// Without a quorum, the sources rotate at each check, so one honest primary suffices to get every entry.
+    pub(super) fn finish_source_check(
+        &mut self,
+        operation: &mut PendingOperation,
+        result: Result<Answer, OperationError>,
+    ) -> Option<Completion> {
+        operation.subscription.as_mut()?.check = None;
+        if let Err(error @ OperationError::Fork(_)) = result {
+            return Some(error.into());
+        }
+        let source = operation.attempts.first().filter(|attempt| attempt.phase == Phase::Subscribed)?;
+        let get_preference = |index: usize| self.providers[index].health.get_preference(self.now);
+        let has_better_source = get_preference(source.provider_index) == Preference::Avoided
+            && operation.list_candidates().iter().any(|index| get_preference(*index) < Preference::Avoided);
+        if result.is_ok() && !has_better_source {
+            return None;
+        }
+        let failure = Failure::Unreachable("it did not answer a fresh read".to_owned());
+        self.fail_attempt(operation, source.request_id, failure).err().map(Into::into)
+    }
+
+    /// Applies a verified response to attempt `attempt_index` of a subscription.
+    pub(super) fn accept_push(
+        &mut self,
+        operation: &mut PendingOperation,
+        attempt_index: usize,
+        (head, entries): (VerifiedHead, Vec<LogEntry>),
+        prefixes: Vec<Prefix>,
+    ) -> Option<Completion> {
+        let (request_id, now) = (operation.attempts[attempt_index].request_id, self.now);
+        if operation.get_subscription_credit() == 0 {
+            let failure = report_malformed("the subscription has no credit");
+            return self.fail_attempt(operation, request_id, failure).err().map(Into::into);
+        }
+        let (result, update) = match &head.signed {
+            Some(signed) => self.record_checkpoint(operation, signed, prefixes),
+            None => (Ok(()), None),
+        };
+        if let Err(fork) = result {
+            return Some(Completion { result: Err(fork.into()), update });
+        }
+        operation.attempts[attempt_index].known = vec![head.checkpoint];
+        // A source that owes entries cannot satisfy its timeout with empty responses.
+        let is_first = operation.subscription.as_mut()?.source_request_id.replace(request_id) != Some(request_id);
+        if is_first || !entries.is_empty() {
+            let attempt = &mut operation.attempts[attempt_index];
+            if std::mem::replace(&mut attempt.phase, Phase::Subscribed) == Phase::Sent {
+                self.edit_connection(attempt.provider_index).progress.record_response(&mut attempt.wait, now);
+                self.record_success(operation, request_id);
+                operation.retries = Retries::default();
+            }
+        }
+        if entries.is_empty() {
+            let bucket = &operation.request.bucket;
+            self.outputs.extend(update.map(|update| Output::Checkpoint { bucket: bucket.clone(), update }));
+            self.send_credit(operation);
+            return None;
+        }
+        let Task::Subscribe { next_sequence } = &mut operation.request.task else { return None };
+        *next_sequence += entries.len() as u64;
+        operation.subscription.as_mut()?.unconsumed_count += 1;
+        self.push_event(operation.id, Event::Entries(entries), update);
+        None
+    }
+
+    fn send_credit(&mut self, operation: &PendingOperation) {
+        let now = self.now;
+        for attempt in operation.attempts.iter().filter(|attempt| attempt.phase != Phase::Connecting) {
+            self.edit_connection(attempt.provider_index).push_request(
+                attempt.request_id,
+                Request::Credit(1),
+                None,
+                now,
+            );
+        }
+    }
+}
+
+fn is_behind(operation: &PendingOperation) -> bool {
+    operation.request.task.get_query().first_sequence < operation.request.bucket.get_checkpoint().size
+}
