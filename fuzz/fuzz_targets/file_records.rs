@@ -1,14 +1,17 @@
-//! Any sequence of a writer's records, edited or not, must leave a tree that restores inside its target.
+//! Any sequence of a writer's records, and any snapshot, must leave a tree that restores inside its target.
 
 #![no_main]
 
 use bucketlog_fuzz::{Edit, apply_edits};
-use bucketlog_vault::files::fuzzing::{encode_record, replay_records};
+use bucketlog_vault::files::fuzzing::{decode_snapshot, encode_record, replay_records};
 
-libfuzzer_sys::fuzz_target!(|records: Vec<([u8; 4], Vec<Edit>)>| {
-    replay_records(records.into_iter().map(|(choices, edits)| {
+libfuzzer_sys::fuzz_target!(|input: (Vec<([u8; 4], Vec<Edit>)>, Vec<Edit>)| {
+    let (records, page_edits) = input;
+    let mut pages = replay_records(records.into_iter().map(|(choices, edits)| {
         let mut bytes = encode_record(choices);
         apply_edits(&mut bytes, &edits);
         bytes
     }));
+    apply_edits(&mut pages, &page_edits);
+    decode_snapshot(&pages);
 });

@@ -10,7 +10,7 @@ use bucketlog_vault::{BlobCipher, Invitation, Keys, RecoveryPhrase};
 static PHRASE: LazyLock<String> = LazyLock::new(|| "abandon ".repeat(23) + "art");
 static KEYS: LazyLock<Keys> = LazyLock::new(|| Keys::derive(&PHRASE.parse().unwrap()));
 static INVITATION: LazyLock<String> =
-    LazyLock::new(|| Invitation::create(&KEYS, &NETWORK, KEYS.signing_key().public_key()).unwrap().to_string());
+    LazyLock::new(|| Invitation::create(&KEYS, 0, &NETWORK, KEYS.signing_key().public_key()).unwrap().to_string());
 
 libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<Edit>)| {
     let (plaintext, edits) = input;

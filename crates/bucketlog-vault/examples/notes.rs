@@ -66,7 +66,7 @@ async fn apply_line(vault: &Vault, line: &str) -> Result<(), FileError> {
     let path = VaultPath::parse(title.trim())?;
     match text.trim() {
         "" => vault.remove_tree(&path).await.map(drop),
-        text => vault.write_file(&path, text.to_owned()).await.map(drop),
+        text => vault.write_file(&path, text.to_owned(), None).await.map(drop),
     }
 }
 

@@ -32,6 +32,11 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     missing_directories.into_iter().try_for_each(sync_parent)
 }
 
+/// Makes the creations, renames and removals in the directory `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
 fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(get_parent(path))?;
     file.write_all(contents)?;
@@ -40,7 +45,7 @@ fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<N
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
+    sync_directory(get_parent(path))
 }
 
 fn get_parent(path: &Path) -> &Path {

@@ -30,7 +30,7 @@ pub struct BlobCipher {
     data_key: DataKey,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CipherError {
     #[error("the plaintext exceeds the limit of {MAX_PLAINTEXT_BYTES} bytes for one blob; split it into several blobs")]
     PlaintextTooLarge,

@@ -47,12 +47,17 @@ pub enum InvitationError {
 }
 
 impl Invitation {
-    /// Invites `recipient` to the bucket that `owner` owns.
-    pub fn create(owner: &Keys, network: &NetworkId, recipient: PublicKey) -> Result<Self, InvitationError> {
+    /// Invites `recipient` to the bucket `bucket_index` of `owner`.
+    pub fn create(
+        owner: &Keys,
+        bucket_index: u32,
+        network: &NetworkId,
+        recipient: PublicKey,
+    ) -> Result<Self, InvitationError> {
         let access = owner.derive_owner_access();
         let data_key =
             SealedKey::seal(&access.data_key, &recipient).ok_or(InvitationError::InvalidRecipient(recipient))?;
-        let body = InvitationBody { owner: access.owner, bucket_index: access.bucket_index, recipient, data_key };
+        let body = InvitationBody { owner: access.owner, bucket_index, recipient, data_key };
         Ok(Self { signature: owner.signing_key().sign_digest(&body.signing_digest(network)), body })
     }
 
@@ -98,7 +103,7 @@ mod tests {
     #[test]
     fn only_the_recipient_obtains_the_data_key() {
         let [owner, recipient, other] = [(); 3].map(|()| Keys::derive(&RecoveryPhrase::generate()));
-        let text = Invitation::create(&owner, &NETWORK, recipient.signing_key().public_key()).unwrap().to_string();
+        let text = Invitation::create(&owner, 0, &NETWORK, recipient.signing_key().public_key()).unwrap().to_string();
         assert!(!text.contains(&hex::encode(owner.derive_owner_access().data_key.0)));
         let invitation: Invitation = format!(" {}\r\n{}\n", &text[..70], text[70..].to_uppercase()).parse().unwrap();
         assert_eq!(invitation.accept(&recipient, &NETWORK), Ok(owner.derive_owner_access()));
@@ -109,7 +114,7 @@ mod tests {
     #[test]
     fn altered_invitation_is_rejected() {
         let [owner, recipient] = [(); 2].map(|()| Keys::derive(&RecoveryPhrase::generate()));
-        let bytes = encode(&Invitation::create(&owner, &NETWORK, recipient.signing_key().public_key()).unwrap());
+        let bytes = encode(&Invitation::create(&owner, 0, &NETWORK, recipient.signing_key().public_key()).unwrap());
         for index in 0..bytes.len() {
             let mut altered = bytes.clone();
             altered[index] ^= 1;
@@ -121,7 +126,7 @@ mod tests {
     #[test]
     fn small_order_recipient_is_rejected() {
         let key = PublicKey([0; 32]);
-        let result = Invitation::create(&Keys::derive(&RecoveryPhrase::generate()), &NETWORK, key);
+        let result = Invitation::create(&Keys::derive(&RecoveryPhrase::generate()), 0, &NETWORK, key);
         assert_eq!(result.unwrap_err(), InvitationError::InvalidRecipient(key));
     }
 }

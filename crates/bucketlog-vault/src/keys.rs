@@ -6,7 +6,7 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::RecoveryPhrase;
+use crate::{BlobCipher, RecoveryPhrase};
 
 /// The index of the bucket that `init` creates. Each import creates the next one.
 const FIRST_BUCKET_INDEX: u32 = 0;
@@ -46,6 +46,11 @@ impl Keys {
         let bucket = derive_first_bucket(&owner);
         let data_key = DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/data-key/1", &bucket.0]));
         BucketAccess { owner, bucket_index: FIRST_BUCKET_INDEX, data_key }
+    }
+
+    /// Returns a cipher for data that stays on the device. No granted key can derive it.
+    pub fn create_local_cipher(&self) -> BlobCipher {
+        BlobCipher::from_key(BucketId([0; 32]), DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/local-key/2"])))
     }
 
     /// Returns the secret seed of [`Self::signing_key`], from which any Ed25519 library derives the same key.

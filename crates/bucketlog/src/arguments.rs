@@ -149,6 +149,9 @@ pub enum Command {
         /// Allow only audits: the key gets ciphertext, and no invitation with which to decrypt it
         #[arg(long, conflicts_with = "read_only")]
         auditor: bool,
+        /// Also allow permanent deletion, by `rm` and `gc`
+        #[arg(long, conflicts_with_all = ["read_only", "auditor"])]
+        delete: bool,
     },
     /// End another key's access to the bucket
     Revoke { key: PublicKey },

@@ -1,11 +1,16 @@
 //! Changes of paths. Each names the version that it is based on, and succeeds or fails by itself.
 
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use super::catalog::Catalog;
+use bucketlog_proof::Digest;
+use futures::StreamExt;
+
+use super::catalog::{Catalog, ChunkLocation};
 use super::error::{FileError, Result};
-use super::record::Operation;
-use super::{Conflict, Node, Timestamp, Vault, VaultPath, Version};
+use super::record::{OWN_RECORD, Operation, hash_chunk};
+use super::window::run_transfers;
+use super::{Conflict, EditId, Node, Timestamp, Vault, VaultPath};
 
 /// The most changes in a record. A commit of fewer becomes visible at once.
 const MAX_RECORD_CHANGES: usize = 250_000;
@@ -13,22 +18,9 @@ const MAX_RECORD_CHANGES: usize = 250_000;
 /// A `base` is the [`super::Version::number`] that the change starts from, or `None` for a new path.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Change {
-    Write {
-        path: VaultPath,
-        base: Option<u64>,
-        node: Node,
-    },
-    Remove {
-        path: VaultPath,
-        base: u64,
-    },
-    #[allow(dead_code)]
-    SetAttributes {
-        path: VaultPath,
-        base: u64,
-        mode: u32,
-        modified: Timestamp,
-    },
+    Write { path: VaultPath, base: Option<u64>, node: Node },
+    Remove { path: VaultPath, base: u64 },
+    SetAttributes { path: VaultPath, base: u64, mode: u32, modified: Timestamp },
 }
 
 #[derive(Clone, Debug)]
@@ -52,15 +44,37 @@ pub(super) struct Commit {
 
 impl Vault {
     /// Appends the `index` of an upload and `changes`, which apply in order. After an error, any of them may be saved.
-    pub(super) async fn commit_changes(&self, mut index: Vec<Operation>, changes: Vec<Change>) -> Result<Commit> {
+    pub(super) async fn commit_changes(&self, index: Vec<Operation>, changes: Vec<Change>) -> Result<Commit> {
+        let commit = self.commit_edit(index, changes, None).await?;
+        if commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Applied { .. })) {
+            self.store_snapshot_if_due().await;
+        }
+        Ok(commit)
+    }
+
+    /// Like [`Self::commit_changes`], with `edit` as the ID of the writes. It stores no snapshot.
+    pub(super) async fn commit_edit(
+        &self,
+        mut index: Vec<Operation>,
+        changes: Vec<Change>,
+        edit: Option<EditId>,
+    ) -> Result<Commit> {
+        let uploaded = locate_uploaded_chunks(&index);
+        self.check_reused_packs(&uploaded, &changes).await;
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], conflicts: Vec::new() };
-        let changes: Vec<_> = changes.iter().enumerate().collect();
-        let empty_batch = changes.is_empty().then_some(&[][..]);
-        for batch in changes.chunks(MAX_RECORD_CHANGES).chain(empty_batch) {
-            let refusal = self.commit_batch(std::mem::take(&mut index), batch.to_vec(), &mut commit).await?;
-            let removals: Vec<_> = batch.iter().copied().filter(|(_, change)| change.is_removal()).collect();
+        let mut changes = changes.into_iter().enumerate();
+        while changes.len() > 0 || !index.is_empty() {
+            let batch: Vec<(usize, Operation)> = {
+                let catalog = &self.0.state.read().catalog;
+                let to_operation =
+                    |(index, change): (usize, Change)| Some((index, change.into_operation(catalog, &uploaded, edit)?));
+                changes.by_ref().take(MAX_RECORD_CHANGES).filter_map(to_operation).collect()
+            };
+            let removals: Vec<_> =
+                batch.iter().filter(|item| matches!(item.1, Operation::Remove { .. })).cloned().collect();
+            let refusal = self.commit_batch(std::mem::take(&mut index), batch, false, &mut commit).await?;
             if refusal.is_some_and(|error| error.is_quota_exceeded()) {
-                self.commit_batch(Vec::new(), removals, &mut commit).await?;
+                self.commit_batch(Vec::new(), removals, true, &mut commit).await?;
             }
         }
         Ok(commit)
@@ -69,72 +83,114 @@ impl Vault {
     /// Sets the outcomes of `batch`, whose items have an index into them. Returns the refusal of the record, if any.
     async fn commit_batch(
         &self,
-        mut index: Vec<Operation>,
-        mut batch: Vec<(usize, &Change)>,
+        index: Vec<Operation>,
+        batch: Vec<(usize, Operation)>,
+        uses_reserve: bool,
         commit: &mut Commit,
     ) -> Result<Option<Arc<FileError>>> {
-        loop {
-            batch.retain(|(_, change)| change.has_content(&self.0.state.read().catalog));
-            let is_freeing = index.is_empty() && batch.iter().all(|(_, change)| change.is_removal());
-            let mut operations = std::mem::take(&mut index);
-            operations.extend(batch.iter().map(|(_, change)| change.to_operation()));
-            if operations.is_empty() {
-                return Ok(None);
+        let get_rejection = |operation: &Operation| match operation {
+            Operation::Write { .. } => Outcome::ContentMissing,
+            _ => Outcome::Outdated,
+        };
+        let rejections: Vec<_> = batch.iter().map(|(index, operation)| (*index, get_rejection(operation))).collect();
+        let operations: Vec<_> = batch.into_iter().map(|(_, operation)| operation).chain(index).collect();
+        if operations.is_empty() {
+            return Ok(None);
+        }
+        let result = if uses_reserve {
+            self.append_freeing_record(operations).await
+        } else {
+            self.append_record(operations).await
+        };
+        match result {
+            Ok((version, outcome)) => {
+                for (operation_index, (index, rejection)) in rejections.into_iter().enumerate() {
+                    let is_rejected = outcome.rejected_indexes.binary_search(&operation_index).is_ok();
+                    commit.outcomes[index] = if is_rejected { rejection } else { Outcome::Applied { version } };
+                }
+                commit.conflicts.extend(outcome.conflicts);
+                Ok(None)
             }
-            let result = match is_freeing {
-                true => self.append_freeing_record(operations).await,
-                false => self.append_record(operations).await.map(|(sequence, _)| sequence),
-            };
-            match result {
-                Ok(sequence) => {
-                    let catalog = &self.0.state.read().catalog;
-                    batch
-                        .iter()
-                        .for_each(|(index, change)| commit.outcomes[*index] = change.get_outcome(catalog, sequence));
-                    commit.conflicts.extend_from_slice(catalog.get_conflicts(sequence));
-                    return Ok(None);
-                }
-                Err(FileError::ConcurrentCollection) => {}
-                Err(error) if error.is_refusal() => {
-                    let error = Arc::new(error);
-                    batch.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::Failed(error.clone()));
-                    return Ok(Some(error));
-                }
-                Err(error) => return Err(error),
+            Err(error) if error.is_refusal() => {
+                let error = Arc::new(error);
+                rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::Failed(error.clone()));
+                Ok(Some(error))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads each pack from which `changes` copy chunks, so that no write succeeds with contents that are lost.
+    ///
+    /// Edits and renames only keep the chunks of the versions that they replace, and a resumed upload its own.
+    async fn check_reused_packs(&self, uploaded: &HashMap<Digest, ChunkLocation>, changes: &[Change]) {
+        let mut samples = BTreeMap::new();
+        {
+            let catalog = &self.0.state.read().catalog;
+            let replaced_nodes = changes.iter().filter_map(|change| catalog.get_current(change.path()));
+            let kept: HashSet<&Digest> = replaced_nodes.flat_map(|(_, node)| node.chunks()).collect();
+            for hash in changes
+                .iter()
+                .flat_map(Change::chunks)
+                .filter(|hash| !uploaded.contains_key(hash) && !kept.contains(hash))
+            {
+                let location = catalog
+                    .chunks
+                    .get_reusable_location(hash)
+                    .filter(|location| catalog.chunks.is_committed(location.pack));
+                samples.extend(location.map(|location| (location.pack, (*hash, location))));
             }
         }
+        let read_sample = |(hash, location)| self.clone().read_located_chunk(hash, location, false);
+        run_transfers(samples.into_values().map(read_sample)).count().await;
     }
 }
 
+fn locate_uploaded_chunks(index: &[Operation]) -> HashMap<Digest, ChunkLocation> {
+    let mut locations = HashMap::new();
+    for operation in index {
+        if let Operation::InlineChunk(chunk) = operation {
+            locations
+                .insert(hash_chunk(chunk), ChunkLocation { pack: OWN_RECORD, offset: 0, length: chunk.len() as u32 });
+        } else if let Operation::IndexPack { sequence, chunks } = operation {
+            let mut offset = 0;
+            for &(hash, length) in chunks {
+                locations.insert(hash, ChunkLocation { pack: *sequence, offset, length });
+                offset += length;
+            }
+        }
+    }
+    locations
+}
+
 impl Change {
-    fn is_removal(&self) -> bool {
-        matches!(self, Self::Remove { .. })
+    fn path(&self) -> &VaultPath {
+        let (Self::Write { path, .. } | Self::Remove { path, .. } | Self::SetAttributes { path, .. }) = self;
+        path
     }
 
-    fn has_content(&self, catalog: &Catalog) -> bool {
-        if let Self::Write { node, .. } = self { catalog.can_reuse_content(node) } else { true }
+    fn chunks(&self) -> &[Digest] {
+        if let Self::Write { node, .. } = self { node.chunks() } else { &[] }
     }
 
-    fn to_operation(&self) -> Operation {
-        match self.clone() {
-            Self::Write { path, base, node } => Operation::Write { path, base, node },
+    /// Returns `None` for a write with a chunk that is neither `uploaded` nor reusable.
+    fn into_operation(
+        self,
+        catalog: &Catalog,
+        uploaded: &HashMap<Digest, ChunkLocation>,
+        edit: Option<EditId>,
+    ) -> Option<Operation> {
+        Some(match self {
+            Self::Write { path, base, node } => {
+                let locate = |hash| uploaded.get(hash).copied().or_else(|| catalog.chunks.get_reusable_location(hash));
+                let locations = node.chunks().iter().map(locate).collect::<Option<_>>()?;
+                Operation::Write { path, base, node, locations, edit }
+            }
             Self::Remove { path, base } => Operation::Remove { path, base },
             Self::SetAttributes { path, base, mode, modified } => {
                 Operation::SetAttributes { path, base, mode, modified }
             }
-        }
-    }
-
-    fn get_outcome(&self, catalog: &Catalog, version: u64) -> Outcome {
-        let (Self::Remove { path, .. } | Self::SetAttributes { path, .. }) = self else {
-            return Outcome::Applied { version };
-        };
-        let is_result = |item: &Version| item.number == version && item.node().is_none() == self.is_removal();
-        if catalog.get_versions(path).iter().rev().any(is_result) {
-            Outcome::Applied { version }
-        } else {
-            Outcome::Outdated
-        }
+        })
     }
 }
 
@@ -145,7 +201,7 @@ impl Outcome {
             Self::Applied { version } => Ok(Some(version)),
             Self::Outdated => Ok(None),
             Self::ContentMissing => Err(FileError::ConcurrentCollection),
-            Self::Failed(error) => Err(error.clone_refusal()),
+            Self::Failed(error) => Err(FileError::clone(&error)),
         }
     }
 }

@@ -1,102 +1,140 @@
-//! Finds the metadata entries in a range of the log without downloading the packs between them.
+//! Finds the latest snapshot and the metadata entries after it, without downloading the packs between them.
 //!
-//! The search runs backwards. Each entry of a vault has a [`Link`], so the search reads the last entry, and then
-//! 64 metadata entries per round trip. Only entries that no link covers are read in full.
+//! The search runs backwards. Each entry of a vault has a [`Link`], so the search reads the last entry, and then the
+//! entries that its link lists. Only entries that no link covers are all read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::EntryKind;
-use bytes::Bytes;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use rangemap::RangeSet;
 
-use super::envelope::{BodyKind, Link, MAX_LINK_LENGTH, MAX_RECORD_BYTES, PACK_BYTES, open_header};
+use super::StoredEntry;
+use super::envelope::{BodyKind, Link, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer};
 use super::error::Result;
-use super::log::{EntryLog, StoredEntry, read_entry};
-use crate::BlobCipher;
+use super::record::clip_ranges;
+use super::replica::MetadataEntry;
+use super::source::{EntrySource, collect_ranges};
 
 /// The most entries that one step reads where there is no link. Steps start at 1 entry and double.
 const MAX_SCAN_LENGTH: u64 = 256;
-const READ_CONCURRENCY: usize = 16;
 const MAX_PART_COUNT: usize = MAX_RECORD_BYTES / PACK_BYTES + 2;
+/// A device with state loads a snapshot only to skip this many entries, and one more per KiB of the snapshot.
+const MIN_SKIPPED_ENTRIES: u64 = 64;
 
-/// A record, key share, policy or deletion, as it is stored.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct MetadataEntry {
-    pub entry: StoredEntry,
-    /// The blobs of a record's leading pieces.
-    pub parts: Vec<Bytes>,
+/// How much of the log a replica reflects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReplayDepth {
+    /// The current files.
+    Current,
+    /// Also the old versions.
+    History,
+    /// The same without relying on links, in which a writer could omit the records of others.
+    Verified,
 }
 
-/// Returns the metadata entries of `range` in order. `data_entries` are known not to be any.
-pub(super) async fn find_metadata(
-    log: &dyn EntryLog,
-    header_cipher: &BlobCipher,
-    range: Range<u64>,
-    data_entries: &BTreeSet<u64>,
-) -> Result<Vec<MetadataEntry>> {
-    let mut search = Search { header_cipher, found: BTreeMap::new(), links: Vec::new() };
-    let (mut end, mut scan_length) = (range.end, 1);
-    while end > range.start {
-        search.links.retain(|link| link.range.start < end);
-        let covering_links = search.links.iter().filter(|link| link.range.end >= end);
-        if let Some(link) = covering_links.min_by_key(|link| link.range.start).cloned() {
-            let covered = link.range.start.max(range.start)..end;
-            let sequences = link.sequences.into_iter().take(MAX_LINK_LENGTH).filter(|item| covered.contains(item));
-            for entry in read_entries(log, sequences.collect()).await? {
-                search.inspect_entry(entry, true);
-            }
-            (end, scan_length) = (covered.start, 1);
-        } else if data_entries.contains(&(end - 1)) {
-            end -= 1;
-        } else {
-            let link_end = search.links.iter().map(|link| link.range.end).max().unwrap_or(0);
-            let data_end = data_entries.range(..end).next_back().map_or(0, |sequence| sequence + 1);
-            let start = end.saturating_sub(scan_length).max(range.start).max(link_end).max(data_end);
-            let mut entries = log.read_entries(start..end);
-            while let Some(entry) = entries.try_next().await? {
-                search.inspect_entry(entry, false);
-            }
-            (end, scan_length) = (start, (scan_length * 2).min(MAX_SCAN_LENGTH));
-        }
-    }
-    let mut metadata = Vec::with_capacity(search.found.len());
-    for (entry, part_sequences) in search.found.into_values() {
-        let parts = read_entries(log, part_sequences).await?.into_iter().map(|part| part.blob).collect();
-        metadata.push(MetadataEntry { entry, parts });
-    }
-    Ok(metadata)
-}
-
-async fn read_entries(log: &dyn EntryLog, sequences: Vec<u64>) -> Result<Vec<StoredEntry>> {
-    let reads = stream::iter(sequences).map(|sequence| read_entry(log, sequence));
-    Ok(reads.buffered(READ_CONCURRENCY).try_collect().await?)
-}
-
-struct Search<'a> {
-    header_cipher: &'a BlobCipher,
-    /// Each metadata entry, with the sequence numbers of its parts.
-    found: BTreeMap<u64, (StoredEntry, Vec<u64>)>,
-    links: Vec<Link>,
+pub(super) struct Search<'a> {
+    pub range: Range<u64>,
+    pub depth: ReplayDepth,
+    /// Entries that are known not to be metadata.
+    pub data_entries: RangeSet<u64>,
+    /// Pointers whose snapshots did not load.
+    pub rejected_pointers: &'a [SnapshotPointer],
+    pub links: Vec<Link>,
+    /// The snapshot that replaces the start of `range`.
+    pub snapshot: Option<SnapshotPointer>,
 }
 
 impl Search<'_> {
-    /// An entry that a link lists is kept even if it is unreadable, so that replay reports the loss.
-    fn inspect_entry(&mut self, mut entry: StoredEntry, is_linked: bool) {
-        let mut is_metadata = is_linked || entry.kind != EntryKind::Blob;
-        let mut part_sequences = Vec::new();
-        if let Some((header, _)) = open_header(self.header_cipher, &entry.blob) {
-            is_metadata |= header.body_kind.is_metadata();
-            if let BodyKind::Record { parts } = header.body_kind {
-                part_sequences.extend(parts.into_iter().take(MAX_PART_COUNT).filter(|part| *part < entry.sequence));
+    /// Returns the metadata entries of the range that follow [`Self::snapshot`], in order.
+    pub async fn find_metadata(&mut self, source: &mut EntrySource<'_>) -> Result<Vec<MetadataEntry>> {
+        std::mem::take(&mut self.links).into_iter().for_each(|link| self.add_link(link));
+        let (mut found, mut end, mut scan_length) = (BTreeSet::new(), self.range.end, 1);
+        while end > self.get_start() {
+            let min_start = self.get_start();
+            self.links.retain(|link| link.range.start < end);
+            let covering_links = self.links.iter().filter(|link| link.range.end >= end);
+            if let Some(link) = covering_links.min_by_key(|link| link.range.start) {
+                let start = link.range.start.max(min_start);
+                let runs = clip_ranges(&link.runs, end).map(|run| run.start.max(start)..run.end);
+                let listed: RangeSet<u64> = runs.filter(|run| !run.is_empty()).collect();
+                source.load_entries(&listed | &self.list_snapshot_entries()).await?;
+                // A listed entry counts even if it is deleted, so that replay reports the loss.
+                for sequence in listed.into_iter().flatten() {
+                    self.inspect_entry(source, &source.entries[&sequence]);
+                    found.insert(sequence);
+                }
+                (end, scan_length) = (start, 1);
+            } else if let Some(data_run) = self.data_entries.get(&(end - 1)) {
+                end = data_run.start;
+            } else {
+                let link_end = self.links.iter().map(|link| link.range.end).max().unwrap_or(0);
+                let start = end.saturating_sub(scan_length).max(min_start).max(link_end);
+                let start = self.data_entries.overlapping(start..end).next_back().map_or(start, |run| run.end);
+                let headers = source.scan_entries(start..end).await?;
+                for entry in source.entries.range(start..end).map(|(_, entry)| entry).chain(&headers) {
+                    self.inspect_entry(source, entry);
+                    found.extend(source.is_metadata(entry).then_some(entry.sequence));
+                }
+                (end, scan_length) = (start, (scan_length * 2).min(MAX_SCAN_LENGTH));
             }
-            self.links.extend(Some(header.link).filter(|link| link.range.end <= entry.sequence));
         }
-        if is_metadata {
-            // The blob shares its buffer with the packs of the same response.
-            entry.blob = Bytes::copy_from_slice(&entry.blob);
-            self.found.insert(entry.sequence, (entry, part_sequences));
+        let list_parts = |sequence: u64| match source
+            .keyring
+            .open_header(&source.entries[&sequence].blob)
+            .map(|header| header.body_kind)
+        {
+            Some(BodyKind::Record { parts }) => {
+                parts.into_iter().take(MAX_PART_COUNT).filter(|part| *part < sequence).collect()
+            }
+            _ => Vec::new(),
+        };
+        let found: Vec<(u64, Vec<u64>)> =
+            found.range(self.get_start()..).map(|item| (*item, list_parts(*item))).collect();
+        let parts = collect_ranges(found.iter().flat_map(|(_, parts)| parts).copied());
+        source.load_entries(&parts | &self.list_snapshot_entries()).await?;
+        let to_metadata = |(sequence, parts): (u64, Vec<u64>)| MetadataEntry {
+            entry: source.entries[&sequence].clone(),
+            parts: parts.iter().map(|part| source.entries[part].blob.clone()).collect(),
+        };
+        Ok(found.into_iter().map(to_metadata).collect())
+    }
+
+    fn get_start(&self) -> u64 {
+        self.snapshot.as_ref().map_or(self.range.start, |pointer| pointer.log_size)
+    }
+
+    fn list_snapshot_entries(&self) -> RangeSet<u64> {
+        collect_ranges(
+            self.snapshot.iter().flat_map(|pointer| pointer.key_entries.iter().chain(&pointer.first_page)).copied(),
+        )
+    }
+
+    fn inspect_entry(&mut self, source: &EntrySource<'_>, entry: &StoredEntry) {
+        if let Some(header) =
+            source.keyring.open_header(&entry.blob).filter(|header| header.link.range.end <= entry.sequence)
+        {
+            self.add_link(header.link);
         }
+    }
+
+    fn add_link(&mut self, link: Link) {
+        let start = self.range.start;
+        let is_usable = |pointer: &&SnapshotPointer| {
+            pointer.log_size > start
+                && pointer.is_valid_before(link.range.end)
+                && !self.rejected_pointers.contains(pointer)
+        };
+        // The records below a compaction may be deleted, so it is never optional.
+        let compaction = link.compaction.as_ref().filter(is_usable);
+        let is_cheaper = |pointer: &&SnapshotPointer| {
+            start == 0
+                || compaction.is_some()
+                || pointer.log_size - start > MIN_SKIPPED_ENTRIES + (pointer.byte_count >> 10)
+        };
+        let snapshot =
+            link.snapshot.as_ref().filter(|_| self.depth == ReplayDepth::Current).filter(is_usable).filter(is_cheaper);
+        self.snapshot =
+            self.snapshot.iter().chain(compaction).chain(snapshot).max_by_key(|pointer| pointer.record).cloned();
+        self.links.extend((self.depth < ReplayDepth::Verified).then_some(link));
     }
 }

@@ -1,6 +1,7 @@
-//! The blob of a vault's entry: `2 || header length || encrypted header || encrypted body`.
+//! The blob of a vault's entry: `2 || length || encrypted guard || 2 || length || encrypted header || encrypted body`.
 //!
-//! The header has its own key, which never changes. A device can therefore find the entries that give it newer keys.
+//! Headers have their own key, which never changes. A device can therefore find the entries that give it newer keys.
+//! An entry of version 1 has one header, of which the guard is a special value.
 
 use std::ops::Range;
 
@@ -9,42 +10,77 @@ use bucketlog_proof::{decode, encode};
 use bytes::Bytes;
 
 use super::error::{FileError, Result};
-use super::keyring::KeyId;
+use super::keyring::{KeyId, Recipient};
 use crate::{BlobCipher, MAX_PLAINTEXT_BYTES};
 
-/// The most chunk bytes in a pack, and the most bytes in any other body. The rest of a blob is left for the header.
-pub(super) const PACK_BYTES: usize = MAX_PLAINTEXT_BYTES - 4096;
+/// The most chunk bytes in a pack, and the most bytes in a part or a page.
+pub const PACK_BYTES: usize = MAX_PLAINTEXT_BYTES - 4096;
 /// The most bytes in a record before compression.
-pub(super) const MAX_RECORD_BYTES: usize = 256 << 20;
-/// The most sequence numbers in a [`Link`].
-pub(super) const MAX_LINK_LENGTH: usize = 64;
+pub const MAX_RECORD_BYTES: usize = 256 << 20;
+/// The most runs in a [`Link`]. With these, the headers and the largest plaintext just fit in a blob.
+pub const MAX_LINK_RUNS: usize = 16;
+/// The most sequence numbers in [`SnapshotPointer::key_entries`].
+pub const MAX_KEY_ENTRIES: usize = 6;
+/// The most bytes in front of the body.
+pub const MAX_HEADER_BYTES: usize = 2048;
 
 /// Distinguishes these blobs from those of [`BlobCipher::encrypt_blob`].
-const VERSION: u8 = 2;
+const HEADER_TAG: u8 = 2;
+/// The key that a guard names. No device has it, so a program that knows only version 1 stops and overwrites nothing.
+const GUARD_KEY: KeyId = [0; 8];
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// Returns true if `blob` is part of a vault's files, and so is not for [`BlobCipher::decrypt_blob`].
+/// Returns true if a vault wrote `blob`, which is then not for [`BlobCipher::decrypt_blob`].
 pub fn is_file_entry(blob: &[u8]) -> bool {
-    blob.first() == Some(&VERSION)
+    blob.first() == Some(&HEADER_TAG)
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
+pub struct Header {
     pub link: Link,
     /// The key of the body.
     pub key: KeyId,
     pub body_kind: BodyKind,
+    #[borsh(skip)]
+    pub is_version_1: bool,
 }
 
-/// Lists all metadata entries in a range of the log, so that a reader skips the packs between them.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HeaderVersion1 {
+    range: Range<u64>,
+    sequences: Vec<u64>,
+    key: KeyId,
+    body_kind: BodyKind,
+}
+
+/// What the writer of an entry knew about the log before it.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Link {
+pub struct Link {
     pub range: Range<u64>,
-    pub sequences: Vec<u64>,
+    /// All metadata entries in `range`, so that a reader skips the packs between them.
+    pub runs: Vec<Range<u64>>,
+    /// The latest snapshot, which may be the compaction.
+    pub snapshot: Option<SnapshotPointer>,
+    /// The latest snapshot that includes the history. The records below it may be deleted.
+    pub compaction: Option<SnapshotPointer>,
 }
 
+/// The entries that a device needs to open a snapshot, so that it requests them all at once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum BodyKind {
+pub struct SnapshotPointer {
+    /// The snapshot reflects all entries below this one.
+    pub log_size: u64,
+    /// The record that lists the pages.
+    pub record: u64,
+    pub first_page: Option<u64>,
+    /// The policy entry and the key entries that are in force at `log_size`.
+    pub key_entries: Vec<u64>,
+    /// The uncompressed length of the current files' pages.
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum BodyKind {
     /// Compressed chunks.
     Pack,
     /// A leading piece of a compressed record that exceeds one entry, or a reserve.
@@ -53,33 +89,57 @@ pub(super) enum BodyKind {
     Record { parts: Vec<u64> },
     /// A [`super::keyring::KeyShare`].
     Keys,
+    /// Compressed rows of a snapshot.
+    Page,
+    /// An application's plaintext. If there are `recipients`, its key is new and is sealed to them.
+    Blob { recipients: Vec<Recipient> },
 }
 
 impl BodyKind {
     /// Returns true if every device must replay the entry.
     pub fn is_metadata(&self) -> bool {
-        matches!(self, Self::Record { .. } | Self::Keys)
+        match self {
+            Self::Record { .. } | Self::Keys => true,
+            Self::Blob { recipients } => !recipients.is_empty(),
+            Self::Pack | Self::Part | Self::Page => false,
+        }
     }
 }
 
-pub(super) fn seal_entry(header_cipher: &BlobCipher, header: &Header, body_cipher: &BlobCipher, body: &[u8]) -> Bytes {
-    let header = header_cipher.encrypt_blob(&encode(header)).expect("a header has less than 4 KiB");
-    let body = body_cipher.encrypt_blob(body).expect("a body exceeds PACK_BYTES only by its compression frame");
-    [&[VERSION][..], &(header.len() as u16).to_le_bytes(), &header, &body].concat().into()
+/// Requires a `body` of at most [`MAX_PLAINTEXT_BYTES`].
+pub fn seal_entry(header_cipher: &BlobCipher, header: &Header, body_cipher: &BlobCipher, body: &[u8]) -> Bytes {
+    let body_kind = BodyKind::Record { parts: Vec::new() };
+    let guard = HeaderVersion1 { range: 0..0, sequences: Vec::new(), key: GUARD_KEY, body_kind };
+    let [guard, header] = [encode(&guard), encode(header)].map(|header| {
+        let header = header_cipher.encrypt_blob(&header).expect("a header has less than MAX_HEADER_BYTES");
+        [&[HEADER_TAG][..], &(header.len() as u16).to_le_bytes(), &header].concat()
+    });
+    [guard, header, body_cipher.encrypt_blob(body).expect("the caller limits the body's length")].concat().into()
 }
 
 /// Returns the header and the encrypted body, or `None` if the blob is deleted or not a vault's.
-pub(super) fn open_header<'a>(header_cipher: &BlobCipher, blob: &'a [u8]) -> Option<(Header, &'a [u8])> {
-    let (length, rest) = blob.strip_prefix(&[VERSION])?.split_first_chunk()?;
-    let (header, body) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-    Some((decode(&header_cipher.decrypt_blob(header).ok()?).ok()?, body))
+pub fn open_header<'a>(header_cipher: &BlobCipher, blob: &'a [u8]) -> Option<(Header, &'a [u8])> {
+    let (HeaderVersion1 { range, sequences, key, body_kind }, rest) = decrypt_prefix(header_cipher, blob)?;
+    let (header, body) = if key == GUARD_KEY {
+        decrypt_prefix(header_cipher, rest)?
+    } else {
+        let runs = sequences.into_iter().map(|sequence| sequence..sequence.saturating_add(1)).collect();
+        (Header { link: Link { range, runs, ..Link::default() }, key, body_kind, is_version_1: true }, rest)
+    };
+    (blob.len() - body.len() <= MAX_HEADER_BYTES).then_some((header, body))
 }
 
-pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+fn decrypt_prefix<'a, T: BorshDeserialize>(cipher: &BlobCipher, blob: &'a [u8]) -> Option<(T, &'a [u8])> {
+    let (length, rest) = blob.strip_prefix(&[HEADER_TAG])?.split_first_chunk()?;
+    let (header, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+    Some((decode(&cipher.decrypt_blob(header).ok()?).ok()?, rest))
+}
+
+pub fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
     zstd::bulk::compress(bytes, COMPRESSION_LEVEL).expect("compression into a Vec cannot fail")
 }
 
-pub(super) fn decompress_bytes(sequence: u64, frame: &[u8], max_length: usize) -> Result<Vec<u8>> {
+pub fn decompress_bytes(sequence: u64, frame: &[u8], max_length: usize) -> Result<Vec<u8>> {
     let to_error = |reason| FileError::Malformed { sequence, reason };
     let length = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten().filter(|&n| n <= max_length as u64);
     let length = length.ok_or_else(|| to_error(format!("it is not a frame of at most {max_length} bytes")))?;

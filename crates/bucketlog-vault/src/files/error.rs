@@ -38,6 +38,20 @@ pub enum FileError {
          free space with `bucketlog rm` or `bucketlog gc --unfinished`, or raise them with `bucketlog fund`"
     )]
     ExceedsFreeSpace { needed_bytes: u64, free_bytes: u64 },
+    /// A blob is too large, or does not decrypt.
+    #[error(transparent)]
+    Cipher(#[from] crate::CipherError),
+    /// The operation would destroy history, and this key's grant does not allow that.
+    #[error(
+        "only the bucket's owner and keys granted with `bucketlog grant --delete` may delete permanently; `bucketlog rm \
+         --keep-history` removes a file and keeps its versions"
+    )]
+    DeletionNotGranted,
+    /// The owner has imported an archive, and the files continue in its bucket `bucket_index`.
+    #[error(
+        "an import has replaced this bucket with its owner's bucket {bucket_index}; run `bucketlog switch` to use that one"
+    )]
+    BucketReplaced { bucket_index: u32 },
     /// Other devices repeatedly moved or deleted chunks that the operation uses.
     #[error("another device freed space concurrently in each of {MAX_ATTEMPTS} attempts; retry when it has finished")]
     ConcurrentCollection,
@@ -57,6 +71,9 @@ impl Clone for FileError {
             Self::MissingKey { sequence } => Self::MissingKey { sequence },
             Self::Malformed { sequence, ref reason } => Self::Malformed { sequence, reason: reason.clone() },
             Self::ExceedsFreeSpace { needed_bytes, free_bytes } => Self::ExceedsFreeSpace { needed_bytes, free_bytes },
+            Self::Cipher(ref error) => Self::Cipher(error.clone()),
+            Self::DeletionNotGranted => Self::DeletionNotGranted,
+            Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
             Self::ConcurrentCollection => Self::ConcurrentCollection,
         }
     }
@@ -68,12 +85,11 @@ impl FileError {
         matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
     }
 
-    /// Copies an error for which [`Self::is_refusal`] holds. Of any other, it keeps only the message.
-    pub(super) fn clone_refusal(&self) -> Self {
-        match self {
-            Self::Client(error) => Self::Client(error.clone()),
-            error => Self::InvalidInput(error.to_string()),
-        }
+    /// Returns true if the bucket is full.
+    pub fn is_quota_exceeded(&self) -> bool {
+        use bucketlog_client::{Error, Refusal};
+        use bucketlog_proof::market::LimitError;
+        matches!(self, Self::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. }))
     }
 }
 

@@ -4,9 +4,9 @@ use std::path::{Component, Path};
 
 use bucketlog_proof::{Digest, decode, encode};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, ChunkLocation, RecordOrigin};
 use super::record::{Operation, Record};
-use super::{Content, Node, Timestamp, VaultPath};
+use super::{Content, EditId, Node, Timestamp, VaultPath};
 
 /// Returns a valid encoded record with one operation, which the bytes of `choices` select.
 pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
@@ -18,12 +18,14 @@ pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
         1 => Content::Symlink { target: b"/".to_vec() },
         _ => Content::File { size: 1, chunks: vec![chunk] },
     };
-    let operation = match kind % 8 {
-        0..3 => Operation::Write {
-            path,
-            base: Some(number),
-            node: Node { content, mode: 0, modified: Timestamp::default() },
-        },
+    let (base, node) = (Some(number), Node { content, mode: 0, modified: Timestamp::default() });
+    let locations = vec![ChunkLocation { pack: number / 2, offset: 0, length: 1 }; node.chunks().len()];
+    let edit = (kind >= 128).then_some(EditId { editor: number % 2, index: number });
+    let operation = match kind % 16 {
+        0..3 => Operation::WriteVersion1 { path, base, node },
+        8..14 => Operation::Write { path, base, node, locations, edit },
+        14 => Operation::SetAttributes { path, base: number, mode: 1, modified: Timestamp::default() },
+        15 => Operation::CloseEntries { ranges: std::iter::once(number..number + 1).collect() },
         3 => Operation::IndexPack { sequence: number, chunks: vec![(chunk, 1)] },
         4 => Operation::Remove { path, base: number },
         5 => Operation::RemoveTree { path, log_size: number },
@@ -33,18 +35,48 @@ pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
     encode(&Record { device: 1, time: Timestamp::default(), operations: vec![operation] })
 }
 
-/// Replays the records that decode. Panics unless the result is a tree of relative paths whose contents are stored.
-pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) {
-    let (mut catalog, root) = (Catalog::default(), VaultPath::default());
-    for (sequence, record) in (0..).zip(records.into_iter().filter_map(|bytes| decode(&bytes).ok())) {
-        catalog.apply_record(sequence, record);
+/// Replays the records that decode, the first third as version 1. Panics unless the result is a tree of relative paths,
+/// and equal on a device that has started from a snapshot. Returns the pages of a compaction.
+pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    let records: Vec<Record> = records.into_iter().filter_map(|bytes| decode(&bytes).ok()).collect();
+    let (mut catalog, mut partial, third) = (Catalog::default(), Catalog::default(), records.len() as u64 / 3);
+    for (sequence, record) in (0..).zip(records) {
+        if sequence == 2 * third {
+            partial = Catalog::decode_pages(&catalog.encode_current_pages().concat()).expect("the pages are valid");
+        }
+        let origin = RecordOrigin { sequence, is_version_1: sequence < third, is_privileged: sequence % 4 > 0 };
+        let outcomes = [&mut catalog, &mut partial].map(|catalog| catalog.apply_record(origin, record.clone()));
+        assert!(sequence < 2 * third || outcomes[0] == outcomes[1], "{outcomes:?}");
     }
-    for item in catalog.list_tree(&root, None).expect("a current version is never discarded") {
+    assert_eq!(list_valid_tree(&catalog), list_valid_tree(&partial));
+    for item in list_valid_tree(&catalog) {
+        let is_located =
+            |chunk| [&catalog, &partial].iter().all(|catalog| catalog.chunks.get_location(chunk).is_some());
+        assert!(item.node.chunks().iter().all(is_located), "{item:?}");
+    }
+    let pages = [catalog.encode_history_pages(), catalog.encode_current_pages()].concat().concat();
+    let compacted = Catalog::decode_pages(&pages).expect("the pages are valid");
+    assert_eq!(list_valid_tree(&catalog), list_valid_tree(&compacted));
+    for (path, _) in catalog.walk_tree(&VaultPath::default()) {
+        assert_eq!(catalog.list_summaries(path), compacted.list_summaries(path));
+    }
+    pages
+}
+
+/// Panics if `bytes` decode as the pages of a snapshot that is not a tree of relative paths.
+pub fn decode_snapshot(bytes: &[u8]) {
+    Catalog::decode_pages(bytes).as_ref().map(list_valid_tree).ok();
+}
+
+fn list_valid_tree(catalog: &Catalog) -> Vec<super::Item> {
+    let root = VaultPath::default();
+    let items = catalog.list_tree(&root, None).expect("a current version is never discarded");
+    for item in &items {
         assert!(item.path.parent().is_some_and(|parent| catalog.is_directory(&parent)), "{item:?}");
         let relative_path: &Path = item.path.strip_ancestor(&root);
         assert!(relative_path.components().all(|component| matches!(component, Component::Normal(_))), "{item:?}");
-        assert!(item.node.chunks().iter().all(|chunk| catalog.chunks.get_location(chunk).is_some()), "{item:?}");
     }
+    items
 }
 
 #[cfg(test)]
@@ -63,6 +95,10 @@ mod tests {
             bytes.get_mut(index).into_iter().for_each(|byte| *byte = random.random());
             bytes
         };
-        (0..5000).for_each(|_| replay_records((0..40).map(|_| generate_record())));
+        for index in 0..5000 {
+            let mut pages = replay_records((0..40).map(|_| generate_record()));
+            pages.get_mut(index % 2000).into_iter().for_each(|byte| *byte ^= 1);
+            decode_snapshot(&pages);
+        }
     }
 }

@@ -1,23 +1,25 @@
 //! Removes files and frees the providers' space.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::Digest;
-use bucketlog_proof::deletion::merge_ranges;
-use futures::TryStreamExt;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use rangemap::RangeSet;
 
 use super::catalog::{ChunkLocation, PackUsage};
-use super::envelope::{BodyKind, open_header};
+use super::discovery::ReplayDepth;
+use super::envelope::BodyKind;
 use super::error::{FileError, Result, retry_after_collection};
 use super::packs::{Pack, PackBuilder, group_chunks};
 use super::record::Operation;
+use super::source::collect_ranges;
 use super::vault::Shared;
 use super::{Vault, VaultPath};
 
-/// The most packs that one record retires. Such a record is small enough for a bucket that has reached its quota.
-const MAX_RETIREMENTS_PER_RECORD: usize = 1024;
+/// The most ranges that one record closes. Such a record is small enough for a bucket that has reached its quota.
+const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
+/// The small entries that one task reads at once.
+const READ_CONCURRENCY: usize = 8;
 
 /// What [`Vault::collect_garbage`] deletes in addition to the chunks that no version uses.
 #[derive(Clone, Debug, Default)]
@@ -33,13 +35,13 @@ pub struct GarbageOptions {
 /// What [`Vault::collect_garbage`] or [`Vault::delete_tree`] freed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GarbageReport {
-    /// Packs that the providers were told to delete.
+    /// Packs and inline files that the providers were told to delete.
     pub deleted_pack_count: usize,
     /// The compressed length of the chunks that were moved out of those packs.
     pub rewritten_bytes: u64,
     /// Packs that stay because they belong to an upload that is running or was interrupted.
     pub unfinished_pack_count: usize,
-    /// True if partly used packs stay, with their deleted contents, because the quota leaves no room to rewrite them.
+    /// True if deleted contents or names stay, because the quota leaves no room to rewrite them.
     pub lacks_quota: bool,
 }
 
@@ -58,41 +60,47 @@ impl Vault {
     }
 
     /// Deletes the packs that no version uses, and rewrites those that are partly used, so that no deleted contents
-    /// stay readable.
+    /// stay readable. It then replaces all records by a snapshot without the deleted names.
     ///
     /// It is safe while other devices read, write or collect, and continues where an interrupted call stopped.
     pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
-        let log_size = self.refresh().await?;
+        let _guard = self.0.collection_lock.lock().await;
+        let result = self.run_collection(options).await;
+        *self.0.depth.lock() = ReplayDepth::History;
+        result
+    }
+
+    async fn run_collection(&self, options: &GarbageOptions) -> Result<GarbageReport> {
+        self.check_deletion_grant().await?;
+        let log_size = self.refresh_history().await?;
         if let Some(&sequence) = self.list_unreadable_entries().first() {
-            let reason = "it is unreadable, so the chunks that it uses are unknown and none is deleted".to_owned();
+            let reason = "it is deleted, so the chunks that it uses are unknown and none is deleted".to_owned();
             return Err(FileError::Malformed { sequence, reason });
         }
+        self.refresh_verified().await?;
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
-            self.append_freeing_record(vec![Operation::DiscardVersions {
-                path: options.path.clone(),
-                log_size,
-                keep_count,
-            }])
-            .await?;
+            let path = options.path.clone();
+            self.append_freeing_record(vec![Operation::DiscardVersions { path, log_size, keep_count }]).await?;
         }
-        let is_collectable = |pack: &PackUsage| options.includes_unfinished || !pack.is_uncommitted;
-        let is_unused = |pack: &PackUsage| pack.live_chunks.is_empty() && is_collectable(pack);
-        let mut unused = self.list_packs(is_unused, |pack| pack.sequence);
-        if options.includes_unfinished {
-            unused.extend(self.find_unindexed_packs(log_size).await?);
-        }
-        // Deleting comes first, because rewriting needs free quota.
-        let mut report = GarbageReport { deleted_pack_count: self.delete_packs(unused).await?, ..Default::default() };
-        match retry_after_collection(|| self.rewrite_partly_used_packs()).await {
-            Ok((rewritten, byte_count)) => {
-                report.rewritten_bytes = byte_count;
-                report.deleted_pack_count += self.delete_packs(rewritten).await?;
+        let mut report = GarbageReport::default();
+        let unindexed =
+            if options.includes_unfinished { self.find_unindexed_entries().await? } else { RangeSet::new() };
+        // Deleting comes first, because the other steps need free quota. In a full bucket, the first compaction frees
+        // the room to rewrite packs.
+        report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
+        for _ in 0..2 {
+            let rewrite = allow_full_bucket(retry_after_collection(|| self.rewrite_packs()).await)?;
+            report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
+            let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
+            report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
+            report.rewritten_bytes += rewrite.unwrap_or(0);
+            report.lacks_quota = rewrite.is_none() || compaction.is_none();
+            if rewrite.is_some() || compaction.is_none() {
+                break;
             }
-            Err(error) if error.is_quota_exceeded() => report.lacks_quota = true,
-            Err(error) => return Err(error),
         }
-        report.unfinished_pack_count = self.list_packs(|pack| pack.is_uncommitted, drop).len();
+        report.unfinished_pack_count = self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).len();
         Ok(report)
     }
 
@@ -102,7 +110,7 @@ impl Vault {
                 "the root cannot be removed; name the paths that `bucketlog ls` lists".into(),
             ));
         }
-        let log_size = self.refresh().await?;
+        let log_size = if discards_versions { self.check_deletion_grant().await? } else { self.refresh().await? };
         let mut operations = vec![Operation::RemoveTree { path: path.clone(), log_size }];
         // Deleting also applies to the history of a path that is already removed.
         if discards_versions {
@@ -111,93 +119,139 @@ impl Vault {
         } else {
             self.0.state.read().catalog.list_tree(path, None)?;
         }
-        let sequence = self.append_freeing_record(operations).await?;
+        let (_, outcome) = self.append_freeing_record(operations).await?;
         self.clear_put_state(path).await;
-        let catalog = &self.0.state.read().catalog;
-        Ok(catalog.walk_tree(path).filter(|(_, versions)| versions.iter().any(|item| item.number == sequence)).count())
+        Ok(outcome.removed_count)
     }
 
-    fn list_packs<T>(&self, is_selected: impl Fn(&PackUsage) -> bool, convert: impl Fn(PackUsage) -> T) -> Vec<T> {
-        self.0.state.read().catalog.chunks.list_pack_usage().filter(is_selected).map(convert).collect()
+    /// Returns a fresh log size.
+    async fn check_deletion_grant(&self) -> Result<u64> {
+        let log_size = self.refresh().await?;
+        if self.0.may_delete() { Ok(log_size) } else { Err(FileError::DeletionNotGranted) }
     }
 
-    /// Retires `packs`, and deletes every pack whose retirement took effect. Returns their number.
-    async fn delete_packs(&self, packs: Vec<u64>) -> Result<usize> {
-        let mut deleted_count = self.delete_retired_packs().await?;
-        for batch in packs.chunks(MAX_RETIREMENTS_PER_RECORD) {
-            self.append_freeing_record(batch.iter().map(|&sequence| Operation::RetirePack { sequence }).collect())
-                .await?;
-            deleted_count += self.delete_retired_packs().await?;
+    /// Reaches a fresh state in which no granted writer can have hidden a record.
+    async fn refresh_verified(&self) -> Result<()> {
+        let head = self.0.log.fetch_head().await?;
+        self.0.raise_depth(if head.has_initial_policy() { ReplayDepth::History } else { ReplayDepth::Verified });
+        self.replay_log(head.size).await.map(drop)
+    }
+
+    fn list_packs(&self, is_selected: impl Fn(&PackUsage) -> bool) -> Vec<PackUsage> {
+        self.0.state.read().catalog.chunks.list_pack_usage().filter(is_selected).collect()
+    }
+
+    async fn compact_records(&self) -> Result<()> {
+        self.refresh_verified().await?;
+        if !self.0.state.read().has_changes {
+            return Ok(());
         }
-        Ok(deleted_count)
-    }
-
-    async fn delete_retired_packs(&self) -> Result<usize> {
-        let retired = self.0.state.read().catalog.chunks.list_retired_packs();
-        if !retired.is_empty() {
-            self.0.log.delete_entries(merge_into_ranges(&retired)).await?;
-            self.refresh().await?;
+        match self.store_compaction().await {
+            Err(error) if error.is_quota_exceeded() && self.delete_reserves().await? => self.store_compaction().await,
+            result => result,
         }
-        Ok(retired.len())
     }
 
-    /// Copies the live chunks of partly used packs into new ones. Returns the old packs and the bytes written.
-    async fn rewrite_partly_used_packs(&self) -> Result<(Vec<u64>, u64)> {
-        self.refresh().await?;
-        self.share_keys().await?;
-        let get_live_bytes =
-            |pack: &PackUsage| pack.live_chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum::<u64>();
-        let is_partly_used = |pack: &PackUsage| (1..pack.byte_count).contains(&get_live_bytes(pack));
-        let packs = self.list_packs(is_partly_used, |pack| pack);
-        self.0.total_bytes.fetch_add(packs.iter().map(get_live_bytes).sum(), Ordering::Relaxed);
-        let sequences = packs.iter().map(|pack| pack.sequence).collect();
-        let chunks: Vec<_> = packs.into_iter().flat_map(|pack| pack.live_chunks).collect();
+    /// Closes `unused`, the unused packs and the pages of old snapshots. Then it deletes each closed entry that no
+    /// version uses, and returns the number of packs among them.
+    async fn delete_unused_entries(&self, options: &GarbageOptions, mut unused: RangeSet<u64>) -> Result<usize> {
+        let unindexed_count = unused.iter().cloned().flatten().count();
+        let is_collectable = |pack: &PackUsage| options.includes_unfinished || pack.uncommitted_chunks.is_empty();
+        let packs = self.list_packs(|pack| pack.live_chunks.is_empty() && !pack.info.is_inline && is_collectable(pack));
+        unused.extend(collect_ranges(packs.iter().map(|pack| pack.sequence)));
+        unused.extend(self.0.state.read().list_obsolete_pages());
+        let ranges = Vec::from_iter(unused);
+        // The link of an empty record points readers to the latest compaction.
+        let empty_batch = (ranges.is_empty() && !self.0.state.read().is_compaction_linked()).then_some(&[][..]);
+        for ranges in ranges.chunks(MAX_CLOSED_RANGES_PER_RECORD).chain(empty_batch) {
+            self.append_freeing_record(vec![Operation::CloseEntries { ranges: ranges.to_vec() }]).await?;
+        }
+        self.refresh_verified().await?;
+        let (mut deletable, authenticated) = {
+            let state = self.0.state.read();
+            (state.list_deletable_entries(), state.catalog.chunks.authenticated.clone())
+        };
+        if *self.0.depth.lock() == ReplayDepth::Verified {
+            // A writer can call any entry a pack or a page.
+            let doubtful = deletable.iter().flat_map(|range| authenticated.gaps(range)).collect();
+            deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful).await?;
+        }
+        let pack_count = self.list_packs(|pack| deletable.contains(&pack.sequence)).len();
+        if !deletable.is_empty() {
+            self.0.log.delete_entries(deletable.into_iter().collect()).await?;
+            self.refresh_verified().await?;
+        }
+        Ok(pack_count + unindexed_count)
+    }
+
+    /// Copies the live chunks out of records, and out of packs that are closed, partly used or duplicated.
+    /// Returns the bytes written.
+    async fn rewrite_packs(&self) -> Result<u64> {
+        self.refresh_verified().await?;
+        let chunks = self.0.state.read().catalog.list_chunks_to_rewrite();
+        self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
         let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();
         let upload = self.upload_packs(groups.into_iter().map(|group| self.clone().copy_chunks(group))).await?;
-        self.commit_changes(upload.operations, Vec::new()).await?;
-        if let Some(refusal) = upload.refusal {
-            return Err(refusal.clone_refusal());
+        for index in upload.operations.chunks(MAX_CLOSED_RANGES_PER_RECORD) {
+            self.append_freeing_record(index.to_vec()).await?;
         }
-        Ok((sequences, upload.byte_count))
+        upload.refusal.map_or(Ok(upload.byte_count), |refusal| Err(FileError::clone(&refusal)))
     }
 
+    /// A malformed pack stays as it is, and stops nothing else.
     async fn copy_chunks(self, chunks: Vec<(Digest, ChunkLocation)>) -> Result<((), PackBuilder, usize)> {
-        let mut builder = PackBuilder::default();
         let runs: Vec<Vec<_>> = chunks.chunk_by(|left, right| left.1.pack == right.1.pack).map(<[_]>::to_vec).collect();
-        for run in runs {
+        let read_run = |run: Vec<(Digest, ChunkLocation)>| {
             let sequence = run[0].1.pack;
-            let copy_run = move |_: &Shared, pack: Pack| {
-                for (hash, location) in run {
-                    builder.push_chunk(hash, pack.get_chunk(&hash, location)?);
-                }
-                Ok(builder)
+            let is_record = self.0.state.read().record_entries.contains(&sequence);
+            let copy_run = move |_: &Shared, pack: Pack| -> Result<Vec<_>> {
+                run.into_iter().map(|(hash, location)| Ok((hash, pack.get_chunk(&hash, location)?.to_vec()))).collect()
             };
-            builder = self.clone().read_pack(sequence, copy_run).await?;
+            self.load_pack(sequence, is_record, copy_run)
+        };
+        let (mut builder, mut results) =
+            (PackBuilder::default(), stream::iter(runs).map(read_run).buffered(READ_CONCURRENCY).boxed());
+        while let Some(result) = results.next().await {
+            if !matches!(result, Err(FileError::Malformed { .. } | FileError::MissingKey { .. })) {
+                result?.into_iter().for_each(|(hash, chunk)| builder.push_chunk(hash, &chunk));
+            }
         }
         Ok(((), builder, chunks.iter().map(|chunk| chunk.1.length as usize).sum()))
     }
 
-    /// Finds the packs that were saved after their upload's last index. It reads every entry that no record explains.
-    async fn find_unindexed_packs(&self, log_size: u64) -> Result<Vec<u64>> {
-        let unknown: Vec<u64> = {
+    /// Finds the packs and pages that no record lists yet. It reads every entry that no record explains.
+    async fn find_unindexed_entries(&self) -> Result<RangeSet<u64>> {
+        let unknown = {
             let state = self.0.state.read();
-            let metadata: BTreeSet<_> = state.metadata_sequences.iter().collect();
-            (0..log_size)
-                .filter(|item| !metadata.contains(item) && !state.catalog.chunks.is_known_entry(*item))
-                .collect()
+            let is_unknown = |item: &u64| {
+                !state.metadata_entries.contains(item)
+                    && !state.page_entries.contains(item)
+                    && !state.catalog.chunks.is_known_entry(*item)
+            };
+            collect_ranges(state.catalog.chunks.closed.gaps(&(0..state.log_size)).flatten().filter(is_unknown))
         };
-        let mut packs = Vec::new();
-        for range in merge_into_ranges(&unknown) {
-            let mut entries = self.0.log.read_entries(range);
-            while let Some(entry) = entries.try_next().await? {
-                let header = open_header(&self.0.header_cipher, &entry.blob);
-                packs.extend(header.filter(|(header, _)| header.body_kind == BodyKind::Pack).map(|_| entry.sequence));
+        self.select_data_entries(unknown).await
+    }
+
+    /// Reads `sequences`, and returns the packs and pages among them.
+    async fn select_data_entries(&self, sequences: RangeSet<u64>) -> Result<RangeSet<u64>> {
+        let mut selected = RangeSet::new();
+        let mut entries = stream::iter(sequences)
+            .flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range))
+            .boxed();
+        while let Some(entry) = entries.try_next().await? {
+            let range = entry.sequence..entry.sequence + 1;
+            match self.0.initial_keyring.open_header(&entry.blob).map(|header| header.body_kind) {
+                Some(BodyKind::Pack | BodyKind::Page) => selected.insert(range),
+                None if entry.blob.is_empty() => self.0.state.write().catalog.chunks.mark_deleted(range),
+                _ => {}
             }
         }
-        Ok(packs)
+        Ok(selected)
     }
 }
 
-fn merge_into_ranges(sequences: &[u64]) -> Vec<Range<u64>> {
-    merge_ranges(sequences.iter().map(|sequence| *sequence..sequence + 1))
+/// Returns `None` if the quota refused a step.
+fn allow_full_bucket<T>(result: Result<T>) -> Result<Option<T>> {
+    if result.as_ref().is_err_and(FileError::is_quota_exceeded) { Ok(None) } else { result.map(Some) }
 }

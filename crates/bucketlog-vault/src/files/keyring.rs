@@ -4,108 +4,150 @@
 //! that writes creates a new key for the policy's members. It does not work out whether a key was revoked, because that
 //! key's own entries could hide its grant.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{Policy, PublicKey, decode, encode};
+use bucketlog_proof::{EntryKind, Policy, PublicKey, decode, encode};
+use bytes::Bytes;
 
-use super::envelope::Header;
+use super::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
 use super::error::{FileError, Result};
+use super::replica::StoredEntry;
 use crate::keys::derive_key;
 use crate::sealed::{SealedKey, SealingSecret};
 use crate::{BlobCipher, BucketAccess, DataKey, Keys};
 
-pub(super) type KeyId = [u8; 8];
+pub type KeyId = [u8; 8];
 
 /// A share with this many earlier keys takes half of an entry.
 const MAX_KEY_COUNT: usize = 16_384;
 
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recipient {
+    public_key: PublicKey,
+    /// A policy may name a key that is not a valid curve point, and to which nothing can be encrypted.
+    sealed_key: Option<SealedKey>,
+}
+
 /// Replaces the current key. It gives `recipients` the new one, and with it all earlier keys.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct KeyShare {
+pub struct KeyShare {
     key: KeyId,
-    /// A policy may name a key that is not a valid curve point, and to which nothing can be encrypted.
-    recipients: Vec<(PublicKey, Option<SealedKey>)>,
+    recipients: Vec<Recipient>,
     /// A list of keys, encrypted under the shared key.
     earlier_keys: Vec<u8>,
 }
 
 #[derive(Clone)]
-pub(super) struct Keyring {
+pub struct Keyring {
     access: BucketAccess,
     secret: Arc<SealingSecret>,
-    keys: HashMap<KeyId, DataKey>,
+    header_cipher: BlobCipher,
+    keys: Arc<HashMap<KeyId, DataKey>>,
     first_key: KeyId,
     current_key: KeyId,
-    /// The recipients of the current key, or `None` if a policy entry has followed it.
-    holders: Option<HashSet<PublicKey>>,
-    policy: Policy,
+    /// True if exactly the policy's members hold the current key, and with it every key of this keyring.
+    is_shared: bool,
+    policy: Arc<Policy>,
+    policy_entry: Option<u64>,
+    /// The key shares since the last one that carried every key.
+    share_entries: Vec<u64>,
 }
 
 impl Keyring {
     pub fn new(keys: &Keys, access: &BucketAccess) -> Self {
-        let key = DataKey(derive_key(&access.data_key.0, &[], &[b"bucketlog/file-key/1"]));
+        let derive_data_key = |label: &[u8]| DataKey(derive_key(&access.data_key.0, &[], &[label]));
+        let (key, data_key) =
+            (derive_data_key(b"bucketlog/file-key/1"), derive_data_key(b"bucketlog/file-header-key/1"));
         let id = derive_key_id(&key);
         Self {
             access: access.clone(),
             secret: Arc::new(SealingSecret::new(keys)),
-            keys: HashMap::from([(id, key)]),
+            header_cipher: BlobCipher::new(&BucketAccess { data_key, ..access.clone() }),
+            keys: Arc::new(HashMap::from([(id, key)])),
             first_key: id,
             current_key: id,
-            holders: Some(HashSet::from([access.owner])),
-            policy: Policy::default(),
+            is_shared: true,
+            policy: Arc::default(),
+            policy_entry: None,
+            share_entries: Vec::new(),
         }
     }
 
-    pub fn create_header_cipher(&self) -> BlobCipher {
-        self.create_cipher(DataKey(derive_key(&self.access.data_key.0, &[], &[b"bucketlog/file-header-key/1"])))
+    pub fn policy(&self) -> &Policy {
+        &self.policy
     }
 
-    /// Returns the key of [`KeyShare`] entries, which every device has.
-    pub fn get_first_key(&self) -> KeyId {
-        self.first_key
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
     }
 
-    pub fn get_current_key(&self) -> KeyId {
-        self.current_key
+    pub fn has_policy_entry(&self) -> bool {
+        self.policy_entry.is_some()
     }
 
     pub fn has_rotated(&self) -> bool {
-        self.current_key != self.first_key
+        self.current_key != self.first_key || self.keys.len() > 1
     }
 
-    /// Returns the cipher for the body of the entry `sequence`.
-    pub fn get_cipher(&self, key: &KeyId, sequence: u64) -> Result<BlobCipher> {
-        Ok(self.create_cipher(self.keys.get(key).ok_or(FileError::MissingKey { sequence })?.clone()))
+    pub fn may_delete(&self, key: &PublicKey) -> bool {
+        self.policy.may_delete(&self.access.owner, key)
     }
 
-    pub fn decrypt_body(&self, sequence: u64, header: &Header, body: &[u8]) -> Result<Vec<u8>> {
-        let plaintext = self.get_cipher(&header.key, sequence)?.decrypt_blob(body);
-        plaintext.map_err(|error| FileError::Malformed { sequence, reason: error.to_string() })
+    /// Lists the entries from which a new keyring reaches this state, in order.
+    pub fn list_key_entries(&self) -> Vec<u64> {
+        let shares = self.share_entries.iter().rev().take(MAX_KEY_ENTRIES - 1).copied();
+        BTreeSet::from_iter(shares.chain(self.policy_entry)).into_iter().collect()
     }
 
-    pub fn apply_policy(&mut self, policy: Policy) {
-        (self.policy, self.holders) = (policy, None);
+    /// Returns true for a record that the policy's members can decrypt, and that this revoked or new device cannot.
+    pub fn is_excluded_from(&self, entry: &StoredEntry) -> bool {
+        let lacks_key = |header: Header| {
+            matches!(header.body_kind, BodyKind::Record { .. }) && !self.keys.contains_key(&header.key)
+        };
+        !self.is_member() && self.open_header(&entry.blob).is_some_and(lacks_key)
     }
 
-    pub fn apply_share(&mut self, share: &KeyShare) {
-        let mut sealed_keys = share.recipients.iter().filter(|(recipient, _)| *recipient == self.secret.public_key());
-        if let Some(key) = sealed_keys.find_map(|(_, sealed)| self.secret.unseal_key(sealed.as_ref()?)) {
-            let earlier_keys = self.create_cipher(key.clone()).decrypt_blob(&share.earlier_keys).ok();
-            let earlier_keys = earlier_keys.and_then(|bytes| decode::<Vec<[u8; 32]>>(&bytes).ok()).unwrap_or_default();
-            let keys = earlier_keys.into_iter().map(DataKey).chain([key]);
-            self.keys.extend(keys.map(|key| (derive_key_id(&key), key)));
-        }
-        self.current_key = share.key;
-        self.holders = Some(share.recipients.iter().map(|(recipient, _)| *recipient).collect());
+    /// Returns true if this device has every key that a correct writer has used for files.
+    fn is_member(&self) -> bool {
+        self.secret.public_key() == self.access.owner || self.keys.contains_key(&self.current_key)
     }
 
-    /// Returns a new key for the policy's members, unless exactly they hold the current one.
-    pub fn prepare_share(&self) -> Result<Option<KeyShare>> {
-        let members = self.list_members();
-        if self.holders.as_ref() == Some(&members) && self.keys.contains_key(&self.current_key) {
+    /// Returns `None` if the blob is deleted or not a vault's.
+    pub fn open_header(&self, blob: &[u8]) -> Option<Header> {
+        Some(open_header(&self.header_cipher, blob)?.0)
+    }
+
+    pub fn decrypt_entry(&self, sequence: u64, blob: &[u8]) -> Result<(Header, Vec<u8>)> {
+        let to_error = |reason| FileError::Malformed { sequence, reason };
+        let opened = open_header(&self.header_cipher, blob);
+        let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
+        let key = self.keys.get(&header.key).cloned().or_else(|| match &header.body_kind {
+            BodyKind::Blob { recipients } => self.unseal_key(recipients),
+            _ => None,
+        });
+        let plaintext = self.create_cipher(key.ok_or(FileError::MissingKey { sequence })?).decrypt_blob(body);
+        Ok((header, plaintext.map_err(|error| to_error(error.to_string()))?))
+    }
+
+    /// Encrypts `body` under the current key. Returns `None` if [`Self::encrypt_share`] has to replace that first.
+    pub fn encrypt_entry(&self, link: Link, body_kind: BodyKind, body: &[u8]) -> Option<Bytes> {
+        let key = self.keys.get(&self.current_key).filter(|_| self.is_shared)?;
+        Some(self.encrypt_with_key(key, link, body_kind, body))
+    }
+
+    /// Encrypts `plaintext` under a new key that only the owner and this device get, so the policy need not be known.
+    pub fn encrypt_private_blob(&self, link: Link, plaintext: &[u8]) -> Bytes {
+        let key = DataKey(generate_bytes());
+        let recipients = seal_key(&key, [self.access.owner, self.secret.public_key()].into());
+        self.encrypt_with_key(&key, link, BodyKind::Blob { recipients }, plaintext)
+    }
+
+    /// Returns an entry with a new key for the policy's members, unless exactly they hold the current one.
+    pub fn encrypt_share(&self, link: Link) -> Result<Option<Bytes>> {
+        if self.is_shared {
             return Ok(None);
         }
         if self.keys.len() >= MAX_KEY_COUNT {
@@ -114,20 +156,83 @@ impl Keyring {
         }
         let key = DataKey(generate_bytes());
         let earlier_keys = encode(&self.keys.values().map(|key| key.0).collect::<Vec<_>>());
-        Ok(Some(KeyShare {
+        let share = KeyShare {
             key: derive_key_id(&key),
-            recipients: members.iter().map(|member| (*member, SealedKey::seal(&key, member))).collect(),
+            recipients: seal_key(&key, self.list_members()),
             earlier_keys: self.create_cipher(key).encrypt_blob(&earlier_keys).expect("the keys fit in one blob"),
-        }))
+        };
+        Ok(Some(self.encrypt_with_key(&self.keys[&self.first_key], link, BodyKind::Keys, &encode(&share))))
     }
 
-    fn list_members(&self) -> HashSet<PublicKey> {
+    /// Applies a policy, a key share or a private blob, and ignores any other entry.
+    pub fn apply_entry(&mut self, entry: &StoredEntry) {
+        if entry.kind == EntryKind::Policy {
+            self.policy = Arc::new(Policy::from_blob(&entry.blob).unwrap_or_default());
+            (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
+            return;
+        }
+        match self.open_header(&entry.blob).map(|header| header.body_kind) {
+            Some(BodyKind::Keys) => {
+                let body = self.decrypt_entry(entry.sequence, &entry.blob).ok();
+                if let Some(share) = body.and_then(|(_, body)| decode(&body).ok()) {
+                    self.apply_share(entry.sequence, &share);
+                }
+            }
+            // Its recipients can decrypt the blob anyway, and the rest of the limit is left for rotations.
+            Some(BodyKind::Blob { recipients }) if self.keys.len() < MAX_KEY_COUNT / 2 => {
+                if let Some(key) = self.unseal_key(&recipients) {
+                    self.is_shared &= Arc::make_mut(&mut self.keys).insert(derive_key_id(&key), key).is_some();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the keys of `later`, which is this keyring after more entries.
+    pub fn copy_keys(&mut self, later: &Self) {
+        self.keys = later.keys.clone();
+    }
+
+    fn apply_share(&mut self, sequence: u64, share: &KeyShare) {
+        let mut shared_keys = HashMap::new();
+        if let Some(key) = self.unseal_key(&share.recipients).filter(|key| derive_key_id(key) == share.key) {
+            let earlier_keys = self.create_cipher(key.clone()).decrypt_blob(&share.earlier_keys).ok();
+            let earlier_keys = earlier_keys.and_then(|bytes| decode::<Vec<[u8; 32]>>(&bytes).ok()).unwrap_or_default();
+            shared_keys
+                .extend(earlier_keys.into_iter().map(DataKey).chain([key]).map(|key| (derive_key_id(&key), key)));
+        }
+        let recipients: BTreeSet<_> = share.recipients.iter().map(|recipient| recipient.public_key).collect();
+        self.is_shared = recipients == self.list_members() && self.keys.keys().all(|id| shared_keys.contains_key(id));
+        if self.is_shared {
+            self.share_entries.clear();
+        }
+        self.share_entries.push(sequence);
+        self.current_key = share.key;
+        Arc::make_mut(&mut self.keys).extend(shared_keys);
+    }
+
+    fn unseal_key(&self, recipients: &[Recipient]) -> Option<DataKey> {
+        let recipient = recipients.iter().find(|recipient| recipient.public_key == self.secret.public_key())?;
+        self.secret.unseal_key(recipient.sealed_key.as_ref()?)
+    }
+
+    fn encrypt_with_key(&self, key: &DataKey, link: Link, body_kind: BodyKind, body: &[u8]) -> Bytes {
+        let header = Header { link, key: derive_key_id(key), body_kind, is_version_1: false };
+        seal_entry(&self.header_cipher, &header, &self.create_cipher(key.clone()), body)
+    }
+
+    fn list_members(&self) -> BTreeSet<PublicKey> {
         self.policy.writers.iter().chain(&self.policy.readers).chain([&self.access.owner]).copied().collect()
     }
 
     fn create_cipher(&self, data_key: DataKey) -> BlobCipher {
         BlobCipher::new(&BucketAccess { data_key, ..self.access.clone() })
     }
+}
+
+fn seal_key(key: &DataKey, recipients: BTreeSet<PublicKey>) -> Vec<Recipient> {
+    let seal_to = |public_key| Recipient { public_key, sealed_key: SealedKey::seal(key, &public_key) };
+    recipients.into_iter().map(seal_to).collect()
 }
 
 fn derive_key_id(key: &DataKey) -> KeyId {

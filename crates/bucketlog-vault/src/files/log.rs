@@ -2,28 +2,50 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError};
-use bucketlog_proof::EntryKind;
+use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry};
+use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::{BucketId, Digest, EntryKind, Policy};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 
-/// The parts of a verified entry that an import preserves.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StoredEntry {
-    /// The entry's index in the log.
-    pub sequence: u64,
-    /// The entry's kind.
-    pub kind: EntryKind,
-    /// The appended bytes, or none if the entry is deleted.
-    pub blob: Bytes,
+use super::StoredEntry;
+
+/// A fresh checkpoint of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogHead {
+    /// It includes every entry that any device saw saved.
+    pub size: u64,
+    /// The [`hash_policy`] of the latest policy entry, if the log states it.
+    pub policy_hash: Option<Digest>,
+}
+
+impl LogHead {
+    /// Returns true if no key other than the owner's ever had access.
+    pub(super) fn has_initial_policy(&self) -> bool {
+        self.policy_hash == Some(hash_policy(&Policy::default(), 0))
+    }
 }
 
 /// What a [`super::Vault`] needs from its log.
 pub trait EntryLog: Send + Sync + 'static {
     /// Returns a size that includes every entry that any device saw saved.
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>>;
+
+    /// Like [`Self::fetch_size`]. A policy hash spares a writer the replay that otherwise confirms its key.
+    fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
+        self.fetch_size().map_ok(|size| LogHead { size, policy_hash: None }).boxed()
+    }
+
+    /// Returns the highest size that this handle has seen, without a request.
+    fn get_known_size(&self) -> u64 {
+        0
+    }
+
+    /// Returns the bucket's ID if an import can replace it, which is not so for an archive.
+    fn get_bucket_id(&self) -> Option<BucketId> {
+        None
+    }
 
     /// Returns all entries of `range` in order, or an error.
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>>;
@@ -44,6 +66,14 @@ pub trait EntryLog: Send + Sync + 'static {
 }
 
 impl EntryLog for Bucket {
+    fn get_known_size(&self) -> u64 {
+        self.get_known_checkpoint().size
+    }
+
+    fn get_bucket_id(&self) -> Option<BucketId> {
+        Some(self.id())
+    }
+
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
         self.head().map_ok(|head| head.checkpoint.size).boxed()
     }
@@ -97,7 +127,12 @@ impl EntryLog for Archive {
 }
 
 fn convert_entries(entries: EntryStream) -> BoxStream<'static, Result<StoredEntry, Error>> {
-    entries.map_ok(|entry| StoredEntry { sequence: entry.sequence, kind: entry.header.kind, blob: entry.blob }).boxed()
+    let convert_entry = |LogEntry { sequence, header, blob, .. }| {
+        // A collapsed entry has a zeroed header. It may have been a delete entry, so it is not reported as a lost record.
+        let kind = if header.blob_hash == Digest([0; 32]) { EntryKind::Delete } else { header.kind };
+        StoredEntry { sequence, kind, blob }
+    };
+    entries.map_ok(convert_entry).boxed()
 }
 
 fn refuse_change<T: Send + 'static>() -> BoxFuture<'static, Result<T, Error>> {

@@ -4,37 +4,46 @@
 //! order and so computes the same catalog, with the same conflicts. No clock affects the result.
 #![warn(missing_docs)]
 
+mod blobs;
 mod cache;
 mod catalog;
 mod commit;
+mod contents;
 mod discovery;
+mod document;
 mod envelope;
 mod error;
 mod frames;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod garbage;
-mod get;
 mod keyring;
 mod local;
 mod log;
 mod packs;
 mod path;
-mod put;
 mod record;
+mod refresh;
+mod replica;
 mod reserve;
-mod seen;
+mod snapshots;
+mod source;
 mod tree;
 mod vault;
 mod window;
+mod writer;
 
+pub use blobs::EncryptedBlob;
 pub use catalog::{Conflict, ContentId, Item, NodeSummary, Version, VersionState, VersionSummary};
+pub use contents::WriteReport;
+pub use document::{Document, FlushedEdit};
 pub use envelope::is_file_entry;
 pub use error::FileError;
 pub use garbage::{GarbageOptions, GarbageReport};
 pub use local::{SkipReason, Skipped};
-pub use log::{EntryLog, StoredEntry};
+pub use log::{EntryLog, LogHead};
 pub use path::VaultPath;
-pub use record::{Content, Node, Timestamp};
+pub use record::{Content, EditId, Node, Timestamp};
+pub use replica::StoredEntry;
 pub use tree::{GetReport, LocalCopy, PutReport, SyncReport, SyncSession, Transfer};
 pub use vault::{Progress, Vault, VaultOptions};

@@ -9,14 +9,16 @@ use bucketlog_proof::Digest;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 
-use super::Vault;
 use super::catalog::ChunkLocation;
-use super::envelope::{BodyKind, PACK_BYTES, compress_bytes, decompress_bytes};
+use super::envelope::{BodyKind, PACK_BYTES, compress_bytes};
 use super::error::{FileError, Result};
 use super::log::read_entry;
 use super::record::Operation;
+pub(super) use super::record::hash_chunk;
+use super::replica::decode_pack;
 use super::vault::Shared;
 use super::window::run_transfers;
+use super::{StoredEntry, Vault};
 
 /// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
 const MAX_UNINDEXED_PACKS: usize = 64;
@@ -68,10 +70,6 @@ impl ClaimedChunks {
     }
 }
 
-pub(super) fn hash_chunk(chunk: &[u8]) -> Digest {
-    Digest(blake3::hash(chunk).into())
-}
-
 pub(super) struct Upload<T> {
     /// One per job, in order.
     pub outputs: Vec<T>,
@@ -90,18 +88,59 @@ impl Vault {
         sequence: u64,
         consume: impl FnOnce(&Shared, Pack) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let blob = read_entry(&*self.0.log, sequence).await?.blob;
-        if blob.is_empty() {
-            return Err(FileError::ConcurrentCollection);
+        self.load_pack(sequence, false, consume).await
+    }
+
+    /// With `uses_cache`, the pack comes from the cache, or else is added to it.
+    pub(super) async fn read_located_chunk(
+        self,
+        hash: Digest,
+        location: ChunkLocation,
+        uses_cache: bool,
+    ) -> Result<Vec<u8>> {
+        self.load_pack(location.pack, uses_cache, move |_, pack| pack.get_chunk(&hash, location).map(<[u8]>::to_vec))
+            .await
+    }
+
+    /// No later write reuses a pack that fails here, until it has been read again.
+    pub(super) async fn load_pack<T: Send + 'static>(
+        &self,
+        sequence: u64,
+        uses_cache: bool,
+        consume: impl FnOnce(&Shared, Pack) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let load = async {
+            let mut entry = None;
+            if uses_cache {
+                entry = self.run_blocking(move |shared| shared.cache.load_entry(sequence)).await;
+            }
+            let (entry, is_new) = match entry {
+                Some(entry) => (entry, false),
+                None => (read_entry(&*self.0.log, sequence).await?, true),
+            };
+            if entry.blob.is_empty() {
+                self.refresh().await?;
+                self.0.state.write().catalog.chunks.mark_deleted(sequence..sequence + 1);
+                return Err(FileError::ConcurrentCollection);
+            }
+            self.run_blocking(move |shared| {
+                let keyring = shared.state.read().keyring.clone();
+                let pack = Pack(decode_pack(&keyring, &entry)?);
+                if uses_cache && is_new {
+                    shared.cache_pack(&entry);
+                }
+                drop(entry);
+                consume(shared, pack)
+            })
+            .await
+        };
+        let result = load.await;
+        let is_unreadable =
+            matches!(result, Err(FileError::Client(_) | FileError::Malformed { .. } | FileError::MissingKey { .. }));
+        if self.0.state.read().catalog.chunks.unreadable_packs.contains(&sequence) != is_unreadable {
+            self.run_blocking(move |shared| shared.set_unreadable(sequence, is_unreadable)).await;
         }
-        self.run_blocking(move |shared| {
-            let frame = shared.decrypt_entry(&shared.state.read().keyring, sequence, &blob)?;
-            drop(blob);
-            let pack = Pack(decompress_bytes(sequence, &frame, PACK_BYTES)?);
-            drop(frame);
-            consume(shared, pack)
-        })
-        .await
+        result
     }
 
     /// Runs `jobs` in parallel and appends the pack of each. A job also returns the file bytes that it covers.
@@ -161,13 +200,31 @@ impl Vault {
             let body = self.run_blocking(move |_| compress_bytes(&bytes)).await;
             let byte_count = body.len() as u64;
             let append = async {
-                self.prepare_upload().await?;
-                self.append_entry(BodyKind::Pack, body).await
+                self.store_reserve().await?;
+                self.append_entry(BodyKind::Pack, &body).await
             };
             saved = Some(append.await.map(|sequence| (Operation::IndexPack { sequence, chunks }, byte_count)));
         }
         self.0.completed_bytes.fetch_add(covered_bytes as u64, Ordering::Relaxed);
         Ok((output, saved))
+    }
+}
+
+impl Shared {
+    fn cache_pack(&self, entry: &StoredEntry) {
+        self.cache.store_entry(entry);
+        // About once per 16 MiB, also across short-lived processes.
+        if rand::random_range(0..16 << 20) < entry.blob.len() {
+            self.update_cache(true);
+        }
+    }
+
+    fn set_unreadable(&self, sequence: u64, is_unreadable: bool) {
+        let mut state = self.state.write();
+        let packs = &mut state.catalog.chunks.unreadable_packs;
+        _ = if is_unreadable { packs.insert(sequence) } else { packs.remove(&sequence) };
+        drop(state);
+        self.update_cache(false);
     }
 }
 

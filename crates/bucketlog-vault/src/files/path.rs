@@ -81,6 +81,12 @@ impl VaultPath {
         }
     }
 
+    /// Returns sort bounds that enclose the conflict copies, unless their names are shortened.
+    pub(super) fn get_conflict_range(&self) -> Range<Self> {
+        // `:` follows the digits in ASCII.
+        self.to_conflict_path("0")..self.to_conflict_path(":")
+    }
+
     /// Returns the sibling `stem (conflict LABEL).extension`.
     pub(super) fn to_conflict_path(&self, label: &str) -> Self {
         let name = self.name().as_bytes();

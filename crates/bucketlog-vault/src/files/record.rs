@@ -1,12 +1,18 @@
 //! The metadata that devices append to the log.
 
+use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::Digest;
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey};
 
 use super::VaultPath;
+use super::catalog::ChunkLocation;
+use super::envelope::{MAX_KEY_ENTRIES, SnapshotPointer};
 
+/// The [`ChunkLocation::pack`] of the inline chunk of the same record, whose sequence number is not known yet.
+pub const OWN_RECORD: u64 = u64::MAX;
 /// The permission bits that are stored. Set-user-ID, set-group-ID and sticky bits are not.
 pub(super) const MODE_MASK: u32 = 0o777;
 
@@ -76,10 +82,19 @@ impl Node {
     }
 }
 
-/// Operations that apply together, in order.
+/// One of the consecutive states of a file in one editor. A later one replaces an earlier one without a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct EditId {
+    /// A random ID of the editing session.
+    pub editor: u64,
+    /// The number of earlier edits in that session.
+    pub index: u64,
+}
+
+/// Operations that apply in order.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Record {
-    /// The writing profile's random, non-zero ID.
+pub struct Record {
+    /// The writing profile's random, non-zero ID, for display only.
     pub device: u64,
     /// The writer's clock, for display only.
     pub time: Timestamp,
@@ -87,22 +102,138 @@ pub(super) struct Record {
 }
 
 /// A `base` is the version of the path that the writer's change starts from.
+/// *Privileged* operations have no effect unless the record's author may delete.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum Operation {
-    /// Locates chunks, which lie consecutively in the pack at `sequence`. It replaces their earlier locations.
+pub enum Operation {
+    /// Locates chunks, which lie consecutively in the pack at `sequence`. Replacing earlier locations is privileged.
     IndexPack { sequence: u64, chunks: Vec<(Digest, u32)> },
-    /// Adds a version. A different current version other than `base` is kept as a conflict copy.
-    Write { path: VaultPath, base: Option<u64>, node: Node },
+    /// Version 1 only: a [`Self::Write`] whose chunks are all indexed. Otherwise its record changes no path.
+    WriteVersion1 { path: VaultPath, base: Option<u64>, node: Node },
     /// Removes the path if its current version is `base` and it has no children.
     Remove { path: VaultPath, base: u64 },
     /// Removes each path of the tree whose current version precedes `log_size`.
     RemoveTree { path: VaultPath, log_size: u64 },
-    /// Releases the contents of the tree's old versions that precede `log_size`, except each path's newest ones.
+    /// Privileged: releases the tree's old versions that precede `log_size`, except each path's newest ones.
     DiscardVersions { path: VaultPath, log_size: u64, keep_count: u32 },
-    /// Allows the deletion of the pack, unless a version uses it at this point of the log.
+    /// Version 1 only: closes the pack, unless a version uses it at this point of the log.
     RetirePack { sequence: u64 },
-    /// Marks an entry as padding, which any writer may delete when the bucket is full.
+    /// Marks an entry as padding, which is deleted when the bucket is full.
     AddReserve { sequence: u64 },
     /// Adds a version with the same contents, if the current version is `base`.
     SetAttributes { path: VaultPath, base: u64, mode: u32, modified: Timestamp },
+    /// Adds a version, unless one of its chunks' `locations` is closed. A different current version is kept as a
+    /// conflict copy, unless it is `base` or an earlier edit of the same editor.
+    Write { path: VaultPath, base: Option<u64>, node: Node, locations: Vec<ChunkLocation>, edit: Option<EditId> },
+    /// Makes the record itself a pack of this one chunk.
+    InlineChunk(Vec<u8>),
+    /// Privileged: later writes and snapshots that name these entries have no effect, so unused ones may be deleted.
+    CloseEntries { ranges: Vec<Range<u64>> },
+    /// Announces a snapshot. It must be the first operation.
+    Snapshot(Box<Snapshot>),
+    /// Names the author, whom an import does not preserve. It must be the last operation.
+    Sign { signer: PublicKey, signature: Signature },
+}
+
+/// The catalog after the entries below `log_size`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Snapshot {
+    pub log_size: u64,
+    /// The policy entry and the key entries that are in force.
+    pub key_entries: Vec<u64>,
+    /// The rows of the current files, and their uncompressed length.
+    pub pages: Vec<PageReference>,
+    pub byte_count: u64,
+    /// The latest compaction below `log_size`. A compaction has no effect if another one has followed that.
+    pub previous_compaction: Option<SnapshotPointer>,
+    /// With it, the snapshot is privileged.
+    pub compaction: Option<Compaction>,
+}
+
+/// What a snapshot needs in order to replace the earlier records.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Compaction {
+    pub history_pages: Vec<PageReference>,
+    /// The records that it closes, with their parts.
+    pub obsolete_records: Vec<Range<u64>>,
+    /// The entries that earlier snapshots call their pages, which it also closes.
+    pub obsolete_pages: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PageReference {
+    pub sequence: u64,
+    /// The hash of the uncompressed page.
+    pub hash: Digest,
+}
+
+impl Record {
+    /// Adds a signature if an operation needs one.
+    pub fn sign_if_privileged(&mut self, key: &SigningKey) {
+        use Operation::{CloseEntries, DiscardVersions, IndexPack, Snapshot};
+        let is_privileged = |operation: &Operation| match operation {
+            Snapshot(snapshot) => snapshot.compaction.is_some(),
+            operation => matches!(operation, IndexPack { .. } | DiscardVersions { .. } | CloseEntries { .. }),
+        };
+        if self.operations.iter().any(is_privileged) {
+            let signature = key.sign_digest(&self.hash_operations(&self.operations));
+            self.operations.push(Operation::Sign { signer: key.public_key(), signature });
+        }
+    }
+
+    /// Returns the author, if the record has a valid signature.
+    pub fn verify_signer(&self) -> Option<PublicKey> {
+        let (&Operation::Sign { signer, signature }, operations) = self.operations.split_last()? else { return None };
+        let signed = SignedDigest { signer, digest: self.hash_operations(operations), signature };
+        DirectVerifier.verify_signature(&signed).is_ok().then_some(signer)
+    }
+
+    fn hash_operations(&self, operations: &[Operation]) -> Digest {
+        hash_tagged("bucketlog/file-record/2", &(self.device, self.time, operations))
+    }
+}
+
+impl Operation {
+    /// Returns true unless a compaction after the operation would store the same versions and locations as before.
+    pub fn changes_catalog(&self) -> bool {
+        !matches!(self, Self::AddReserve { .. } | Self::CloseEntries { .. } | Self::Snapshot(_) | Self::Sign { .. })
+    }
+}
+
+impl Snapshot {
+    /// Lists the pages in the order of their rows.
+    pub fn list_pages(&self, includes_history: bool) -> impl Iterator<Item = &PageReference> {
+        let compaction = self.compaction.iter().filter(move |_| includes_history);
+        compaction.flat_map(|compaction| &compaction.history_pages).chain(&self.pages)
+    }
+
+    /// Returns true if the record `sequence` may announce the snapshot.
+    pub fn is_valid_at(&self, sequence: u64) -> bool {
+        self.to_pointer(sequence).is_valid_before(sequence + 1)
+            && self.list_pages(true).all(|page| page.sequence < sequence)
+    }
+
+    pub fn to_pointer(&self, record: u64) -> SnapshotPointer {
+        let Self { log_size, byte_count, .. } = *self;
+        let first_page = self.pages.first().map(|page| page.sequence);
+        SnapshotPointer { log_size, record, first_page, key_entries: self.key_entries.clone(), byte_count }
+    }
+}
+
+impl SnapshotPointer {
+    /// Returns true if the pointer is well-formed, and names only entries below `end`.
+    pub fn is_valid_before(&self, end: u64) -> bool {
+        (self.log_size..end).contains(&self.record)
+            && self.first_page.is_none_or(|page| page < self.record)
+            && self.key_entries.len() <= MAX_KEY_ENTRIES
+            && self.key_entries.iter().all(|sequence| *sequence < self.log_size)
+    }
+}
+
+pub fn hash_chunk(chunk: &[u8]) -> Digest {
+    Digest(blake3::hash(chunk).into())
+}
+
+/// Lists the non-empty parts of `ranges` that lie below `end`.
+pub fn clip_ranges(ranges: &[Range<u64>], end: u64) -> impl Iterator<Item = Range<u64>> {
+    ranges.iter().map(move |range| range.start..range.end.min(end)).filter(|range| !range.is_empty())
 }

@@ -1,48 +1,53 @@
 //! Keeps a little of the quota in reserve, so that a full bucket can still record a removal.
 //!
-//! Deleting a pack is safe only after a record has retired it, and a full bucket refuses that record. The reserve is an
+//! Deleting a pack is safe only after a record has closed it, and a full bucket refuses that record. The reserve is an
 //! entry that nothing refers to, so it can be deleted without one.
 
-use bucketlog_client::{Error, Refusal};
-use bucketlog_proof::market::LimitError;
-
 use super::Vault;
+use super::catalog::RecordOutcome;
 use super::envelope::BodyKind;
 use super::error::{FileError, Result};
+use super::log::read_entry;
 use super::record::Operation;
 
 const RESERVE_BYTES: usize = 64 << 10;
 
 impl Vault {
-    /// Updates the file key, and stores a reserve if there is none.
-    pub(super) async fn prepare_upload(&self) -> Result<()> {
+    /// Stores a reserve if there is none.
+    pub(super) async fn store_reserve(&self) -> Result<()> {
         let _guard = self.0.reserve_lock.lock().await;
-        self.share_keys().await?;
         if self.0.state.read().catalog.chunks.reserves.is_empty() {
-            let sequence = self.append_entry(BodyKind::Part, vec![0; RESERVE_BYTES]).await?;
+            let sequence = self.append_entry(BodyKind::Part, &vec![0; RESERVE_BYTES]).await?;
             self.append_record(vec![Operation::AddReserve { sequence }]).await?;
         }
         Ok(())
     }
 
-    /// Appends a record that leads to a deletion, and returns its sequence number. It may use up the reserve.
-    pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<u64> {
-        let mut result = self.append_record(operations.clone()).await;
-        if result.as_ref().is_err_and(FileError::is_quota_exceeded) {
-            let reserves = self.0.state.read().catalog.chunks.reserves.iter().map(|item| *item..item + 1).collect();
-            self.0.log.delete_entries(reserves).await?;
-            result = self.append_record(operations).await;
+    /// Appends a record that leads to a deletion. It may use up the reserve.
+    pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
+        let result = self.append_record(operations.clone()).await;
+        if result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
+            return self.append_record(operations).await;
         }
-        result.map(|(sequence, _)| sequence)
+        result
     }
-}
 
-impl FileError {
-    /// Returns true if the bucket is full.
-    pub fn is_quota_exceeded(&self) -> bool {
-        matches!(
-            self,
-            FileError::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. })
-        )
+    /// Returns false if there is no reserve, or if this key may not delete it.
+    pub(super) async fn delete_reserves(&self) -> Result<bool> {
+        let reserves = self.0.state.read().catalog.chunks.reserves.clone();
+        let mut ranges = Vec::new();
+        for sequence in reserves.into_iter().filter(|_| self.0.may_delete()) {
+            // Any writer can call any entry a reserve.
+            let blob = read_entry(&*self.0.log, sequence).await?.blob;
+            let opened = self.0.state.read().keyring.decrypt_entry(sequence, &blob);
+            let is_padding = opened.is_ok_and(|(header, body)| {
+                matches!(header.body_kind, BodyKind::Part) && body.iter().all(|byte| *byte == 0)
+            });
+            ranges.extend(is_padding.then_some(sequence..sequence + 1));
+        }
+        if ranges.is_empty() {
+            return Ok(false);
+        }
+        Ok(self.0.log.delete_entries(ranges).await.map(|()| true)?)
     }
 }

@@ -4,6 +4,9 @@ use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
 
 use crate::support::{FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, describe_tree, generate_bytes, parse_path};
 
+/// A file of this length is not stored inline.
+const PACKED_FILE_BYTES: usize = 100_000;
+
 #[tokio::test]
 async fn deletion_frees_space_and_keeps_shared_chunks() {
     let bucket = TestBucket::new();
@@ -52,15 +55,18 @@ async fn deleting_a_small_file_deletes_the_pack_that_it_shared() {
 async fn collection_keeps_the_requested_number_of_old_versions() {
     let device = TestBucket::new().open_device().await;
     let (path, mut versions) = (parse_path("note"), Vec::new());
-    for text in ["0", "1", "2", "3"] {
-        versions.push(device.vault.write_file(&path, text).await.unwrap().version);
+    let texts = ["0", "1", "2", "3"].map(|text| text.repeat(PACKED_FILE_BYTES).into_bytes());
+    for text in texts.clone() {
+        versions.push(Some(
+            device.vault.write_file(&path, text, versions.last().copied().flatten()).await.unwrap().version,
+        ));
     }
     assert_eq!(device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap().deleted_pack_count, 0);
     let options = GarbageOptions { keep_count: Some(1), ..GarbageOptions::default() };
     assert_eq!(device.vault.collect_garbage(&options).await.unwrap().deleted_pack_count, 2);
     assert!(matches!(device.vault.read_file(&path, versions[1]).await, Err(FileError::ContentDeleted { .. })));
-    assert_eq!(device.vault.read_file(&path, versions[2]).await.unwrap(), b"2");
-    assert_eq!(device.read_remote("note").await, b"3");
+    assert!(device.vault.read_file(&path, versions[2]).await.unwrap() == texts[2]);
+    assert!(device.read_remote("note").await == texts[3]);
 }
 
 /// Pauses one side before each of its appends, while the other side runs to completion.
@@ -71,10 +77,10 @@ async fn put_that_reuses_chunks_survives_their_deletion_in_every_order() {
         let bucket = TestBucket::new();
         let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
         let (old_path, new_path) = (parse_path("old"), parse_path("new"));
-        collector.vault.write_file(&old_path, contents.clone()).await.unwrap();
+        collector.vault.write_file(&old_path, contents.clone(), None).await.unwrap();
         let paused_log = if pauses_put { &writer.log } else { &collector.log };
         paused_log.pause_after(append_count);
-        let put = async { drop(writer.vault.write_file(&new_path, contents.clone()).await.unwrap()) };
+        let put = async { drop(writer.vault.write_file(&new_path, contents.clone(), None).await.unwrap()) };
         let delete = async { _ = collector.vault.delete_tree(&old_path).await.unwrap() };
         match pauses_put {
             true => _ = tokio::join!(put, run_while_paused(paused_log, delete)),
@@ -106,8 +112,10 @@ async fn running_upload_keeps_its_packs_or_repeats_them() {
             assert_eq!(report.deleted_pack_count > 0, includes_unfinished);
         };
         let path = parse_path("file");
-        let (result, ()) =
-            tokio::join!(writer.vault.write_file(&path, contents.clone()), run_while_paused(&writer.log, collect));
+        let (result, ()) = tokio::join!(
+            writer.vault.write_file(&path, contents.clone(), None),
+            run_while_paused(&writer.log, collect)
+        );
         result.unwrap();
         assert!(bucket.open_device().await.read_remote("file").await == contents);
     }
@@ -147,11 +155,11 @@ async fn entries_that_an_application_deleted_are_reported_and_never_reused() {
     let bucket = TestBucket::new();
     let device = bucket.open_device().await;
     let path = parse_path("file");
-    device.vault.write_file(&path, "text").await.unwrap();
+    device.vault.write_file(&path, vec![1; PACKED_FILE_BYTES], None).await.unwrap();
     device.log.delete_entries(std::iter::once(FIRST_PACK..FIRST_PACK + 1).collect()).await.unwrap();
     assert!(matches!(device.vault.read_file(&path, None).await, Err(FileError::ContentDeleted { .. })));
-    device.vault.write_file(&path, "text").await.unwrap();
-    assert_eq!(device.read_remote("file").await, b"text");
+    device.vault.write_file(&path, vec![1; PACKED_FILE_BYTES], None).await.unwrap();
+    assert!(device.read_remote("file").await == vec![1; PACKED_FILE_BYTES]);
 
     device.log.delete_entries(std::iter::once(FIRST_PACK + 1..FIRST_PACK + 2).collect()).await.unwrap();
     let new_device = bucket.open_device().await;
@@ -164,11 +172,11 @@ async fn full_bucket_can_delete_files_repeatedly() {
     let device = TestBucket::new().open_device().await;
     device.log.control.send_modify(|control| control.quota_bytes = Some(2 * MIB));
     for length in [MIB + MIB / 2, MIB] {
-        device.vault.write_file(&parse_path("large"), generate_bytes(length)).await.unwrap();
+        device.vault.write_file(&parse_path("large"), generate_bytes(length), None).await.unwrap();
         for blob_length in [10_000, 10] {
             while device.log.append_blob(generate_bytes(blob_length).into()).await.is_ok() {}
         }
-        assert!(device.vault.write_file(&parse_path("note"), "refused").await.is_err());
+        assert!(device.vault.write_file(&parse_path("note"), "refused", None).await.is_err());
         assert_eq!(device.vault.delete_tree(&parse_path("large")).await.unwrap().1.deleted_pack_count, 2);
     }
 }

@@ -1,16 +1,18 @@
 //! What granted and revoked devices can decrypt, even with every entry of the log.
 
+use std::time::Duration;
+
 use bucketlog_proof::{EntryKind, Policy, PublicKey};
-use bucketlog_vault::files::{FileError, VaultPath};
+use bucketlog_vault::files::{EntryLog, FileError, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 
-use crate::support::{TestBucket, parse_path};
+use crate::support::{MIB, TestBucket, generate_bytes, parse_path};
 
 fn get_public_key(phrase: &RecoveryPhrase) -> PublicKey {
     Keys::derive(phrase).signing_key().public_key()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn revoked_device_cannot_decrypt_later_files() {
     let bucket = TestBucket::new();
     let phrases = [(); 3].map(|()| RecoveryPhrase::generate());
@@ -18,18 +20,19 @@ async fn revoked_device_cannot_decrypt_later_files() {
     let open_device = async |index: usize| bucket.open_device_with(&phrases[index], tempfile::tempdir().unwrap()).await;
     let (writer, revoked) = (open_device(0).await, open_device(1).await);
     bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![revoked_key], ..Policy::default() });
-    writer.vault.write_file(&parse_path("before"), "before").await.unwrap();
+    writer.vault.write_file(&parse_path("before"), "before", None).await.unwrap();
     assert_eq!(revoked.read_remote("before").await, b"before");
 
     // The owner only changes the policy. The next writer replaces the key.
     bucket.set_policy(&Policy { writers: vec![writer_key], readers: vec![PublicKey([0; 32])], ..Policy::default() });
-    writer.vault.write_file(&parse_path("after"), "after").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(2001)).await;
+    writer.vault.write_file(&parse_path("after"), "after", None).await.unwrap();
     let result = revoked.vault.list_tree(&VaultPath::default(), None).await;
     assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
 
     bucket.set_policy(&Policy::default());
     let owner = bucket.open_device().await;
-    owner.vault.write_file(&parse_path("last"), "last").await.unwrap();
+    owner.vault.write_file(&parse_path("last"), "last", None).await.unwrap();
     assert!(matches!(writer.vault.list_tree(&VaultPath::default(), None).await, Err(FileError::MissingKey { .. })));
 
     bucket.set_policy(&Policy { writers: Vec::new(), readers: vec![late_key], ..Policy::default() });
@@ -54,7 +57,32 @@ async fn revocation_replaces_the_key_even_if_the_grant_is_hidden() {
     bucket.entries.lock()[0].kind = EntryKind::Blob;
 
     bucket.set_policy(&Policy::default());
-    bucket.open_device().await.vault.write_file(&parse_path("after"), "after").await.unwrap();
+    bucket.open_device().await.vault.write_file(&parse_path("after"), "after", None).await.unwrap();
     let result = revoked.vault.list_tree(&VaultPath::default(), None).await;
     assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn blob_of_a_device_that_cannot_read_the_policy_excludes_every_other_key() {
+    let (bucket, phrases) = (TestBucket::new(), [(); 3].map(|()| RecoveryPhrase::generate()));
+    let keys = phrases.each_ref().map(get_public_key);
+    let open_device = async |index: usize| bucket.open_device_with(&phrases[index], tempfile::tempdir().unwrap()).await;
+    let (writer, member, revoked) = (open_device(0).await, open_device(1).await, open_device(2).await);
+    bucket.set_policy(&Policy { writers: keys.into(), ..Policy::default() });
+    // The longest link, with both pointers, must fit beside the longest plaintext.
+    writer.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    bucket.open_device().await.vault.collect_garbage(&Default::default()).await.unwrap();
+    for index in 0..20 {
+        writer.vault.write_file(&parse_path(&index.to_string()), generate_bytes(100_000), None).await.unwrap();
+    }
+    bucket.set_policy(&Policy { writers: keys[..2].into(), ..Policy::default() });
+    writer.log.set_offline(true);
+    let plaintext = generate_bytes(MIB);
+    let blob = writer.vault.encrypt_blob(&plaintext).await.unwrap().blob;
+    writer.log.set_offline(false);
+    let sequence = writer.log.append_blob(blob.clone()).await.unwrap();
+    assert!(bucket.open_device().await.vault.decrypt_blob(sequence, &blob).await.unwrap() == plaintext);
+    writer.vault.share_blob_keys().await.unwrap();
+    assert!(member.vault.decrypt_blob(sequence, &blob).await.unwrap() == plaintext);
+    assert!(matches!(revoked.vault.decrypt_blob(sequence, &blob).await, Err(FileError::MissingKey { .. })));
 }

@@ -1,8 +1,10 @@
 //! File operations of several devices on one in-memory log, which can fail or pause any append.
 
 mod collection;
+mod documents;
 mod keys;
 mod model;
+mod snapshots;
 mod support;
 mod sync;
 mod transfer;

@@ -41,6 +41,8 @@ pub struct MemoryLog {
 #[derive(Clone, Copy, Default)]
 pub struct Control {
     pub read_bytes: usize,
+    pub request_count: usize,
+    pub is_offline: bool,
     /// The number of further appends and deletions that succeed, or `None` for all.
     pub allowed_append_count: Option<usize>,
     /// True if the others wait instead of failing.
@@ -85,6 +87,10 @@ impl TestBucket {
         self.open_device_with(&self.phrase, device.home).await
     }
 
+    pub fn get_cache_directory(&self, device: &Device) -> PathBuf {
+        device.get_path(&format!("profile/cache-{:.16}", self.get_access().bucket()))
+    }
+
     pub fn set_policy(&self, policy: &Policy) {
         push_entry(&mut self.entries.lock(), EntryKind::Policy, encode(policy).into());
     }
@@ -92,6 +98,10 @@ impl TestBucket {
     pub fn count_stored_bytes(&self) -> usize {
         self.entries.lock().iter().map(|entry| entry.blob.len()).sum()
     }
+}
+
+fn create_outage_error() -> Error {
+    UnavailableCause::Application(Source::new("injected failure")).into()
 }
 
 fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes) -> u64 {
@@ -118,7 +128,17 @@ impl MemoryLog {
         self.control.send_replace(Control::default());
     }
 
+    pub fn set_offline(&self, is_offline: bool) {
+        self.control.send_modify(|control| control.is_offline = is_offline);
+    }
+
+    fn admit_request(&self) -> Result<(), Error> {
+        self.control.send_modify(|control| control.request_count += 1);
+        if self.control.borrow().is_offline { Err(create_outage_error()) } else { Ok(()) }
+    }
+
     async fn admit_append(&self) -> Result<(), Error> {
+        self.admit_request()?;
         let (mut is_allowed, mut is_pausing) = (true, false);
         self.control.send_modify(|control| {
             (is_allowed, is_pausing) = (control.allowed_append_count != Some(0), control.is_pausing);
@@ -126,7 +146,7 @@ impl MemoryLog {
             control.has_paused_append |= !is_allowed;
         });
         if !is_allowed && !is_pausing {
-            return Err(UnavailableCause::Application(Source::new("injected failure")).into());
+            return Err(create_outage_error());
         }
         self.control.subscribe().wait_for(|control| is_allowed || !control.is_pausing).await.unwrap();
         Ok(())
@@ -135,10 +155,13 @@ impl MemoryLog {
 
 impl EntryLog for MemoryLog {
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
-        future::ok(self.entries.lock().len() as u64).boxed()
+        future::ready(self.admit_request().map(|()| self.entries.lock().len() as u64)).boxed()
     }
 
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
+        if let Err(error) = self.admit_request() {
+            return stream::iter([Err(error)]).boxed();
+        }
         let entries = self.entries.lock()[range.start as usize..range.end as usize].to_vec();
         self.control
             .send_modify(|control| control.read_bytes += entries.iter().map(|entry| entry.blob.len()).sum::<usize>());

@@ -119,7 +119,7 @@ async fn replaced_directory_or_empty_bucket_causes_no_removal() {
 
     let [device, _] = devices;
     bucket.entries.lock().clear();
-    fs::remove_file(device.get_path("profile/metadata")).unwrap();
+    fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
     let device = bucket.reopen_device(device).await;
     assert_eq!(device.sync_root().await.removed_locally, []);
     assert_eq!(device.read_synced_files().len(), 3);

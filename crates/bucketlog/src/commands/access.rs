@@ -21,10 +21,10 @@ pub fn print_key(context: &Context) -> Result<()> {
     context.print_result(json!({ "key": key }), &key.to_string())
 }
 
-pub async fn grant_key(context: &Context, key: PublicKey, is_read_only: bool) -> Result<()> {
+pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let invitation = Invitation::create(&session.keys, &session.network, key)?.to_string();
-    let sequence = grant_access(&session, key, if is_read_only { KeyAccess::Read } else { KeyAccess::Write }).await?;
+    let invitation = Invitation::create(&session.keys, session.access.bucket_index, &session.network, key)?.to_string();
+    let sequence = grant_access(&session, key, access).await?;
     let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
@@ -56,9 +56,15 @@ pub async fn list_grants(context: &Context) -> Result<()> {
     let session = context.open_session().await?;
     let policy = session.bucket.get_policy().await?;
     let owner = session.access.owner;
-    let roles = [("owner", &[owner][..]), ("writer", &policy.writers), ("reader", &policy.readers)];
+    let (deleters, writers): (Vec<_>, Vec<_>) =
+        policy.writers.iter().copied().partition(|key| policy.may_delete(&owner, key));
+    let roles =
+        [("owner", &[owner][..]), ("writer, deleter", &deleters), ("writer", &writers), ("reader", &policy.readers)];
     let rows = roles.iter().flat_map(|(role, keys)| keys.iter().map(|key| [key.to_string(), role.to_string()]));
-    let json = json!({ "owner": owner, "writers": policy.writers, "readers": policy.readers });
+    let mut json = json!({ "owner": owner, "writers": policy.writers, "readers": policy.readers });
+    if !deleters.is_empty() {
+        json["deleters"] = json!(deleters);
+    }
     context.print_result(json, &format_table(["KEY", "ACCESS"], rows))
 }
 

@@ -5,15 +5,16 @@ use std::path::Path;
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Error, KeptReceipt, generate_write_id};
 use bucketlog_proof::{EntryKind, ProviderId};
-use bucketlog_vault::files::is_file_entry;
-use bucketlog_vault::{BlobCipher, CipherError, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use bucketlog_vault::files::{EncryptedBlob, Vault, VaultOptions, is_file_entry};
+use bucketlog_vault::{BlobCipher, CipherError, Keys, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use serde_json::json;
 
 use super::archive::open_archive;
 use super::evidence::write_receipt_file;
+use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
 use super::{SignalGuard, read_input};
-use crate::context::{Context, Session};
+use crate::context::Context;
 use crate::output::{print_diagnostic, write_data};
 
 /// After a timeout or a signal the entry may still be saved. The profile keeps it, and the next append of the same plaintext
@@ -22,12 +23,16 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
     let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
     ensure!(plaintext.len() <= MAX_PLAINTEXT_BYTES, CipherError::PlaintextTooLarge);
     let session = context.open_session().await?;
-    let cipher = BlobCipher::new(&session.access);
-    let fingerprint = cipher.compute_fingerprint(&plaintext);
+    let vault = open_vault(&session).await?;
+    let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(&plaintext);
     let mut signals = SignalGuard::install()?;
-    let (write, is_retry) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
-        Some(write) => (write, true),
-        None => (UnconfirmedWrite { write_id: generate_write_id(), blob: cipher.encrypt_blob(&plaintext)? }, false),
+    let (write, is_retry, is_private) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
+        Some(write) => (write, true, true),
+        None => {
+            let encrypt = async { vault.encrypt_blob(&plaintext).await.map_err(convert_error) };
+            let EncryptedBlob { blob, is_private } = signals.run_until_signal(encrypt).await?;
+            (UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() }, false, is_private)
+        }
     };
     let entry = session.bucket.sign_blob(write.write_id, write.blob.clone().into())?;
     let header = entry.entry.header.clone();
@@ -58,6 +63,9 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
     }
 
     let saved = result.context("the write is not confirmed")?;
+    if is_private && let Err(error) = signals.run_until_signal(async { Ok(vault.share_blob_keys().await?) }).await {
+        print_diagnostic(&format!("warning: other keys can decrypt this entry only after the next write: {error:#}"));
+    }
     let (sequence, checkpoint) = (saved.sequence, saved.checkpoint.checkpoint());
     let json =
         json!({ "sequence": sequence, "size": checkpoint.size, "root": checkpoint.root, "receipt": receipt_path });
@@ -66,18 +74,29 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
 }
 
 pub async fn read_entry(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {
+    // Only a blob under a file key needs the vault, whose cache takes time to load.
+    let mut vault = None;
     let (entry, access) = match (&context.archive, provider) {
         (Some(path), None) => {
             let session = open_archive(context, path)?;
-            (session.archive.read(sequence).await?, session.access)
+            let (entry, keys) = (session.archive.read(sequence).await?, Keys::derive(&session.phrase));
+            if is_file_entry(&entry.blob) {
+                vault = Some(Vault::open(session.archive, &keys, &session.access, VaultOptions::default()).await?);
+            }
+            (entry, session.access)
         }
         _ => {
-            let Session { bucket, access, .. } = context.open_session().await?;
+            let session = context.open_session().await?;
+            let bucket = &session.bucket;
             if provider.is_some_and(|provider| !bucket.record().primaries.0.contains(&provider)) {
                 bucket.refresh_record().await?;
             }
-            let bucket = provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?;
-            (bucket.read(sequence).await?, access)
+            let entry =
+                provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?.read(sequence).await?;
+            if is_file_entry(&entry.blob) {
+                vault = Some(open_vault(&session).await?);
+            }
+            (entry, session.access)
         }
     };
     ensure!(entry.header.kind != EntryKind::Delete, "entry {sequence} deletes earlier entries and has no plaintext");
@@ -88,8 +107,10 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
         entry.header.kind == EntryKind::Blob,
         "entry {sequence} is a change of access and has no plaintext; `bucketlog grants` shows the current access"
     );
-    ensure!(!is_file_entry(&entry.blob), "entry {sequence} is part of the stored files; use `bucketlog ls` and `get`");
-    let plaintext = BlobCipher::new(&access).decrypt_blob(&entry.blob);
+    let plaintext = match vault {
+        Some(vault) => vault.decrypt_blob(sequence, &entry.blob).await.map_err(convert_error),
+        None => BlobCipher::new(&access).decrypt_blob(&entry.blob).map_err(Into::into),
+    };
     write_data(&plaintext.with_context(|| format!("cannot decrypt entry {sequence} of key {}", entry.header.writer))?)
 }
 

@@ -22,6 +22,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
 use bucketlog_client::{Error as ClientError, ImportOptions};
+use bucketlog_proof::policy::KeyAccess;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -75,7 +76,9 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Audit(options) => block_on_threads(audit::audit_bucket(context, options)),
         Command::Grant { key, auditor: true, .. } => block_on(access::grant_auditor(context, key)),
         Command::Key => access::print_key(context),
-        Command::Grant { key, read_only, .. } => block_on(access::grant_key(context, key, read_only)),
+        Command::Grant { key, read_only: true, .. } => block_on(access::grant_key(context, key, KeyAccess::Read)),
+        Command::Grant { key, delete: true, .. } => block_on(access::grant_key(context, key, KeyAccess::Delete)),
+        Command::Grant { key, .. } => block_on(access::grant_key(context, key, KeyAccess::Write)),
         Command::Revoke { key } => block_on(access::revoke_key(context, key)),
         Command::Grants => block_on(access::list_grants(context)),
         Command::Join { invitation } => block_on(access::join_bucket(context, invitation)),

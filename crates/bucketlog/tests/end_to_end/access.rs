@@ -90,8 +90,8 @@ fn grant_and_revoke_control_appends_and_reads() {
     device.assert_failure(&["append", "-"], b"denied", 1, "not authorized");
 
     owner.user.get_json(&["grant", &key]);
-    assert_eq!(device.append_blob(b"from the device"), 3);
-    assert_eq!(owner.user.read_blob(3), b"from the device");
+    assert_eq!(owner.user.read_blob(device.append_blob(b"from the device")), b"from the device");
+    assert_eq!(owner.user.get_json(&["head"])["size"], 5, "the blob and one key entry follow the second grant");
     device.assert_failure(&["revoke", &key], b"", 1, "only the bucket's owner");
 
     let sequence = owner.user.get_json(&["revoke", &key])["sequence"].as_u64().unwrap();
@@ -109,7 +109,8 @@ fn writer_that_makes_the_files_unreadable_can_still_be_revoked() {
     let cluster = TestCluster::start_minimal();
     let (owner, writer) = (cluster.create_owner(), SigningKey::generate());
     let [writer_key, other_key] = [&writer, &SigningKey::generate()].map(|key| key.public_key().to_string());
-    for arguments in [["grant", &writer_key], ["grant", &other_key], ["revoke", &other_key]] {
+    owner.user.get_json(&["grant", &writer_key, "--delete"]);
+    for arguments in [["grant", &other_key], ["revoke", &other_key]] {
         owner.user.get_json(&arguments);
     }
     fs::write(owner.user.get_path("note"), "note").unwrap();
@@ -122,7 +123,8 @@ fn writer_that_makes_the_files_unreadable_can_still_be_revoked() {
     });
 
     let device = cluster.recover_user(&owner.phrase);
-    device.assert_failure(&["ls"], b"", 1, "no key for entry");
+    assert!(String::from_utf8_lossy(&device.run_command(&["ls"], b"").stderr).contains("metadata in entries [3]"));
+    device.assert_failure(&["gc"], b"", 1, "none is deleted");
     device.get_json(&["revoke", &writer_key]);
     assert_eq!(device.get_json(&["grants"])["writers"], serde_json::json!([]));
 }
@@ -175,6 +177,56 @@ fn concurrent_grants_of_several_devices_all_take_effect() {
     writers.sort();
     expected.sort();
     assert_eq!(writers, expected);
+}
+
+/// Returns a new user who has joined the owner's bucket, and its key.
+pub fn invite_guest(cluster: &TestCluster, owner: &User) -> (User, String) {
+    let guest = cluster.create_user();
+    let key = guest.get_json(&["key"])["key"].as_str().unwrap().to_owned();
+    guest.get_json(&["join", owner.get_json(&["grant", &key])["invitation"].as_str().unwrap()]);
+    (guest, key)
+}
+
+#[test]
+fn revoked_key_cannot_decrypt_later_appends_from_an_archive() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner().user;
+    let [(revoked, revoked_key), (member, _)] = [(); 2].map(|()| invite_guest(&cluster, &owner));
+    let earlier = owner.append_blob(b"earlier").to_string();
+    owner.get_json(&["revoke", &revoked_key]);
+    let later = [member.append_blob(b"later"), owner.append_blob(b"later")];
+    let (late_guest, _) = invite_guest(&cluster, &owner);
+    let archive = owner.get_path("archive").display().to_string();
+    owner.get_json(&["export", &archive]);
+    assert_eq!(revoked.get_stdout(&["read", &earlier, "--archive", &archive], b""), b"earlier");
+    for sequence in later {
+        revoked.assert_failure(&["read", &sequence.to_string(), "--archive", &archive], b"", 1, "no key for entry");
+        [&owner, &member, &late_guest].iter().for_each(|user| assert_eq!(user.read_blob(sequence), b"later"));
+    }
+}
+
+#[test]
+fn destroying_history_takes_a_grant_that_says_so() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user: owner, phrase, .. } = cluster.create_owner();
+    fs::write(owner.get_path("note"), "text").unwrap();
+    let version = owner.get_json(&["put", "note"])["version"].to_string();
+    let ((guest, guest_key), writer) = (invite_guest(&cluster, &owner), SigningKey::generate());
+    guest.assert_failure(&["rm", "note"], b"", 1, "grant --delete");
+    guest.get_json(&["rm", "note", "--keep-history"]);
+    guest.assert_failure(&["gc", "--keep", "0"], b"", 1, "grant --delete");
+    owner.get_json(&["grant", &writer.public_key().to_string()]);
+    let bucket = Keys::derive(&phrase.parse().unwrap()).derive_owner_access().bucket();
+    let result =
+        block_on(async { create_client(&cluster).open_bucket(bucket, &writer).await?.delete(Some(0..4)).await });
+    assert!(matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. })), "{result:?}");
+    owner.get_json(&["gc"]);
+    assert_eq!(owner.get_stdout(&["get", "note", "-", "--version", &version], b""), b"text");
+
+    owner.get_json(&["grant", &guest_key, "--delete"]);
+    assert_eq!(owner.get_json(&["grants"])["deleters"][0], guest_key);
+    assert_eq!(guest.get_json(&["rm", "note"])["deleted_pack_count"], 1);
+    owner.assert_failure(&["history", "note"], b"", 1, "does not exist");
 }
 
 fn assert_no_access(user: &User, owner: &Owner) {

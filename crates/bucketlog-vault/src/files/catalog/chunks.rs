@@ -1,79 +1,118 @@
-//! Where each chunk is stored, and which packs may be deleted.
+//! Where each chunk is stored, and which entries may be deleted.
 //!
-//! A pack is deleted only after a record has *retired* it. Replay ignores the retirement of a pack that is in use, and
-//! rejects a later write that needs a retired pack. The log's order therefore settles every race between the two.
+//! An entry is deleted only after a record has *closed* it, and only if no version uses it at that point. Replay rejects
+//! a later write that names a closed pack. The log's order therefore decides every race between the two.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
+use rangemap::RangeSet;
+use smallvec::SmallVec;
 
 use crate::files::record::{Content, Node};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::files) struct ChunkLocation {
-    /// The pack's sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkLocation {
+    /// The sequence number of the pack, or of the record with the inline chunk.
     pub pack: u64,
     pub offset: u32,
     pub length: u32,
 }
 
+/// How a new location of a chunk relates to its earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Placement {
+    /// The earlier ones may then be deleted, so a key without that permission must not cause this with a false location.
+    Replace,
+    First,
+    Last,
+}
+
 #[derive(Default)]
 struct Chunk {
-    /// `None` if an application deleted the pack without retiring it.
-    location: Option<ChunkLocation>,
+    /// In order of preference. It is empty if an application deleted the pack.
+    locations: SmallVec<[ChunkLocation; 1]>,
     reference_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct PackInfo {
+    /// The length of all chunks, before compression.
+    pub byte_count: u64,
+    /// True for a record, which only a compaction may close.
+    pub is_inline: bool,
+    has_been_referenced: bool,
 }
 
 #[derive(Default)]
 struct Pack {
+    info: PackInfo,
     chunks: Vec<Digest>,
-    byte_count: u64,
-    has_been_referenced: bool,
 }
 
-pub(in crate::files) struct PackUsage {
+pub struct PackUsage {
     pub sequence: u64,
-    /// The length of all chunks, before compression.
-    pub byte_count: u64,
-    /// The chunks that versions read from this pack.
+    pub info: PackInfo,
+    /// The chunks that versions use.
     pub live_chunks: Vec<(Digest, ChunkLocation)>,
-    /// True if the pack belongs to an upload that is running or was interrupted.
-    pub is_uncommitted: bool,
+    /// All chunks, if the pack belongs to an upload that is running or was interrupted.
+    pub uncommitted_chunks: Vec<(Digest, ChunkLocation)>,
 }
 
 #[derive(Default)]
-pub(in crate::files) struct ChunkIndex {
+pub struct ChunkIndex {
     chunks: HashMap<Digest, Chunk>,
     packs: BTreeMap<u64, Pack>,
-    /// Retired or deleted entries, which can never be indexed again.
-    released: BTreeSet<u64>,
-    awaiting_deletion: BTreeSet<u64>,
+    /// Entries that no write may name. All devices agree on this set.
+    pub closed: RangeSet<u64>,
+    /// Entries that are known to be deleted. No outcome depends on it, because old delete entries are collapsed.
+    pub deleted: RangeSet<u64>,
+    /// Entries that belong to the files according to a key that may delete.
+    pub authenticated: RangeSet<u64>,
     /// The undeleted entries that hold quota in reserve.
     pub reserves: BTreeSet<u64>,
+    /// Packs whose last download failed on this device.
+    pub unreadable_packs: BTreeSet<u64>,
 }
 
 impl ChunkIndex {
+    pub fn list_locations(&self, chunk: &Digest) -> &[ChunkLocation] {
+        self.chunks.get(chunk).map_or(&[], |chunk| &chunk.locations)
+    }
+
+    /// Returns the location from which to read `chunk`.
     pub fn get_location(&self, chunk: &Digest) -> Option<ChunkLocation> {
-        self.chunks.get(chunk)?.location
+        self.list_locations(chunk).iter().min_by_key(|location| self.unreadable_packs.contains(&location.pack)).copied()
+    }
+
+    /// Returns a location that a write may name.
+    pub fn get_reusable_location(&self, chunk: &Digest) -> Option<ChunkLocation> {
+        let is_reusable = |pack| !self.closed.contains(pack) && !self.unreadable_packs.contains(pack);
+        self.list_locations(chunk).iter().find(|location| is_reusable(&location.pack)).copied()
     }
 
     /// Returns true if a write may refer to `chunk` without uploading it.
     pub fn is_reusable(&self, chunk: &Digest) -> bool {
-        self.get_location(chunk).is_some()
+        self.get_reusable_location(chunk).is_some()
     }
 
-    /// Returns true if the entry is an indexed pack, or is retired or deleted.
+    /// Returns true if the entry is an indexed pack or a reserve, or is closed or deleted.
     pub fn is_known_entry(&self, sequence: u64) -> bool {
-        self.packs.contains_key(&sequence) || self.is_released(sequence)
+        self.packs.contains_key(&sequence)
+            || self.reserves.contains(&sequence)
+            || self.closed.contains(&sequence)
+            || self.deleted.contains(&sequence)
     }
 
-    pub fn is_released(&self, sequence: u64) -> bool {
-        self.released.contains(&sequence)
+    /// Returns true if a version has ever used the pack.
+    pub fn is_committed(&self, sequence: u64) -> bool {
+        self.packs.get(&sequence).is_some_and(|pack| pack.info.has_been_referenced)
     }
 
-    /// Lists the packs that are retired but not yet deleted.
-    pub fn list_retired_packs(&self) -> Vec<u64> {
-        self.awaiting_deletion.iter().copied().collect()
+    pub fn is_in_use(&self, sequence: u64) -> bool {
+        self.packs.get(&sequence).is_some_and(|pack| !self.get_pack_usage(sequence, pack).live_chunks.is_empty())
     }
 
     pub fn list_pack_usage(&self) -> impl Iterator<Item = PackUsage> {
@@ -87,55 +126,87 @@ impl ChunkIndex {
         lengths.sum::<Option<u64>>() == Some(*size)
     }
 
-    pub fn index_pack(&mut self, sequence: u64, chunks: &[(Digest, u32)]) {
+    /// Records that the providers no longer hold the entries of `range`, which is not empty.
+    pub fn mark_deleted(&mut self, range: Range<u64>) {
+        self.reserves.retain(|sequence| !range.contains(sequence));
+        let packs: Vec<u64> = self.packs.range(range.clone()).map(|(sequence, _)| *sequence).collect();
+        packs.into_iter().for_each(|sequence| self.remove_pack(sequence));
+        self.deleted.insert(range);
+    }
+
+    pub(super) fn index_pack(
+        &mut self,
+        sequence: u64,
+        chunks: &[(Digest, u32)],
+        placement: Placement,
+        is_inline: bool,
+    ) {
         if self.is_known_entry(sequence) {
             return;
         }
-        let mut pack = Pack::default();
+        let mut byte_count = 0_u64;
         for &(hash, length) in chunks {
-            let Ok(offset) = pack.byte_count.try_into() else { break };
-            let chunk = self.chunks.entry(hash).or_default();
-            chunk.location = Some(ChunkLocation { pack: sequence, offset, length });
-            pack.has_been_referenced |= chunk.reference_count > 0;
-            pack.byte_count += u64::from(length);
-            pack.chunks.push(hash);
+            let Ok(offset) = byte_count.try_into() else { break };
+            self.add_location(hash, ChunkLocation { pack: sequence, offset, length }, placement);
+            byte_count += u64::from(length);
         }
-        self.packs.insert(sequence, pack);
+        let info = &mut self.packs.entry(sequence).or_default().info;
+        (info.byte_count, info.is_inline) = (byte_count, is_inline);
     }
 
-    pub fn add_references(&mut self, node: &Node) {
+    pub(super) fn add_location(&mut self, hash: Digest, location: ChunkLocation, placement: Placement) {
+        let chunk = self.chunks.entry(hash).or_default();
+        if self.deleted.contains(&location.pack) || chunk.locations.contains(&location) {
+            return;
+        }
+        if placement == Placement::Replace {
+            chunk.locations.clear();
+        }
+        chunk.locations.insert(if placement == Placement::Last { chunk.locations.len() } else { 0 }, location);
+        let pack = self.packs.entry(location.pack).or_default();
+        pack.chunks.push(hash);
+        pack.info.has_been_referenced |= chunk.reference_count > 0;
+    }
+
+    pub(super) fn restore_pack(&mut self, sequence: u64, info: PackInfo) {
+        self.packs.entry(sequence).or_default().info = info;
+    }
+
+    pub(super) fn add_references(&mut self, node: &Node) {
         for hash in node.chunks() {
             let chunk = self.chunks.entry(*hash).or_default();
             chunk.reference_count += 1;
-            if let Some(pack) = chunk.location.and_then(|location| self.packs.get_mut(&location.pack)) {
-                pack.has_been_referenced = true;
+            for location in &chunk.locations {
+                self.packs.entry(location.pack).or_default().info.has_been_referenced = true;
             }
         }
     }
 
-    pub fn remove_references(&mut self, node: &Node) {
+    pub(super) fn remove_references(&mut self, node: &Node) {
         for hash in node.chunks() {
             self.chunks.get_mut(hash).expect("a referenced chunk stays in the index").reference_count -= 1;
         }
     }
 
-    pub fn retire_pack(&mut self, sequence: u64) {
-        let is_in_use = |pack| !self.get_pack_usage(sequence, pack).live_chunks.is_empty();
-        if !self.is_released(sequence) && !self.packs.get(&sequence).is_some_and(is_in_use) {
-            self.release_entry(sequence);
-            self.awaiting_deletion.insert(sequence);
+    /// Requires a `range` that is not empty.
+    pub(super) fn close_entries(&mut self, range: Range<u64>) {
+        self.reserves.retain(|sequence| !range.contains(sequence));
+        self.closed.insert(range);
+    }
+
+    /// Closes a pack by the rule of version 1, which needs the history.
+    pub(super) fn retire_pack(&mut self, sequence: u64) {
+        if !self.is_in_use(sequence) {
+            self.remove_pack(sequence);
+            self.close_entries(sequence..sequence + 1);
         }
     }
 
-    /// Records that the providers no longer hold the entry, or soon will not.
-    pub fn release_entry(&mut self, sequence: u64) {
-        self.released.insert(sequence);
-        self.awaiting_deletion.remove(&sequence);
-        self.reserves.remove(&sequence);
+    fn remove_pack(&mut self, sequence: u64) {
         for hash in self.packs.remove(&sequence).unwrap_or_default().chunks {
             let Some(chunk) = self.chunks.get_mut(&hash) else { continue };
-            chunk.location.take_if(|location| location.pack == sequence);
-            if chunk.location.is_none() && chunk.reference_count == 0 {
+            chunk.locations.retain(|location| location.pack != sequence);
+            if chunk.locations.is_empty() && chunk.reference_count == 0 {
                 self.chunks.remove(&hash);
             }
         }
@@ -143,13 +214,11 @@ impl ChunkIndex {
 
     fn get_pack_usage(&self, sequence: u64, pack: &Pack) -> PackUsage {
         let mut usage =
-            PackUsage { sequence, byte_count: pack.byte_count, live_chunks: Vec::new(), is_uncommitted: false };
-        for hash in &pack.chunks {
-            let Some(&Chunk { location: Some(location), reference_count }) = self.chunks.get(hash) else { continue };
-            if location.pack == sequence {
-                usage.is_uncommitted = !pack.has_been_referenced;
-                usage.live_chunks.extend((reference_count > 0).then_some((*hash, location)));
-            }
+            PackUsage { sequence, info: pack.info, live_chunks: Vec::new(), uncommitted_chunks: Vec::new() };
+        for (hash, chunk) in pack.chunks.iter().filter_map(|hash| self.chunks.get_key_value(hash)) {
+            let Some(location) = chunk.locations.iter().find(|location| location.pack == sequence) else { continue };
+            usage.live_chunks.extend((chunk.reference_count > 0).then_some((*hash, *location)));
+            usage.uncommitted_chunks.extend((!pack.info.has_been_referenced).then_some((*hash, *location)));
         }
         usage
     }

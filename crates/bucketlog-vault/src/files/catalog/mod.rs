@@ -1,19 +1,30 @@
-//! The result of replaying the records: every version of every path. It performs no I/O.
+//! The result of replaying the records: the versions of every path. It performs no I/O.
 
 mod chunks;
 mod replay;
+mod snapshot;
 mod summary;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(super) use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::Digest;
+
+pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
+pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};
+use self::summary::{PathHash, hash_path};
 use super::error::{FileError, Result};
-use super::{Node, Timestamp, VaultPath};
+use super::{EditId, Node, Timestamp, VaultPath};
+
+/// The approximate lengths of the parts of a snapshot, before compression.
+const VERSION_ROW_BYTES: u64 = 90;
+const CHUNK_BYTES: u64 = 52;
+const RANGE_ROW_BYTES: u64 = 17;
 
 /// One state of one path.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version {
     /// The sequence number of the record that created the version.
     pub number: u64,
@@ -23,10 +34,16 @@ pub struct Version {
     pub device: u64,
     /// What the path held.
     pub state: VersionState,
+    /// The number of the write that stored the contents. It is lower than `number` after a change of attributes.
+    pub write_number: u64,
+    /// The edit that the version holds, if an editor saved it.
+    pub edit: Option<EditId>,
+    /// For a conflict copy, the number of the version that it keeps.
+    pub source_number: Option<u64>,
 }
 
 /// What a path held in one [`Version`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum VersionState {
     /// A node that can be restored.
     Stored(Arc<Node>),
@@ -58,15 +75,15 @@ pub struct Conflict {
 
 /// The current versions always form a tree: each one's parent is a directory.
 #[derive(Default)]
-pub(super) struct Catalog {
+pub struct Catalog {
     /// Oldest first, and never empty.
     versions: BTreeMap<VaultPath, Vec<Version>>,
-    discarded_nodes: BTreeMap<(VaultPath, u64), NodeSummary>,
+    /// What remains of discarded versions, and of the removals of paths whose names are deleted.
+    summaries: BTreeMap<PathHash, Vec<VersionSummary>>,
     pub chunks: ChunkIndex,
-    /// By the sequence number of the record that caused them.
-    conflicts: BTreeMap<u64, Vec<Conflict>>,
-    /// Records that changed no path, because they needed a retired chunk.
-    rejected_records: BTreeSet<u64>,
+    has_version_2_record: bool,
+    /// The approximate length of the current versions' rows.
+    version_bytes: u64,
 }
 
 impl Version {
@@ -121,19 +138,59 @@ impl Catalog {
 
     /// Returns true if a write of `node` needs no upload.
     pub fn can_reuse_content(&self, node: &Node) -> bool {
-        self.chunks.has_content(node)
+        self.chunks.has_content(node) && node.chunks().iter().all(|chunk| self.chunks.is_reusable(chunk))
     }
 
-    pub fn get_conflicts(&self, sequence: u64) -> &[Conflict] {
-        self.conflicts.get(&sequence).map_or(&[], Vec::as_slice)
+    /// Lists the live chunks of records, and of packs that are closed, partly used or share a chunk with another.
+    ///
+    /// The chunks of one pack are adjacent. So are the inline versions of one file, which then compress well.
+    pub fn list_chunks_to_rewrite(&self) -> Vec<(Digest, ChunkLocation)> {
+        let is_final = |pack: &PackUsage| {
+            let live_bytes: u64 = pack.live_chunks.iter().map(|(_, location)| u64::from(location.length)).sum();
+            live_bytes == pack.info.byte_count
+                && !pack.info.is_inline
+                && !self.chunks.closed.contains(&pack.sequence)
+                && pack.live_chunks.iter().all(|(hash, _)| self.chunks.list_locations(hash).len() == 1)
+        };
+        let packs = self.chunks.list_pack_usage().filter(|pack| !is_final(pack));
+        let mut packs: BTreeMap<_, _> = packs.map(|pack| (pack.sequence, pack.live_chunks)).collect();
+        let hashes = self.versions.values().flatten().filter_map(Version::node).flat_map(|node| node.chunks());
+        let chunks = hashes.filter_map(|hash| packs.remove(&self.chunks.get_location(hash)?.pack)).flatten();
+        chunks.filter(|(hash, location)| self.chunks.get_location(hash) == Some(*location)).collect()
     }
 
-    pub fn is_rejected(&self, sequence: u64) -> bool {
-        self.rejected_records.contains(&sequence)
+    /// Returns the approximate length of [`Self::encode_current_pages`].
+    pub fn estimate_current_bytes(&self) -> u64 {
+        let range_count = self.chunks.closed.len() + self.chunks.deleted.len();
+        self.version_bytes + RANGE_ROW_BYTES * range_count as u64
     }
 
     pub fn has_children(&self, path: &VaultPath) -> bool {
         let mut descendants = self.versions.range(path.get_descendant_range());
         descendants.any(|(_, versions)| versions.last().is_some_and(|version| version.node().is_some()))
+    }
+
+    fn add_version(&mut self, path: VaultPath, version: Version) {
+        let path_length = path.as_bytes().len() as u64;
+        let estimate_bytes = |version: &Version| {
+            version.node().map_or(0, |node| VERSION_ROW_BYTES + path_length + CHUNK_BYTES * node.chunks().len() as u64)
+        };
+        if let Some(node) = version.node() {
+            self.chunks.add_references(node);
+        }
+        let versions = self.versions.entry(path).or_insert_with(|| Vec::with_capacity(1));
+        self.version_bytes = self.version_bytes + estimate_bytes(&version) - versions.last().map_or(0, estimate_bytes);
+        versions.push(version);
+    }
+
+    /// Requires the `index` of an old version of `path`.
+    fn discard_version(&mut self, path: &VaultPath, index: usize) {
+        let version = &mut self.versions.get_mut(path).expect("the path has a version")[index];
+        if let VersionState::Stored(node) = std::mem::replace(&mut version.state, VersionState::Discarded) {
+            let summary =
+                VersionSummary { number: version.number, node: Some(node.to_summary()), is_restorable: false };
+            self.summaries.entry(hash_path(path)).or_default().push(summary);
+            self.chunks.remove_references(&node);
+        }
     }
 }

@@ -1,129 +1,261 @@
 //! The rules by which a record changes the catalog. They are part of the format: all devices must apply the same ones.
+//!
+//! In version 2, the effect on the current files never depends on old versions, which a device may not have loaded.
 
 use std::sync::Arc;
 
-use super::{Catalog, Conflict, Version, VersionState};
+use super::chunks::Placement;
+use super::{Catalog, ChunkLocation, Conflict, Version, VersionState};
 use crate::files::VaultPath;
-use crate::files::record::{Content, Node, Operation, Record};
+use crate::files::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges, hash_chunk};
 
 const IMPLICIT_DIRECTORY_MODE: u32 = 0o755;
 
+/// What the log says about a record.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordOrigin {
+    pub sequence: u64,
+    pub is_version_1: bool,
+    /// True if the record's author may delete.
+    pub is_privileged: bool,
+}
+
+/// What a record did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecordOutcome {
+    /// The ascending indexes of the writes, removals and attribute changes that had no effect.
+    pub rejected_indexes: Vec<usize>,
+    pub conflicts: Vec<Conflict>,
+    pub removed_count: usize,
+}
+
 impl Catalog {
-    /// Applies the record at `sequence`, which must follow every record applied so far.
-    pub fn apply_record(&mut self, sequence: u64, record: Record) {
-        let Record { device, time, operations } = record;
-        for operation in &operations {
-            if let Operation::IndexPack { sequence: pack, chunks } = operation
-                && *pack < sequence
-            {
-                self.chunks.index_pack(*pack, chunks);
-            }
+    /// Applies `record`, which must follow every record applied so far.
+    pub fn apply_record(&mut self, origin: RecordOrigin, record: Record) -> RecordOutcome {
+        let (Record { device, time, operations }, mut outcome) = (record, RecordOutcome::default());
+        // A program that writes version 1 fails at the first entry of version 2, so it has not reported this as saved.
+        if origin.is_version_1 && self.has_version_2_record {
+            return outcome;
         }
-        let lacks_content = |operation: &Operation| matches!(operation, Operation::Write { node, .. } if !self.chunks.has_content(node));
-        if operations.iter().any(lacks_content) {
-            self.rejected_records.insert(sequence);
-            return;
+        self.has_version_2_record = !origin.is_version_1;
+        self.index_packs(origin, &operations);
+        let lacks_content = |operation: &Operation| matches!(operation, Operation::WriteVersion1 { node, .. } if !self.chunks.has_content(node));
+        if origin.is_version_1 && operations.iter().any(lacks_content) {
+            return outcome;
         }
-        let removal = Version { number: sequence, time, device, state: VersionState::Removed };
+        let (sequence, state) = (origin.sequence, VersionState::Removed);
+        let template =
+            Version { number: sequence, write_number: sequence, time, device, state, edit: None, source_number: None };
         let mut retired_packs = Vec::new();
-        for operation in operations {
+        for (index, operation) in operations.into_iter().enumerate() {
+            let mut is_applied = true;
             match operation {
-                Operation::IndexPack { .. } => {}
                 Operation::AddReserve { sequence: reserve } => {
                     let is_valid = reserve < sequence && !self.chunks.is_known_entry(reserve);
                     self.chunks.reserves.extend(is_valid.then_some(reserve));
                 }
-                Operation::Write { path, base, node } => self.write_path(path, base, node, &removal),
-                Operation::Remove { path, base } => self.remove_path(path, |number| number == base, &removal),
-                Operation::SetAttributes { path, base, mode, modified } => {
-                    if let Some((_, node)) = self.get_current(&path).filter(|(current, _)| current.number == base) {
-                        self.write_path(
-                            path,
-                            Some(base),
-                            Node { mode, modified, content: node.content.clone() },
-                            &removal,
-                        );
+                Operation::WriteVersion1 { path, base, node } if origin.is_version_1 => {
+                    self.write_path(path, base, node, &template, &mut outcome);
+                }
+                Operation::Write { path, base, node, locations, edit } => {
+                    is_applied = self.add_locations(&node, locations, sequence);
+                    let template = Version { edit, ..template.clone() };
+                    if is_applied && !self.is_repeated_edit(&path, &node, &template) {
+                        self.remove_superseded_copies(&path, base, &template);
+                        self.write_path(path, base, node, &template, &mut outcome);
                     }
+                }
+                Operation::SetAttributes { path, base, mode, modified } => {
+                    match self.get_current(&path).filter(|(current, _)| current.number == base) {
+                        Some((current, node)) => {
+                            let node = Arc::new(Node { mode, modified, content: node.content.clone() });
+                            let (state, edit) = (VersionState::Stored(node), current.edit);
+                            self.add_version(
+                                path,
+                                Version { state, edit, write_number: current.write_number, ..template.clone() },
+                            );
+                        }
+                        None => is_applied = false,
+                    }
+                }
+                Operation::Remove { path, base } => {
+                    is_applied = self.remove_path(path, |number| number == base, &template)
                 }
                 Operation::RemoveTree { path, log_size } => {
                     for path in self.list_paths(&path).into_iter().rev() {
-                        self.remove_path(path, |number| number < log_size, &removal);
+                        let is_removed = self.remove_path(path, |number| number < log_size, &template);
+                        outcome.removed_count += usize::from(is_removed);
                     }
                 }
-                Operation::DiscardVersions { path, log_size, keep_count } => {
+                Operation::DiscardVersions { path, log_size, keep_count } if origin.is_privileged => {
                     for path in self.list_paths(&path) {
-                        self.discard_versions(&path, log_size, keep_count as usize);
+                        let is_deleted = !origin.is_version_1 && keep_count == 0 && self.get_current(&path).is_none();
+                        self.discard_versions(&path, log_size, keep_count as usize, is_deleted);
                     }
                 }
-                Operation::RetirePack { sequence: pack } => retired_packs.extend((pack < sequence).then_some(pack)),
+                Operation::CloseEntries { ranges } if origin.is_privileged => {
+                    clip_ranges(&ranges, sequence).for_each(|range| self.chunks.close_entries(range));
+                }
+                Operation::RetirePack { sequence: pack } if origin.is_version_1 && pack < sequence => {
+                    retired_packs.push(pack)
+                }
+                _ => {}
             }
+            outcome.rejected_indexes.extend((!is_applied).then_some(index));
         }
         // Last, so that the record's own writes protect their chunks.
         retired_packs.into_iter().for_each(|pack| self.chunks.retire_pack(pack));
+        outcome
     }
 
-    /// `template` has the number, time and device of the new versions.
-    fn write_path(&mut self, path: VaultPath, base: Option<u64>, node: Node, template: &Version) {
+    fn index_packs(&mut self, origin: RecordOrigin, operations: &[Operation]) {
+        let placement = match origin {
+            RecordOrigin { is_privileged: true, .. } => Placement::Replace,
+            // Any writer could move chunks in version 1, and then deleted their earlier packs.
+            RecordOrigin { is_version_1: true, .. } => Placement::First,
+            _ => Placement::Last,
+        };
+        for operation in operations {
+            match operation {
+                Operation::IndexPack { sequence, chunks } if *sequence < origin.sequence => {
+                    self.chunks.index_pack(*sequence, chunks, placement, false);
+                    if origin.is_privileged && !origin.is_version_1 {
+                        self.chunks.authenticated.insert(*sequence..sequence + 1);
+                    }
+                }
+                // Replay computes this hash itself, so the location cannot be false.
+                Operation::InlineChunk(chunk) => {
+                    let chunks = [(hash_chunk(chunk), chunk.len() as u32)];
+                    self.chunks.index_pack(origin.sequence, &chunks, Placement::Replace, true);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns false unless `locations` are in open packs up to the record `sequence`, and add up to the node's size.
+    fn add_locations(&mut self, node: &Node, locations: Vec<ChunkLocation>, sequence: u64) -> bool {
+        let is_open = |(hash, location): (_, &ChunkLocation)| match location.pack {
+            OWN_RECORD => self.chunks.list_locations(hash).contains(&ChunkLocation { pack: sequence, ..*location }),
+            pack => pack < sequence && !self.chunks.closed.contains(&pack),
+        };
+        let is_valid = locations.len() == node.chunks().len()
+            && node.chunks().iter().zip(&locations).all(is_open)
+            && locations.iter().map(|location| u64::from(location.length)).sum::<u64>() == node.size();
+        for (hash, location) in node.chunks().iter().zip(locations).filter(|item| is_valid && item.1.pack != OWN_RECORD)
+        {
+            self.chunks.add_location(*hash, location, Placement::Last);
+        }
+        is_valid
+    }
+
+    /// Returns true if `path` or one of its conflict copies already has this edit, or a later one of the same editor.
+    fn is_repeated_edit(&self, path: &VaultPath, node: &Node, template: &Version) -> bool {
+        let includes_edit = |path: &VaultPath| {
+            self.get_current(path).is_some_and(|(current, current_node)| {
+                current.follows_edit_of(template)
+                    || (current.edit == template.edit && current_node.content == node.content)
+            })
+        };
+        template.edit.is_some()
+            && (includes_edit(path) || self.list_conflict_copies(path).any(|copy| includes_edit(copy.0)))
+    }
+
+    /// Removes the unchanged conflict copies that an editor's write continues, so that two editors leave one copy.
+    fn remove_superseded_copies(&mut self, path: &VaultPath, base: Option<u64>, template: &Version) {
+        if template.edit.is_some() {
+            let is_superseded = |copy: &Version| copy.source_number == base || template.follows_edit_of(copy);
+            let copies = self.list_conflict_copies(path).filter(|(_, copy)| is_superseded(copy));
+            for copy in copies.map(|(path, _)| path.clone()).collect::<Vec<_>>() {
+                self.add_version(copy, Version { edit: None, ..template.clone() });
+            }
+        }
+    }
+
+    fn list_conflict_copies(&self, path: &VaultPath) -> impl Iterator<Item = (&VaultPath, &Version)> {
+        let current = self
+            .versions
+            .range(path.get_conflict_range())
+            .filter_map(|(copy, versions)| Some((copy, versions.last()?)));
+        current.filter(move |(copy, version)| {
+            version.source_number.is_some() && **copy == path.to_conflict_path(&version.number.to_string())
+        })
+    }
+
+    /// `template` has all fields of the new version except its state.
+    fn write_path(
+        &mut self,
+        path: VaultPath,
+        base: Option<u64>,
+        node: Node,
+        template: &Version,
+        outcome: &mut RecordOutcome,
+    ) {
         let Some(parent) = path.parent() else { return };
         let missing: Vec<VaultPath> = parent.list_ancestors().take_while(|path| !self.is_directory(path)).collect();
         for ancestor in missing.into_iter().rev() {
             let directory =
                 Node { content: Content::Directory, mode: IMPLICIT_DIRECTORY_MODE, modified: template.time };
-            self.write_path(ancestor, None, directory, template);
+            self.write_path(ancestor, None, directory, &Version { edit: None, ..template.clone() }, outcome);
         }
         let node = Arc::new(node);
+        let version = Version { state: VersionState::Stored(node.clone()), ..template.clone() };
         if let Some((current, current_node)) = self.get_current(&path)
             && current_node.content != node.content
         {
-            if !current_node.is_directory() && base != Some(current.number) {
-                self.add_conflict_copy(&path, current_node.clone(), template);
+            let is_base = base.is_some_and(|base| (current.write_number..=current.number).contains(&base));
+            if !current_node.is_directory() && !is_base && !version.follows_edit_of(current) {
+                outcome.conflicts.push(self.add_conflict_copy(&path, current.clone(), template));
             } else if current_node.is_directory() && self.has_children(&path) {
-                return self.add_conflict_copy(&path, node, template);
+                return outcome.conflicts.push(self.add_conflict_copy(&path, version, template));
             }
         }
-        self.add_version(path, Version { state: VersionState::Stored(node), ..template.clone() });
+        self.add_version(path, version);
     }
 
-    fn add_conflict_copy(&mut self, path: &VaultPath, node: Arc<Node>, template: &Version) {
-        let mut copy = path.to_conflict_path(&template.number.to_string());
+    fn add_conflict_copy(&mut self, path: &VaultPath, source: Version, template: &Version) -> Conflict {
+        let Version { number, time, .. } = *template;
+        let mut copy = path.to_conflict_path(&number.to_string());
         let mut suffix = 1_u64;
         while self.get_current(&copy).is_some() {
             suffix += 1;
-            copy = path.to_conflict_path(&format!("{}-{suffix}", template.number));
+            copy = path.to_conflict_path(&format!("{number}-{suffix}"));
         }
-        self.add_version(copy.clone(), Version { state: VersionState::Stored(node), device: 0, ..template.clone() });
-        self.conflicts.entry(template.number).or_default().push(Conflict { path: path.clone(), copy });
+        self.add_version(
+            copy.clone(),
+            Version { number, write_number: number, time, device: 0, source_number: Some(source.number), ..source },
+        );
+        Conflict { path: path.clone(), copy }
     }
 
-    fn remove_path(&mut self, path: VaultPath, was_seen: impl Fn(u64) -> bool, removal: &Version) {
-        if self.get_current(&path).is_some_and(|(current, _)| was_seen(current.number)) && !self.has_children(&path) {
+    fn remove_path(&mut self, path: VaultPath, was_seen: impl Fn(u64) -> bool, removal: &Version) -> bool {
+        let is_removable =
+            self.get_current(&path).is_some_and(|(current, _)| was_seen(current.number)) && !self.has_children(&path);
+        if is_removable {
             self.add_version(path, removal.clone());
         }
+        is_removable
     }
 
-    fn add_version(&mut self, path: VaultPath, version: Version) {
-        if let Some(node) = version.node() {
-            self.chunks.add_references(node);
-        }
-        self.versions.entry(path).or_insert_with(|| Vec::with_capacity(1)).push(version);
-    }
-
-    fn discard_versions(&mut self, path: &VaultPath, log_size: u64, keep_count: usize) {
-        let Some((_, old_versions)) = self.versions.get_mut(path).and_then(|versions| versions.split_last_mut()) else {
-            return;
+    /// With `is_deleted`, it also discards the versions without chunks, so that a compaction drops the name.
+    fn discard_versions(&mut self, path: &VaultPath, log_size: u64, keep_count: usize, is_deleted: bool) {
+        let is_selected = |(_, version): &(usize, &Version)| {
+            // In version 2 only the versions that the author saw count, so that a replayed record discards no others.
+            (version.number < log_size || !self.has_version_2_record)
+                && version.node().is_some_and(|node| is_deleted || !node.chunks().is_empty())
         };
-        let is_file = |version: &&mut Version| version.node().is_some_and(|node| !node.chunks().is_empty());
-        for version in old_versions.iter_mut().rev().filter(is_file).skip(keep_count) {
-            if version.number < log_size
-                && let VersionState::Stored(node) = std::mem::replace(&mut version.state, VersionState::Discarded)
-            {
-                self.chunks.remove_references(&node);
-                self.discarded_nodes.insert((path.clone(), version.number), node.to_summary());
-            }
-        }
+        let selected = self.get_versions(path).iter().enumerate().rev().skip(1).filter(is_selected).skip(keep_count);
+        let indexes: Vec<usize> = selected.filter(|item| item.1.number < log_size).map(|item| item.0).collect();
+        indexes.into_iter().rev().for_each(|index| self.discard_version(path, index));
     }
 
     fn list_paths(&self, root: &VaultPath) -> Vec<VaultPath> {
         self.walk_tree(root).map(|(path, _)| path.clone()).collect()
+    }
+}
+
+impl Version {
+    fn follows_edit_of(&self, other: &Self) -> bool {
+        self.edit.zip(other.edit).is_some_and(|(edit, other)| edit.editor == other.editor && edit.index > other.index)
     }
 }

@@ -48,17 +48,23 @@ impl Node {
 
 impl Catalog {
     /// Lists every version that `path` ever had, oldest first. It needs the history.
-    #[allow(dead_code)]
     pub fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {
         let summarize = |version: &Version| VersionSummary {
             number: version.number,
-            node: match &version.state {
-                VersionState::Stored(node) => Some(node.to_summary()),
-                VersionState::Discarded => self.discarded_nodes.get(&(path.clone(), version.number)).copied(),
-                VersionState::Removed => None,
-            },
+            node: version.node().map(|node| node.to_summary()),
             is_restorable: version.node().is_some_and(|node| self.chunks.has_content(node)),
         };
-        self.get_versions(path).iter().map(summarize).collect()
+        let versions = self.get_versions(path).iter().filter(|version| version.state != VersionState::Discarded);
+        let mut summaries = self.summaries.get(&hash_path(path)).cloned().unwrap_or_default();
+        summaries.extend(versions.map(summarize));
+        // A record that replaces a directory by a file first removes it.
+        summaries.sort_by_key(|summary| (summary.number, summary.node.is_some()));
+        summaries
     }
+}
+
+pub(super) type PathHash = [u8; 12];
+
+pub(super) fn hash_path(path: &VaultPath) -> PathHash {
+    *blake3::hash(path.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -122,7 +122,7 @@ pub async fn run_file_command(context: &Context, command: FileCommand) -> Result
     let unreadable = vault.list_unreadable_entries();
     if !unreadable.is_empty() {
         print_diagnostic(&format!(
-            "warning: a writer deleted or damaged the file metadata in entries {unreadable:?}; store their files again"
+            "warning: an application deleted the file metadata in entries {unreadable:?}; store their files again"
         ));
     }
     tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
@@ -153,6 +153,7 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
 pub async fn open_vault(session: &Session) -> Result<Vault> {
     let state_directory = session.profile.create_state_directory(&session.network)?;
     let options = VaultOptions {
+        allows_replaced_bucket: false,
         state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
         excluded_directory: Some(session.profile.directory().into()),
         tree_state_directory: Some(session.profile.directory().join("trees")),
@@ -164,6 +165,7 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
 pub fn convert_error(error: FileError) -> anyhow::Error {
     match error {
         FileError::Client(error) => error.into(),
+        FileError::Cipher(error) => error.into(),
         FileError::ConcurrentCollection => {
             bucketlog_client::Error::Unavailable(UnavailableCause::Application(Source::new(error))).into()
         }

@@ -1,0 +1,81 @@
+//! Encrypts an application's own blobs so that a revoked key cannot decrypt the later ones.
+
+use std::time::Duration;
+
+use bucketlog_client::ErrorKind;
+use bytes::Bytes;
+
+use super::Vault;
+use super::envelope::{BodyKind, is_file_entry};
+use super::error::{FileError, Result};
+use super::writer::KeyConfirmation;
+use crate::{CipherError, MAX_PLAINTEXT_BYTES};
+
+/// How long a blob waits for a fresh checkpoint. It must not fail instead, because a primary whose peers have just
+/// stopped still issues a receipt for it.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The result of [`Vault::encrypt_blob`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncryptedBlob {
+    /// The bytes to append, at once.
+    pub blob: Bytes,
+    /// True if the policy was not available, so only the owner and this key can decrypt the blob. Once it is saved,
+    /// [`Vault::share_blob_keys`] or the next write of either gives the other members its key.
+    pub is_private: bool,
+}
+
+impl Vault {
+    /// Encrypts `plaintext` for the members of the current policy. The caller appends the blob.
+    ///
+    /// In a bucket that never had a grant, the blob is that of [`crate::BlobCipher`].
+    pub async fn encrypt_blob(&self, plaintext: &[u8]) -> Result<EncryptedBlob> {
+        if plaintext.len() > MAX_PLAINTEXT_BYTES {
+            return Err(CipherError::PlaintextTooLarge.into());
+        }
+        let confirmation = KeyConfirmation::start();
+        let blob = match tokio::time::timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
+            Ok(Ok(head)) if head.has_initial_policy() => self.0.data_cipher.encrypt_blob(plaintext)?.into(),
+            Ok(Ok(head)) => {
+                self.confirm_head(confirmation, head).await?;
+                let has_policy_entry = self.0.state.read().keyring.has_policy_entry();
+                match has_policy_entry {
+                    true => self.encrypt_entry(BodyKind::Blob { recipients: Vec::new() }, plaintext).await?,
+                    false => self.0.data_cipher.encrypt_blob(plaintext)?.into(),
+                }
+            }
+            Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
+            _ => {
+                let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_private_blob(link, plaintext));
+                return Ok(EncryptedBlob { blob, is_private: true });
+            }
+        };
+        Ok(EncryptedBlob { blob, is_private: false })
+    }
+
+    /// Gives the granted keys, if there are any, the keys of the saved private blobs.
+    pub async fn share_blob_keys(&self) -> Result<()> {
+        if self.0.log.fetch_head().await?.has_initial_policy() {
+            return Ok(());
+        }
+        self.refresh().await?;
+        if self.0.state.read().keyring.has_policy_entry() { self.confirm_key().await } else { Ok(()) }
+    }
+
+    /// Decrypts the `blob` of entry `sequence`, which [`Self::encrypt_blob`] or [`crate::BlobCipher`] returned.
+    pub async fn decrypt_blob(&self, sequence: u64, blob: &[u8]) -> Result<Vec<u8>> {
+        if !is_file_entry(blob) {
+            return Ok(self.0.data_cipher.decrypt_blob(blob)?);
+        }
+        let header = self.0.initial_keyring.open_header(blob).ok_or(CipherError::Authentication)?;
+        if !matches!(header.body_kind, BodyKind::Blob { .. }) {
+            let message = format!("entry {sequence} is part of the stored files; use `bucketlog ls` and `get`");
+            return Err(FileError::InvalidInput(message));
+        }
+        let decrypt = || self.0.state.read().keyring.decrypt_entry(sequence, blob).map(|(_, plaintext)| plaintext);
+        match decrypt() {
+            Err(FileError::MissingKey { .. }) => self.refresh().await.and_then(|_| decrypt()),
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The catalog as two lists of rows: those of the current files, and those of the history.
+//!
+//! A page ends after a row whose hash says so. A change therefore alters few pages, and a compaction reuses the others.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{Digest, encode};
+
+use super::chunks::{PackInfo, Placement};
+use super::summary::{PathHash, hash_path};
+use super::{Catalog, ChunkLocation, Version, VersionState, VersionSummary};
+use crate::files::VaultPath;
+use crate::files::envelope::PACK_BYTES;
+
+const MEAN_PAGE_ROWS: u16 = 2048;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Row {
+    /// `locations` has one list per chunk.
+    Version {
+        path: VaultPath,
+        version: Version,
+        locations: Vec<Vec<ChunkLocation>>,
+    },
+    Summary(PathHash, VersionSummary),
+    Pack {
+        sequence: u64,
+        info: PackInfo,
+        uncommitted_chunks: Vec<(Digest, ChunkLocation)>,
+    },
+    Reserve(u64),
+    Closed(Range<u64>),
+    Deleted(Range<u64>),
+    Authenticated(Range<u64>),
+}
+
+impl Catalog {
+    /// Returns the pages from which a device can list, read and change the current files.
+    pub fn encode_current_pages(&self) -> Vec<Vec<u8>> {
+        let current = self.versions.iter().filter_map(|(path, versions)| Some((path, versions.last()?)));
+        let versions = current.filter(|item| item.1.node().is_some()).map(|(path, version)| self.to_row(path, version));
+        let rows = versions
+            .chain(self.list_pack_rows(true))
+            .chain(self.chunks.reserves.iter().copied().map(Row::Reserve))
+            .chain(self.chunks.closed.iter().cloned().map(Row::Closed))
+            .chain(self.chunks.deleted.iter().cloned().map(Row::Deleted));
+        split_pages(rows)
+    }
+
+    /// Returns the pages of everything else. They omit the names of paths that have no restorable version.
+    pub fn encode_history_pages(&self) -> Vec<Vec<u8>> {
+        let (mut rows, mut summaries) = (Vec::new(), self.summaries.clone());
+        for (path, versions) in &self.versions {
+            if versions.iter().all(|version| version.node().is_none()) {
+                summaries.insert(hash_path(path), self.list_summaries(path));
+                continue;
+            }
+            let old_versions = &versions[..versions.len() - usize::from(self.get_current(path).is_some())];
+            // The first of consecutive discarded versions stays, so that a read as of any of them fails.
+            let is_discarded = |version: &Version| version.state == VersionState::Discarded;
+            let runs = old_versions.chunk_by(|left, right| is_discarded(left) && is_discarded(right));
+            rows.extend(runs.map(|run| self.to_row(path, &run[0])));
+        }
+        let summary_rows =
+            summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
+        let rows = rows.into_iter().chain(summary_rows).chain(self.list_pack_rows(false));
+        split_pages(rows.chain(self.chunks.authenticated.iter().cloned().map(Row::Authenticated)))
+    }
+
+    /// Decodes concatenated pages: those of the history, if any, and then the current ones.
+    pub fn decode_pages(mut bytes: &[u8]) -> io::Result<Self> {
+        let mut catalog = Self { has_version_2_record: true, ..Self::default() };
+        while !bytes.is_empty() {
+            let chunks = &mut catalog.chunks;
+            match Row::deserialize(&mut bytes)? {
+                Row::Version { path, version, locations } => {
+                    for (hash, locations) in version.node().into_iter().flat_map(|node| node.chunks()).zip(locations) {
+                        locations
+                            .into_iter()
+                            .for_each(|location| chunks.add_location(*hash, location, Placement::Last));
+                    }
+                    catalog.add_version(path, version);
+                }
+                Row::Summary(hash, summary) => catalog.summaries.entry(hash).or_default().push(summary),
+                Row::Pack { sequence, info, uncommitted_chunks } => {
+                    chunks.restore_pack(sequence, info);
+                    for (hash, location) in uncommitted_chunks {
+                        chunks.add_location(hash, location, Placement::Last);
+                    }
+                }
+                Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
+                    return Err(io::Error::other(format!("the range {range:?} is empty")));
+                }
+                Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
+                Row::Closed(range) => chunks.closed.insert(range),
+                Row::Deleted(range) => chunks.deleted.insert(range),
+                Row::Authenticated(range) => chunks.authenticated.insert(range),
+            }
+        }
+        // A restore relies on this to never write through a link.
+        let is_invalid = |(path, versions): &(&VaultPath, &Vec<Version>)| match versions.last().map(|last| &last.state)
+        {
+            Some(VersionState::Stored(_)) => !path.parent().is_some_and(|parent| catalog.is_directory(&parent)),
+            state => state != Some(&VersionState::Removed),
+        };
+        if let Some((path, _)) = catalog.versions.iter().find(is_invalid) {
+            return Err(io::Error::other(format!(
+                "the current version of {path} is discarded or has no parent directory"
+            )));
+        }
+        Ok(catalog)
+    }
+
+    fn to_row(&self, path: &VaultPath, version: &Version) -> Row {
+        let chunks = version.node().into_iter().flat_map(|node| node.chunks());
+        let locations = chunks.map(|hash| self.chunks.list_locations(hash).to_vec()).collect();
+        Row::Version { path: path.clone(), version: version.clone(), locations }
+    }
+
+    fn list_pack_rows(&self, is_uncommitted: bool) -> impl Iterator<Item = Row> {
+        let packs =
+            self.chunks.list_pack_usage().filter(move |pack| pack.uncommitted_chunks.is_empty() != is_uncommitted);
+        packs.map(|pack| Row::Pack {
+            sequence: pack.sequence,
+            info: pack.info,
+            uncommitted_chunks: pack.uncommitted_chunks,
+        })
+    }
+}
+
+/// A row that exceeds the room in a page continues in the next one.
+fn split_pages(rows: impl Iterator<Item = Row>) -> Vec<Vec<u8>> {
+    let (mut pages, mut pending) = (Vec::new(), Vec::new());
+    let mut rows = rows.map(|row| encode(&row)).peekable();
+    while let Some(row) = rows.next() {
+        let [first, second, ..] = *blake3::hash(&row).as_bytes();
+        pending.extend(row);
+        if u16::from_le_bytes([first, second]).is_multiple_of(MEAN_PAGE_ROWS) || rows.peek().is_none() {
+            pages.extend(std::mem::take(&mut pending).chunks(PACK_BYTES).map(<[u8]>::to_vec));
+        }
+    }
+    pages
+}

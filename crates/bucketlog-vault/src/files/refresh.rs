@@ -1,0 +1,218 @@
+//! Brings the replica up to a checkpoint: by replaying the new entries, or by loading a snapshot and those after it.
+
+use std::collections::BTreeSet;
+
+use super::Vault;
+use super::cache::{CacheIndex, Retention};
+use super::discovery::{ReplayDepth, Search};
+use super::envelope::{Link, SnapshotPointer};
+use super::error::{FileError, Result};
+use super::replica::{MetadataEntry, Replica};
+use super::source::{EntrySource, collect_ranges};
+use super::vault::Shared;
+use super::writer::KeyConfirmation;
+
+/// The cache is searched for entries to evict each time that the log has grown by this many.
+const EVICTION_INTERVAL_ENTRIES: u64 = 1024;
+/// The most outcomes that wait for their writer, which may be another process of the same profile.
+const MAX_OUTCOME_COUNT: usize = 1024;
+
+impl Vault {
+    /// Replays the log up to a fresh checkpoint, and returns the log size that the cached state has reached.
+    pub async fn refresh(&self) -> Result<u64> {
+        let mut confirmation = KeyConfirmation::start();
+        let head = self.0.log.fetch_head().await?;
+        let log_size = self.replay_log(head.size).await?;
+        confirmation.policy_hash = head.policy_hash;
+        self.record_confirmation(confirmation).map(|()| log_size)
+    }
+
+    /// Like [`Self::refresh`], after which the catalog may lack old versions. From now on, it has those too.
+    pub(super) async fn refresh_history(&self) -> Result<u64> {
+        self.0.raise_depth(ReplayDepth::History);
+        self.refresh().await
+    }
+
+    /// Loads the state of the last replay, unless a part of it is missing from the cache.
+    pub(super) async fn load_cache(&self) {
+        if let Some(CacheIndex { link, unreadable_packs }) = self.run_blocking(|shared| shared.cache.load_index()).await
+        {
+            self.0.state.write().catalog.chunks.unreadable_packs = unreadable_packs;
+            self.replay_from(EntrySource::new(self, true), link.range.end, Some(link)).await.ok();
+        }
+    }
+
+    /// Returns the size that the replica has reached, which is at least `log_size`.
+    pub(super) async fn replay_log(&self, log_size: u64) -> Result<u64> {
+        // A task finishes the replay even if the caller is cancelled, so no stale result ever replaces the state.
+        let vault = self.clone();
+        let replay = tokio::spawn(async move {
+            let _guard = vault.0.replay_lock.lock().await;
+            let mut source = EntrySource::new(&vault, false);
+            source.entries = vault.0.own_entries.lock().metadata.clone();
+            let before = vault.0.get_cache_position();
+            vault.replay_from(source, log_size, None).await?;
+            let after = vault.0.get_cache_position();
+            if after != before {
+                vault.0.own_entries.lock().remove_below(after.log_size);
+                vault
+                    .run_blocking(move |shared| shared.update_cache(after.eviction_epoch != before.eviction_epoch))
+                    .await;
+            }
+            Ok(after.log_size)
+        });
+        super::vault::unwrap_task(replay).await
+    }
+
+    async fn replay_from(
+        &self,
+        mut source: EntrySource<'_>,
+        mut log_size: u64,
+        cached_link: Option<Link>,
+    ) -> Result<()> {
+        let (mut rejected_pointers, mut has_reloaded) = (Vec::new(), false);
+        loop {
+            let known_deleted = source.deleted.clone();
+            let Some(mut search) = self.0.plan_search(log_size, has_reloaded, &rejected_pointers) else {
+                return Ok(());
+            };
+            search.links.extend(cached_link.clone());
+            let tail = search.find_metadata(&mut source).await?;
+            let Search { range, depth, snapshot, .. } = search;
+            let base = match &snapshot {
+                Some(pointer) => Some(self.load_snapshot(&mut source, pointer, &tail, depth).await),
+                None => (range.start == 0).then(|| Ok(Replica::new(self.0.initial_keyring.clone()))),
+            };
+            // A compaction beyond `log_size` may have deleted those entries. Its pointer precedes the deletion.
+            if source.deleted != known_deleted && cached_link.is_none() {
+                log_size = self.0.log.fetch_size().await?;
+                continue;
+            }
+            match base.transpose() {
+                Err(FileError::Malformed { .. }) => rejected_pointers.extend(snapshot),
+                base => {
+                    let base = base?;
+                    self.run_blocking(move |shared| shared.apply_tail(base, &tail, range.end, depth)).await?;
+                    has_reloaded = range.start == 0;
+                }
+            }
+        }
+    }
+
+    async fn load_snapshot(
+        &self,
+        source: &mut EntrySource<'_>,
+        pointer: &SnapshotPointer,
+        tail: &[MetadataEntry],
+        depth: ReplayDepth,
+    ) -> Result<Replica> {
+        let (mut replica, has_history) = (Replica::new(self.0.initial_keyring.clone()), depth > ReplayDepth::Current);
+        let key_entries: Vec<_> = pointer.key_entries.iter().map(|sequence| source.entries[sequence].clone()).collect();
+        let snapshot = replica.open_snapshot(pointer, &key_entries, tail, has_history)?;
+        source.load_entries(collect_ranges(snapshot.list_pages(has_history).map(|page| page.sequence))).await?;
+        let pages: Vec<_> =
+            snapshot.list_pages(has_history).map(|page| source.entries[&page.sequence].blob.clone()).collect();
+        self.run_blocking(move |_| replica.load_snapshot(&snapshot, &pages).map(|()| replica)).await
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CachePosition {
+    log_size: u64,
+    /// Changes when the cache may hold deleted entries, or too many.
+    eviction_epoch: (u64, Option<u64>),
+}
+
+impl Shared {
+    pub fn raise_depth(&self, min_depth: ReplayDepth) {
+        let mut depth = self.depth.lock();
+        *depth = min_depth.max(*depth);
+    }
+
+    /// Writes the index. With `evicts`, it also removes the entries that are deleted or exceed the cache's size.
+    pub fn update_cache(&self, evicts: bool) {
+        let state = self.state.read();
+        let (chunks, tail_start) =
+            (&state.catalog.chunks, state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
+        let index = CacheIndex { link: state.to_link(tail_start), unreadable_packs: chunks.unreadable_packs.clone() };
+        self.cache.store_index(&index);
+        if evicts {
+            let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);
+            let required: BTreeSet<u64> = key_entries.chain(&state.snapshot_pages).copied().collect();
+            let is_in_tail = |sequence| {
+                sequence >= tail_start
+                    && (state.metadata_entries.contains(&sequence) || state.record_entries.contains(&sequence))
+            };
+            self.cache.evict_entries(|sequence| match sequence {
+                _ if required.contains(&sequence) || is_in_tail(sequence) => Retention::Required,
+                _ if chunks.deleted.contains(&sequence) => Retention::Obsolete,
+                _ => Retention::Optional,
+            });
+        }
+    }
+
+    fn get_cache_position(&self) -> CachePosition {
+        let state = self.state.read();
+        CachePosition {
+            log_size: state.log_size,
+            eviction_epoch: (state.log_size / EVICTION_INTERVAL_ENTRIES, state.last_deletion),
+        }
+    }
+
+    /// Returns `None` if the replica has reached `log_size` at the handle's depth.
+    fn plan_search<'a>(
+        &self,
+        log_size: u64,
+        has_reloaded: bool,
+        rejected_pointers: &'a [SnapshotPointer],
+    ) -> Option<Search<'a>> {
+        let (depth, state) = (*self.depth.lock(), self.state.read());
+        let needs_reload = (depth >= ReplayDepth::History && !state.has_history)
+            || (depth == ReplayDepth::Verified && !state.is_verified)
+            || (state.precedes_compaction() && !has_reloaded);
+        let range = if needs_reload { 0 } else { state.log_size }..log_size.max(state.log_size);
+        if range.is_empty() {
+            return None;
+        }
+        let mut data_entries = self.own_entries.lock().data.clone();
+        if depth == ReplayDepth::Verified {
+            let mut packs = state.catalog.chunks.authenticated.clone();
+            // The others are records, which count until a later entry points to their compaction.
+            state
+                .compaction
+                .iter()
+                .filter(|pointer| pointer.log_size > 0)
+                .for_each(|pointer| packs.remove(0..pointer.log_size));
+            data_entries.extend(packs);
+        }
+        let links = Vec::from_iter(needs_reload.then(|| state.to_link(0)));
+        Some(Search { range, depth, data_entries, rejected_pointers, links, snapshot: None })
+    }
+
+    /// Applies `tail` to `base` and makes that the state, or else applies it to the state.
+    fn apply_tail(
+        &self,
+        base: Option<Replica>,
+        tail: &[MetadataEntry],
+        log_size: u64,
+        depth: ReplayDepth,
+    ) -> Result<()> {
+        let mut state = self.state.write();
+        let new_outcomes = match base {
+            Some(mut replica) => {
+                let outcomes = replica.apply_entries(tail, log_size, self.device)?;
+                replica.catalog.chunks.unreadable_packs = std::mem::take(&mut state.catalog.chunks.unreadable_packs);
+                *state = replica;
+                outcomes
+            }
+            None => state.apply_entries(tail, log_size, self.device)?,
+        };
+        state.is_verified = depth == ReplayDepth::Verified;
+        let mut outcomes = self.outcomes.lock();
+        outcomes.extend(new_outcomes);
+        while outcomes.len() > MAX_OUTCOME_COUNT {
+            outcomes.pop_first();
+        }
+        Ok(())
+    }
+}

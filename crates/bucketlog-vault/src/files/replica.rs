@@ -1,0 +1,352 @@
+//! One device's state of a vault: the catalog and the keys after a prefix of the log. It performs no I/O.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::deletion::Deletion;
+use bucketlog_proof::{EntryKind, Policy, decode};
+use bytes::Bytes;
+use rangemap::RangeSet;
+
+use super::catalog::{Catalog, RecordOrigin, RecordOutcome};
+use super::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer, decompress_bytes};
+use super::error::{FileError, Result};
+use super::keyring::Keyring;
+use super::record::{Operation, PageReference, Record, Snapshot, clip_ranges, hash_chunk};
+use super::{Item, VaultPath};
+
+/// A snapshot is due once it would save a new device this many bytes beyond its own length.
+const SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 10;
+/// The bytes that a reader receives with each entry, besides its blob.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+/// The parts of a verified entry that an import preserves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredEntry {
+    /// The entry's index in the log.
+    pub sequence: u64,
+    /// The entry's kind.
+    pub kind: EntryKind,
+    /// The appended bytes, or none if the entry is deleted.
+    pub blob: Bytes,
+}
+
+/// A record, key share, policy or deletion, as it is stored.
+#[derive(Clone, Debug)]
+pub struct MetadataEntry {
+    pub entry: StoredEntry,
+    /// The blobs of a record's leading pieces.
+    pub parts: Vec<Bytes>,
+}
+
+pub struct Replica {
+    /// All entries below it are applied.
+    pub log_size: u64,
+    pub catalog: Catalog,
+    pub keyring: Keyring,
+    /// False if the catalog started from the current files of a snapshot.
+    pub has_history: bool,
+    /// True if no link has selected the replayed entries.
+    pub is_verified: bool,
+    /// The record of the snapshot that the catalog started from.
+    base_record: Option<u64>,
+    /// All metadata entries from `metadata_start` on.
+    pub metadata_entries: RangeSet<u64>,
+    pub metadata_start: u64,
+    pub snapshot: Option<SnapshotPointer>,
+    /// The pages of the current files in `snapshot`.
+    pub snapshot_pages: Vec<u64>,
+    pub compaction: Option<SnapshotPointer>,
+    /// All pages of `compaction`, if its record is replayed.
+    pub compaction_pages: Vec<PageReference>,
+    /// The record of the latest compaction that the link of a replayed record points to.
+    linked_compaction_record: Option<u64>,
+    /// The replayed records and their parts, which the next compaction replaces.
+    pub record_entries: RangeSet<u64>,
+    /// The pages of the replayed snapshots.
+    pub page_entries: RangeSet<u64>,
+    /// True if a replayed record has changed a version or a location.
+    pub has_changes: bool,
+    /// The latest replayed delete entry.
+    pub last_deletion: Option<u64>,
+    /// The metadata entries that were deleted without a compaction.
+    pub lost_entries: Vec<u64>,
+    /// The length of each metadata entry that follows `snapshot`, and their sum.
+    tail_lengths: BTreeMap<u64, u64>,
+    tail_bytes: u64,
+}
+
+impl Replica {
+    pub fn new(keyring: Keyring) -> Self {
+        Self {
+            log_size: 0,
+            catalog: Catalog::default(),
+            keyring,
+            has_history: true,
+            is_verified: false,
+            base_record: None,
+            linked_compaction_record: None,
+            snapshot_pages: Vec::new(),
+            metadata_entries: RangeSet::new(),
+            metadata_start: 0,
+            snapshot: None,
+            compaction: None,
+            compaction_pages: Vec::new(),
+            record_entries: RangeSet::new(),
+            page_entries: RangeSet::new(),
+            has_changes: false,
+            lost_entries: Vec::new(),
+            last_deletion: None,
+            tail_lengths: BTreeMap::new(),
+            tail_bytes: 0,
+        }
+    }
+
+    /// Returns the snapshot in `record`, for a new replica. `tail` has the metadata entries that follow the snapshot.
+    pub fn open_snapshot(
+        &mut self,
+        pointer: &SnapshotPointer,
+        key_entries: &[StoredEntry],
+        tail: &[MetadataEntry],
+        has_history: bool,
+    ) -> Result<Snapshot> {
+        key_entries.iter().for_each(|entry| self.keyring.apply_entry(entry));
+        self.collect_keys(tail)?;
+        let item = tail.iter().find(|item| item.entry.sequence == pointer.record);
+        let record = item.and_then(|item| decode_record(&self.keyring, item).ok());
+        let signer = record.as_ref().and_then(Record::verify_signer);
+        let is_acceptable = |snapshot: &Snapshot| match snapshot.compaction {
+            Some(_) => signer.is_some_and(|signer| self.keyring.may_delete(&signer)),
+            None => !has_history,
+        };
+        (self.has_history, self.base_record) = (has_history, Some(pointer.record));
+        match record.and_then(|record| record.operations.into_iter().next()) {
+            Some(Operation::Snapshot(snapshot))
+                if snapshot.to_pointer(pointer.record) == *pointer
+                    && snapshot.is_valid_at(pointer.record)
+                    && is_acceptable(&snapshot) =>
+            {
+                Ok(*snapshot)
+            }
+            _ => Err(FileError::Malformed { sequence: pointer.record, reason: "it has no valid snapshot".to_owned() }),
+        }
+    }
+
+    /// Loads the result of [`Self::open_snapshot`] from the `blobs` of [`Snapshot::list_pages`].
+    pub fn load_snapshot(&mut self, snapshot: &Snapshot, blobs: &[Bytes]) -> Result<()> {
+        let mut bytes = Vec::new();
+        for (&PageReference { sequence, hash }, blob) in snapshot.list_pages(self.has_history).zip(blobs) {
+            let page = self
+                .keyring
+                .decrypt_entry(sequence, blob)
+                .and_then(|(_, frame)| decompress_bytes(sequence, &frame, PACK_BYTES));
+            let page = page.ok().filter(|page| hash_chunk(page) == hash);
+            bytes.extend(page.ok_or_else(|| FileError::Malformed {
+                sequence,
+                reason: format!("it is not the page with hash {hash}"),
+            })?);
+        }
+        let catalog = Catalog::decode_pages(&bytes);
+        self.catalog =
+            catalog.map_err(|error| FileError::Malformed { sequence: snapshot.log_size, reason: error.to_string() })?;
+        (self.log_size, self.metadata_start) = (snapshot.log_size, snapshot.log_size);
+        self.compaction = snapshot.previous_compaction.clone();
+        Ok(())
+    }
+
+    /// Applies all metadata entries below `log_size`, or none if a key is missing.
+    /// Returns the outcomes of the records of `device`.
+    pub fn apply_entries(
+        &mut self,
+        entries: &[MetadataEntry],
+        log_size: u64,
+        device: u64,
+    ) -> Result<Vec<(u64, RecordOutcome)>> {
+        let entries = &entries[entries.partition_point(|item| item.entry.sequence < self.log_size)..];
+        let latest_keyring = self.collect_keys(entries)?;
+        let mut outcomes = Vec::new();
+        for item @ MetadataEntry { entry, parts } in entries {
+            let length =
+                ENTRY_OVERHEAD_BYTES + parts.iter().chain([&entry.blob]).map(|blob| blob.len() as u64).sum::<u64>();
+            self.metadata_entries.insert(entry.sequence..entry.sequence + 1);
+            self.tail_lengths.insert(entry.sequence, length);
+            self.tail_bytes += length;
+            match entry.kind {
+                EntryKind::Blob if parts.iter().chain([&entry.blob]).any(Bytes::is_empty) => {
+                    self.lost_entries.push(entry.sequence)
+                }
+                EntryKind::Blob => {
+                    outcomes.extend(self.apply_record(item, device).map(|outcome| (entry.sequence, outcome)))
+                }
+                EntryKind::Delete => {
+                    self.last_deletion = Some(entry.sequence);
+                    let deletion = Deletion::from_blob(&entry.blob).unwrap_or_default();
+                    deletion
+                        .list_ranges_below(entry.sequence)
+                        .for_each(|range| self.catalog.chunks.mark_deleted(range));
+                }
+                _ => self.keyring.apply_entry(entry),
+            }
+        }
+        (self.keyring, self.log_size) = (latest_keyring, log_size.max(self.log_size));
+        Ok(outcomes)
+    }
+
+    /// Returns true if the catalog may still have names that the latest compaction has dropped.
+    pub fn precedes_compaction(&self) -> bool {
+        self.compaction
+            .as_ref()
+            .is_some_and(|pointer| pointer.record >= self.metadata_start && Some(pointer.record) != self.base_record)
+    }
+
+    /// Returns false if no record points to the latest compaction yet.
+    pub fn is_compaction_linked(&self) -> bool {
+        self.compaction.as_ref().map(|pointer| pointer.record) == self.linked_compaction_record
+    }
+
+    pub fn policy(&self) -> &Policy {
+        self.keyring.policy()
+    }
+
+    pub fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
+        match version.filter(|version| *version >= self.log_size) {
+            Some(version) => Err(FileError::InvalidInput(format!(
+                "version {version} does not exist yet; `bucketlog history` lists the versions"
+            ))),
+            None => self.catalog.list_tree(path, version),
+        }
+    }
+
+    /// Returns a link with the last [`MAX_LINK_RUNS`] runs, and with every other one that ends after `min_start`.
+    pub fn to_link(&self, min_start: u64) -> Link {
+        let (snapshot, compaction) = (self.snapshot.clone(), self.compaction.clone());
+        let mut link = Link { range: self.metadata_start..self.log_size, runs: Vec::new(), snapshot, compaction };
+        for run in self.metadata_entries.iter().rev() {
+            if link.runs.len() >= MAX_LINK_RUNS && run.end <= min_start {
+                link.range.start = run.end;
+                break;
+            }
+            link.runs.push(run.clone());
+        }
+        link
+    }
+
+    /// Lists the open pages that neither the latest snapshot nor the latest compaction uses.
+    pub fn list_obsolete_pages(&self) -> RangeSet<u64> {
+        let open_pages = self.page_entries.iter().flat_map(|run| self.catalog.chunks.closed.gaps(run));
+        self.remove_required_entries(open_pages.collect())
+    }
+
+    /// Lists the closed entries that are neither deleted nor in use. It needs the history.
+    pub fn list_deletable_entries(&self) -> RangeSet<u64> {
+        let chunks = &self.catalog.chunks;
+        let mut entries: RangeSet<u64> = chunks.closed.iter().flat_map(|run| chunks.deleted.gaps(run)).collect();
+        for pack in chunks.list_pack_usage().filter(|pack| !pack.live_chunks.is_empty()) {
+            entries.remove(pack.sequence..pack.sequence + 1);
+        }
+        // Readers need the records that a compaction has closed until a later entry points to it.
+        if !self.is_compaction_linked() {
+            entries.clear();
+        }
+        self.remove_required_entries(entries)
+    }
+
+    fn remove_required_entries(&self, mut entries: RangeSet<u64>) -> RangeSet<u64> {
+        let pages = self.compaction_pages.iter().map(|page| &page.sequence).chain(&self.snapshot_pages);
+        pages.for_each(|page| entries.remove(*page..page + 1));
+        entries
+    }
+
+    /// Snapshots thus take at most half of the metadata, and a new device reads about twice the current files' rows.
+    pub fn is_snapshot_due(&self) -> bool {
+        let load_bytes = self.tail_bytes.saturating_add(self.snapshot.as_ref().map_or(0, |pointer| pointer.byte_count));
+        let new_bytes = self.catalog.estimate_current_bytes();
+        self.tail_bytes >= SNAPSHOT_INTERVAL_BYTES && load_bytes >= 2 * new_bytes + SNAPSHOT_INTERVAL_BYTES
+    }
+
+    /// Returns the keyring after `entries`, and takes its keys: a new device receives them after the records that need them.
+    fn collect_keys(&mut self, entries: &[MetadataEntry]) -> Result<Keyring> {
+        let mut latest_keyring = self.keyring.clone();
+        entries.iter().for_each(|item| latest_keyring.apply_entry(&item.entry));
+        if let Some(item) = entries.iter().find(|item| latest_keyring.is_excluded_from(&item.entry)) {
+            return Err(FileError::MissingKey { sequence: item.entry.sequence });
+        }
+        self.keyring.copy_keys(&latest_keyring);
+        Ok(latest_keyring)
+    }
+
+    /// A record that does not decode has no effect on any device, so that a writer cannot block the others with one.
+    fn apply_record(&mut self, item: &MetadataEntry, device: u64) -> Option<RecordOutcome> {
+        let (sequence, header) = (item.entry.sequence, self.keyring.open_header(&item.entry.blob)?);
+        let BodyKind::Record { parts } = header.body_kind else { return None };
+        self.record_entries.insert(sequence..sequence + 1);
+        if header.link.compaction == self.compaction {
+            self.linked_compaction_record = header.link.compaction.map(|pointer| pointer.record);
+        }
+        let record = decode_record(&self.keyring, item).ok()?;
+        self.record_entries.extend(parts.into_iter().filter(|part| *part < sequence).map(|part| part..part + 1));
+        let is_privileged = match header.is_version_1 {
+            // The record names no author, and an import makes the owner the writer of every entry.
+            true => self.policy().writers.iter().all(|writer| self.keyring.may_delete(writer)),
+            false => record.verify_signer().is_some_and(|signer| self.keyring.may_delete(&signer)),
+        };
+        if let Some(Operation::Snapshot(snapshot)) = record.operations.first().filter(|_| !header.is_version_1) {
+            self.apply_snapshot(sequence, snapshot, is_privileged);
+        }
+        self.has_changes |= record.operations.iter().any(Operation::changes_catalog);
+        let (is_own, is_version_1) = (record.device == device, header.is_version_1);
+        Some(self.catalog.apply_record(RecordOrigin { sequence, is_version_1, is_privileged }, record))
+            .filter(|_| is_own)
+    }
+
+    fn apply_snapshot(&mut self, sequence: u64, snapshot: &Snapshot, is_privileged: bool) {
+        let chunks = &mut self.catalog.chunks;
+        let list_pages = || snapshot.list_pages(true).map(|page| page.sequence);
+        self.page_entries.extend(list_pages().filter(|page| *page < sequence).map(|page| page..page + 1));
+        let pointer = snapshot.to_pointer(sequence);
+        // A snapshot that missed a compaction has the names that it dropped, and may reuse pages that it closed.
+        let is_outdated =
+            snapshot.previous_compaction != self.compaction || list_pages().any(|page| chunks.closed.contains(&page));
+        if is_outdated || !snapshot.is_valid_at(sequence) {
+            return;
+        }
+        match &snapshot.compaction {
+            Some(compaction) if is_privileged => {
+                let records = || clip_ranges(&compaction.obsolete_records, snapshot.log_size);
+                chunks.authenticated.extend(records());
+                chunks.closed.extend(records().chain(clip_ranges(&compaction.obsolete_pages, snapshot.log_size)));
+                self.compaction = Some(pointer.clone());
+                self.compaction_pages = snapshot.list_pages(true).copied().collect();
+            }
+            None if self.snapshot.as_ref().is_none_or(|latest| latest.log_size < pointer.log_size) => {}
+            _ => return,
+        }
+        self.snapshot_pages = snapshot.pages.iter().map(|page| page.sequence).collect();
+        self.tail_lengths = self.tail_lengths.split_off(&pointer.log_size);
+        (self.tail_bytes, self.snapshot) = (self.tail_lengths.values().sum(), Some(pointer));
+    }
+}
+
+/// Returns the chunks of a pack, or the inline chunk of a record.
+pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry) -> Result<Vec<u8>> {
+    let sequence = entry.sequence;
+    let (header, frame) = keyring.decrypt_entry(sequence, &entry.blob)?;
+    let bytes = decompress_bytes(sequence, &frame, PACK_BYTES)?;
+    if matches!(header.body_kind, BodyKind::Pack) {
+        return Ok(bytes);
+    }
+    let mut operations = decode::<Record>(&bytes).into_iter().flat_map(|record| record.operations);
+    let chunk =
+        operations.find_map(|operation| if let Operation::InlineChunk(chunk) = operation { Some(chunk) } else { None });
+    chunk.ok_or_else(|| FileError::Malformed { sequence, reason: "it has no chunks".to_owned() })
+}
+
+fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {
+    let sequence = item.entry.sequence;
+    let mut frame = Vec::new();
+    for blob in item.parts.iter().chain([&item.entry.blob]) {
+        frame.extend(keyring.decrypt_entry(sequence, blob)?.1);
+    }
+    let record = decode(&decompress_bytes(sequence, &frame, MAX_RECORD_BYTES)?);
+    record.map_err(|error| FileError::Malformed { sequence, reason: error.to_string() })
+}

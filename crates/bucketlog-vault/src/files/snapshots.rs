@@ -1,0 +1,90 @@
+//! Stores snapshots of the catalog, so that a new device's cost follows the current files and not their history.
+
+use std::collections::HashMap;
+
+use futures::TryStreamExt;
+use rangemap::RangeSet;
+
+use super::Vault;
+use super::envelope::{BodyKind, compress_bytes};
+use super::error::{FileError, Result};
+use super::record::{Compaction, Operation, PageReference, Snapshot, hash_chunk};
+use super::replica::Replica;
+use super::source::collect_ranges;
+use super::vault::Shared;
+use super::window::run_transfers;
+
+impl Vault {
+    /// Stores a snapshot of the current files if one is due. A failure costs new devices time and nothing else.
+    pub(super) async fn store_snapshot_if_due(&self) {
+        let Ok(_guard) = self.0.snapshot_lock.try_lock() else { return };
+        if !self.0.state.read().is_snapshot_due() {
+            return;
+        }
+        let store_snapshot = async {
+            let (mut snapshot, pages) = self.run_blocking(|shared| start_snapshot(&shared.state.read())).await;
+            snapshot.pages = self.store_pages(pages, &[]).await?;
+            self.append_record(vec![Operation::Snapshot(snapshot)]).await
+        };
+        if let Err(error) = store_snapshot.await {
+            tracing::warn!(%error, "cannot store a snapshot of the catalog");
+        }
+    }
+
+    /// Stores a snapshot with the history, which closes all earlier records. It requires a verified replica.
+    pub(super) async fn store_compaction(&self) -> Result<()> {
+        let _guard = self.0.snapshot_lock.lock().await;
+        let encode_state = |shared: &Shared| {
+            let state = shared.state.read();
+            let obsolete: RangeSet<u64> = &state.record_entries | &state.page_entries;
+            (
+                start_snapshot(&state),
+                state.catalog.encode_history_pages(),
+                state.compaction_pages.clone(),
+                state.record_entries.clone(),
+                obsolete,
+            )
+        };
+        let ((mut snapshot, pages), history_pages, reusable, records, mut obsolete) =
+            self.run_blocking(encode_state).await;
+        snapshot.pages = self.store_pages(pages, &reusable).await?;
+        let history_pages = self.store_pages(history_pages, &reusable).await?;
+        let used_pages = collect_ranges(snapshot.pages.iter().chain(&history_pages).map(|page| page.sequence));
+        used_pages.into_iter().chain(records.clone()).for_each(|run| obsolete.remove(run));
+        let [obsolete_records, obsolete_pages] = [records, obsolete].map(Vec::from_iter);
+        snapshot.compaction = Some(Compaction { history_pages, obsolete_records, obsolete_pages });
+        let (sequence, _) = self.append_freeing_record(vec![Operation::Snapshot(snapshot)]).await?;
+        let is_latest = self.0.state.read().compaction.as_ref().is_some_and(|pointer| pointer.record == sequence);
+        if is_latest { Ok(()) } else { Err(FileError::ConcurrentCollection) }
+    }
+
+    async fn store_pages(&self, pages: Vec<Vec<u8>>, reusable: &[PageReference]) -> Result<Vec<PageReference>> {
+        let reusable: HashMap<_, _> = reusable.iter().map(|page| (page.hash, page.sequence)).collect();
+        let store_page = |page: Vec<u8>| {
+            let (vault, hash) = (self.clone(), hash_chunk(&page));
+            let stored_sequence = reusable.get(&hash).copied();
+            async move {
+                let sequence = match stored_sequence {
+                    Some(sequence) => sequence,
+                    None => vault.append_cached_entry(BodyKind::Page, &compress_bytes(&page)).await?,
+                };
+                Ok(PageReference { sequence, hash })
+            }
+        };
+        run_transfers(pages.into_iter().map(store_page)).try_collect().await
+    }
+}
+
+/// Returns a snapshot without pages, and the pages of the current files.
+fn start_snapshot(state: &Replica) -> (Box<Snapshot>, Vec<Vec<u8>>) {
+    let pages = state.catalog.encode_current_pages();
+    let snapshot = Snapshot {
+        log_size: state.log_size,
+        key_entries: state.keyring.list_key_entries(),
+        pages: Vec::new(),
+        byte_count: pages.iter().map(|page| page.len() as u64).sum(),
+        previous_compaction: state.compaction.clone(),
+        compaction: None,
+    };
+    (Box::new(snapshot), pages)
+}

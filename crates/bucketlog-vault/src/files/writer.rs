@@ -1,0 +1,216 @@
+//! Appends entries. Ciphertext is sent only under a key that a request of the last 2 s has shown to be current.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use bucketlog_client::{Error, Refusal};
+use bucketlog_proof::{Digest, EntryKind, encode};
+use bytes::Bytes;
+use rangemap::RangeSet;
+use tokio::time::Instant;
+
+use super::catalog::RecordOutcome;
+use super::envelope::{BodyKind, Link, MAX_RECORD_BYTES, PACK_BYTES, compress_bytes};
+use super::error::{FileError, Result};
+use super::record::{Operation, Record};
+use super::replica::Replica;
+use super::vault::Shared;
+use super::{LogHead, StoredEntry, Timestamp, Vault};
+
+/// The longest time after a revocation during which a device still encrypts under the earlier key.
+const KEY_LIFETIME: Duration = Duration::from_secs(2);
+
+/// The start of a request after which the replica had every policy entry that was saved before.
+#[derive(Clone, Copy)]
+pub(super) struct KeyConfirmation {
+    /// The monotonic clock stops while the device is suspended, and the other one can be set, so both must agree.
+    request_time: (Instant, SystemTime),
+    pub policy_hash: Option<Digest>,
+}
+
+impl KeyConfirmation {
+    pub fn start() -> Self {
+        Self { request_time: (Instant::now(), SystemTime::now()), policy_hash: None }
+    }
+
+    fn get_age(&self) -> Duration {
+        self.request_time.0.elapsed().max(self.request_time.1.elapsed().unwrap_or(Duration::MAX))
+    }
+}
+
+/// The entries that this handle appended and has not replayed, so that replay downloads none of them.
+#[derive(Default)]
+pub(super) struct OwnEntries {
+    pub metadata: BTreeMap<u64, StoredEntry>,
+    pub data: RangeSet<u64>,
+}
+
+impl OwnEntries {
+    pub fn remove_below(&mut self, log_size: u64) {
+        self.metadata = self.metadata.split_off(&log_size);
+        self.data = self.data.iter().filter(|run| run.end > log_size).cloned().collect();
+    }
+}
+
+impl Vault {
+    /// Confirms the file key in advance, so that a write in the next second takes one round trip.
+    ///
+    /// Call it on every keystroke. It sends a request only if the last confirmation is over a second old.
+    pub async fn prepare_write(&self) -> Result<()> {
+        let _guard = self.0.key_lock.lock().await;
+        if self.0.is_recent(KEY_LIFETIME / 2) { Ok(()) } else { self.refresh().await.map(drop) }
+    }
+
+    /// Calls [`Self::refresh`] unless a write may use the key as it is.
+    pub(super) async fn refresh_if_stale(&self) -> Result<()> {
+        if self.0.is_recent(KEY_LIFETIME) { Ok(()) } else { self.prepare_write().await }
+    }
+
+    /// Lets newly granted keys decrypt the files. Call it after a grant; otherwise the next write does it.
+    ///
+    /// It appends nothing until the file key has been replaced, because an invitation carries the first one.
+    pub async fn share_file_key(&self) -> Result<()> {
+        self.refresh().await?;
+        if self.0.state.read().keyring.has_rotated() { self.confirm_key().await } else { Ok(()) }
+    }
+
+    /// Returns once exactly the current policy's members hold the file key, after replacing it if necessary.
+    pub(super) async fn confirm_key(&self) -> Result<()> {
+        if self.0.is_key_confirmed(KEY_LIFETIME) && self.0.state.read().keyring.is_shared() {
+            return Ok(());
+        }
+        let _guard = self.0.key_lock.lock().await;
+        // After a slow reply it asks once more. If that is slow too, the link allows no more recent confirmation.
+        for _ in 0..2 {
+            if self.0.is_key_confirmed(KEY_LIFETIME) {
+                break;
+            }
+            let confirmation = KeyConfirmation::start();
+            self.confirm_head(confirmation, self.0.log.fetch_head().await?).await?;
+        }
+        while let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_share(link))? {
+            self.append_blob(blob, true).await?;
+        }
+        Ok(())
+    }
+
+    /// Replays the log up to `head`, unless that has the same policy as the last confirmation.
+    pub(super) async fn confirm_head(&self, confirmation: KeyConfirmation, head: LogHead) -> Result<()> {
+        let known_hash = self.0.key_confirmation.lock().and_then(|confirmation| confirmation.policy_hash);
+        if head.policy_hash.is_none() || head.policy_hash != known_hash {
+            self.replay_log(head.size).await?;
+        }
+        self.record_confirmation(KeyConfirmation { policy_hash: head.policy_hash, ..confirmation })
+    }
+
+    /// Fails if an import has replaced the bucket.
+    pub(super) fn record_confirmation(&self, mut confirmation: KeyConfirmation) -> Result<()> {
+        let bucket = self.0.log.get_bucket_id().filter(|_| !self.0.options.allows_replaced_bucket);
+        let successor = bucket.and_then(|bucket| self.0.state.read().policy().get_successor_index(&bucket));
+        let mut latest = self.0.key_confirmation.lock();
+        if let Some(bucket_index) = successor {
+            *latest = None;
+            return Err(FileError::BucketReplaced { bucket_index });
+        }
+        confirmation.policy_hash = confirmation.policy_hash.or(latest.and_then(|latest| latest.policy_hash));
+        if latest.is_none_or(|latest| latest.request_time.0 <= confirmation.request_time.0) {
+            *latest = Some(confirmation);
+        }
+        Ok(())
+    }
+
+    /// Appends and replays a record, and returns its sequence number and its outcome.
+    pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
+        let compress_record = |shared: &Shared| {
+            let mut record = Record { device: shared.device, time: Timestamp::now(), operations };
+            record.sign_if_privileged(&shared.signing_key);
+            let bytes = encode(&record);
+            if bytes.len() > MAX_RECORD_BYTES {
+                return Err(FileError::InvalidInput(format!(
+                    "the change has {} bytes of metadata, over the limit of {MAX_RECORD_BYTES}; store fewer files at once",
+                    bytes.len()
+                )));
+            }
+            Ok(compress_bytes(&bytes))
+        };
+        let frame = self.run_blocking(compress_record).await?;
+        let mut pieces = frame.chunks(PACK_BYTES);
+        let last_piece = pieces.next_back().expect("a compression frame is not empty");
+        let mut parts = Vec::new();
+        for piece in pieces {
+            parts.push(self.append_entry(BodyKind::Part, piece).await?);
+        }
+        let sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
+        // Another device's snapshot has replaced the record if its outcome is missing.
+        let outcome = self.0.outcomes.lock().remove(&sequence);
+        Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
+    }
+
+    /// Returns the sequence number once the entry is saved and, if it is metadata, replayed.
+    pub(super) async fn append_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<u64> {
+        let is_metadata = body_kind.is_metadata();
+        self.append_blob(self.encrypt_entry(body_kind, body).await?, is_metadata).await
+    }
+
+    /// Appends an entry that is not metadata, and keeps it in the cache.
+    pub(super) async fn append_cached_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<u64> {
+        let blob = self.encrypt_entry(body_kind, body).await?;
+        let sequence = self.append_blob(blob.clone(), false).await?;
+        self.run_blocking(move |shared| {
+            shared.cache.store_entry(&StoredEntry { sequence, kind: EntryKind::Blob, blob })
+        })
+        .await;
+        Ok(sequence)
+    }
+
+    pub(super) async fn encrypt_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<Bytes> {
+        loop {
+            self.confirm_key().await?;
+            let (keyring, link) = self.0.encrypt_with(|state, link| (state.keyring.clone(), link));
+            if let Some(blob) = keyring.encrypt_entry(link, body_kind.clone(), body) {
+                return Ok(blob);
+            }
+        }
+    }
+
+    async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
+        let confirmation = KeyConfirmation::start();
+        let result = self.0.log.append_blob(blob.clone()).await;
+        if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
+            && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
+        {
+            return Err(error);
+        }
+        let sequence = result?;
+        if is_metadata {
+            let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob };
+            self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
+            self.run_blocking(move |shared| shared.cache.store_entry(&entry)).await;
+            // Every entry that was saved before the request precedes this one.
+            self.replay_log(sequence + 1).await?;
+            self.record_confirmation(confirmation)?;
+        } else {
+            self.0.own_entries.lock().data.insert(sequence..sequence + 1);
+        }
+        Ok(sequence)
+    }
+}
+
+impl Shared {
+    /// Returns false also if the log's handle has seen a later entry, such as its own revocation.
+    fn is_recent(&self, max_age: Duration) -> bool {
+        self.is_key_confirmed(max_age) && self.encrypt_with(|_, link| link.range.end) >= self.log.get_known_size()
+    }
+
+    fn is_key_confirmed(&self, max_age: Duration) -> bool {
+        self.key_confirmation.lock().is_some_and(|confirmation| confirmation.get_age() <= max_age)
+    }
+
+    /// Calls `encrypt` with the state, and with the link of the next entry.
+    pub fn encrypt_with<T>(&self, encrypt: impl FnOnce(&Replica, Link) -> T) -> T {
+        let state = self.state.read();
+        let mut link = state.to_link(u64::MAX);
+        link.range.end = self.own_entries.lock().data.get(&link.range.end).map_or(link.range.end, |run| run.end);
+        encrypt(&state, link)
+    }
+}

@@ -1,0 +1,123 @@
+//! Snapshots and compactions of the catalog.
+
+use std::collections::BTreeMap;
+
+use bucketlog_vault::files::{FileError, GarbageOptions, VaultPath};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{Device, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
+
+/// Saves up to `version_count` versions of 20 notes, and returns each note's last version and contents.
+async fn save_versions(device: &Device, version_count: usize) -> BTreeMap<String, (u64, Vec<u8>)> {
+    let mut notes = BTreeMap::<String, (u64, Vec<u8>)>::new();
+    for name in (0..version_count).map(|index| format!("note-{}", index % 20)) {
+        let (base, contents) = (notes.get(&name).map(|note| note.0), generate_bytes(4096));
+        match device.vault.write_file(&parse_path(&name), contents.clone(), base).await {
+            Err(error) if error.is_quota_exceeded() => break,
+            result => notes.insert(name, (result.unwrap().version, contents)),
+        };
+    }
+    notes
+}
+
+fn discard_all() -> GarbageOptions {
+    GarbageOptions { keep_count: Some(0), ..GarbageOptions::default() }
+}
+
+#[tokio::test]
+async fn new_device_reads_the_current_files_and_loads_the_history_on_demand() {
+    let bucket = TestBucket::new();
+    let notes = save_versions(&bucket.open_device().await, 1000).await;
+    let device = bucket.open_device().await;
+    for (name, (version, contents)) in &notes {
+        assert!(device.vault.read_file(&parse_path(name), Some(*version)).await.unwrap() == *contents);
+    }
+    let read_bytes = device.log.control.borrow().read_bytes;
+    assert!(read_bytes < MIB / 2, "{read_bytes}");
+    assert_eq!(device.vault.list_history(&VaultPath::default()).await.unwrap().len(), 1000);
+}
+
+#[tokio::test]
+async fn collection_empties_a_bucket_that_is_full_of_old_versions() {
+    let bucket = TestBucket::new();
+    let (device, idle_device) = (bucket.open_device().await, bucket.open_device().await);
+    idle_device.vault.write_file(&parse_path("early"), "early", None).await.unwrap();
+    device.log.control.send_modify(|control| control.quota_bytes = Some(4 * MIB));
+    let notes = save_versions(&device, usize::MAX).await;
+    assert!(!device.vault.collect_garbage(&discard_all()).await.unwrap().lacks_quota);
+    assert!(bucket.count_stored_bytes() < RESERVE_BYTES + 20 * 4096 + 40_000, "{}", bucket.count_stored_bytes());
+    for device in [idle_device, bucket.open_device().await, bucket.reopen_device(device).await] {
+        for (name, (_, contents)) in &notes {
+            assert!(device.read_remote(name).await == *contents);
+        }
+        assert_eq!(device.vault.list_unreadable_entries(), [0_u64; 0]);
+    }
+}
+
+#[tokio::test]
+async fn deletion_leaves_no_entry_with_the_name_and_rewrites_few_pages() {
+    let bucket = TestBucket::new();
+    let (device, other) = (bucket.open_device().await, bucket.open_device().await);
+    (0..30_000).for_each(|index| device.write_local(&format!("tree/{}/{index}", index % 100), ""));
+    device.put_path("tree").await;
+    device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    let is_stored = |sequence: &usize| bucket.entries.lock()[*sequence].blob.len() > 1000;
+    let pages: Vec<usize> = {
+        let size = bucket.entries.lock().len();
+        (1..size).filter(is_stored).collect()
+    };
+    let secret = parse_path("tree/secret");
+    let record = device.vault.write_file(&secret, "password", None).await.unwrap().version;
+    assert_eq!(other.read_remote("tree/secret").await, b"password");
+
+    device.vault.delete_tree(&secret).await.unwrap();
+    assert!(bucket.entries.lock()[record as usize].blob.is_empty());
+    assert!(pages.iter().filter(|page| !is_stored(page)).count() <= 3, "of {}", pages.len());
+    for device in [device, other] {
+        assert!(matches!(device.vault.list_history(&secret).await, Err(FileError::NotFound { .. })));
+        assert!(!bucket.get_cache_directory(&device).join(record.to_string()).exists());
+    }
+}
+
+/// Each device owns one note, so it knows the expected contents whatever the others do.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn autosaves_survive_concurrent_and_interrupted_compactions() {
+    let run_device = async |bucket: &TestBucket, seed: u64| {
+        let (mut random, mut device) = (StdRng::seed_from_u64(seed), bucket.open_device().await);
+        let (path, mut contents) = (parse_path(&seed.to_string()), Vec::new());
+        for _ in 0..30 {
+            let mut note = device.vault.open_document(&path).await.unwrap();
+            contents = generate_bytes(random.random_range(1..90_000));
+            note.queue_contents(contents.clone()).await.unwrap();
+            while let Some(edit) = device.vault.flush_queue().await.unwrap().pop() {
+                assert!(
+                    matches!(edit.result.as_deref(), Ok([]) | Err(FileError::ConcurrentCollection)),
+                    "seed {seed}: {edit:?}"
+                );
+            }
+            if random.random_bool(0.2) {
+                device.log.fail_after(random.random_range(0..16));
+                let result =
+                    device.vault.collect_garbage(&GarbageOptions { includes_unfinished: true, ..discard_all() }).await;
+                assert!(
+                    matches!(result, Ok(_) | Err(FileError::Client(_) | FileError::ConcurrentCollection)),
+                    "seed {seed}: {result:?}"
+                );
+                device = if random.random() { bucket.reopen_device(device).await } else { bucket.open_device().await };
+            }
+            assert!(device.vault.read_file(&path, None).await.unwrap() == contents, "seed {seed}");
+            assert_eq!(device.vault.list_unreadable_entries(), [0_u64; 0], "seed {seed}");
+        }
+        (path, contents)
+    };
+    for seed in 0..8 {
+        let bucket = TestBucket::new();
+        let notes = futures::future::join_all((0..3).map(|index| run_device(&bucket, seed * 3 + index))).await;
+        let device = bucket.open_device().await;
+        assert_eq!(device.list_remote().await.len(), 3, "seed {seed}");
+        for (path, contents) in notes {
+            assert!(device.vault.read_file(&path, None).await.unwrap() == contents, "seed {seed}");
+        }
+    }
+}
