@@ -8,6 +8,7 @@ use std::time::Duration;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{NetworkId, ProviderId, WindowConfig};
 use bucketlog_protocol::ShardConfig;
+use bucketlog_rpc::AdmissionConfig;
 use bucketlog_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,8 @@ pub struct ProviderConfig {
     /// The time in which the whole store is read and repaired. 0 disables scrubbing.
     #[serde(default = "get_default_scrub_interval", with = "humantime_serde")]
     pub scrub_interval: Duration,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
     /// Only tests set this.
     #[serde(skip)]
     pub blob_hook: Option<Arc<dyn BlobHook>>,
@@ -83,6 +86,7 @@ impl ProviderConfig {
             min_free_bytes: None,
             audit_samples_per_second: get_default_audit_rate(),
             scrub_interval: get_default_scrub_interval(),
+            admission: AdmissionConfig::default(),
             blob_hook: None,
         }
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bucketlog_protocol::ShardStatistics;
-use bucketlog_rpc::{Metrics, Monitor};
+use bucketlog_rpc::{Admission, Metrics, Monitor};
 use parking_lot::Mutex;
 
 use crate::session::Session;
@@ -35,15 +35,20 @@ pub(crate) struct Counters {
     pub anchors: Counter,
     pub dispute_answers: Counter,
     pub reads: Counter,
+    pub ledger_queries: Counter,
     pub repaired_entries: Counter,
 }
 
-#[derive(Default)]
 pub(crate) struct ProviderMonitor {
+    admission: Arc<Admission>,
     session: Mutex<Weak<Session>>,
 }
 
 impl ProviderMonitor {
+    pub fn new(admission: Arc<Admission>) -> Self {
+        Self { admission, session: Mutex::default() }
+    }
+
     pub fn set_session(&self, session: &Arc<Session>) {
         *self.session.lock() = Arc::downgrade(session);
     }
@@ -52,6 +57,10 @@ impl ProviderMonitor {
 impl Monitor for ProviderMonitor {
     fn is_ready(&self) -> bool {
         self.session.lock().upgrade().is_some_and(|session| session.is_ready())
+    }
+
+    fn get_admission(&self) -> Option<&Admission> {
+        Some(&self.admission)
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {
@@ -77,6 +86,7 @@ impl Monitor for ProviderMonitor {
             ("dispute_answers", "Answers to receipt disputes that were submitted", counters.dispute_answers.get()),
             ("anchors", "Anchors that the ledger confirmed", counters.anchors.get()),
             ("reads", "Read, proof and subscription responses", counters.reads.get()),
+            ("fresh_read_ledger_queries", "Fresh reads that asked the ledger", counters.ledger_queries.get()),
             ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),
             ("audit_passed_samples", "Blobs for which a peer returned the expected hash", audits.passed_samples.get()),
             ("audit_failures", "Audits that a peer failed or did not answer", audits.failed_audits.get()),

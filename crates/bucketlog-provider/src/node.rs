@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_protocol::StorageError;
-use bucketlog_rpc::{LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
+use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
 use bucketlog_store::{OpenError, Store};
 use tokio::time::{Instant, sleep};
 
@@ -48,7 +48,9 @@ pub async fn run_provider_until(
     let http_listener = bind_listener(config.http_address)?;
     let tls = TlsIdentity::new(&key, genesis.network_id());
     let ledger = LedgerClient::new(&tls, &genesis);
-    let node = Arc::new(Node { config, key, genesis, tls, ledger, create_hook, monitor: Arc::default() });
+    let admission = Admission::new(&config.admission, config.threads);
+    let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
+    let node = Arc::new(Node { config, key, genesis, tls, ledger, create_hook, admission, monitor });
     let mut store = None;
     let result = tokio::select! {
         biased;
@@ -68,6 +70,7 @@ pub(crate) struct Node {
     pub tls: TlsIdentity,
     pub ledger: LedgerClient,
     pub create_hook: Option<HookFactory>,
+    pub admission: Arc<Admission>,
     pub monitor: Arc<ProviderMonitor>,
 }
 

@@ -18,14 +18,15 @@ use crate::peer;
 use crate::session::Session;
 
 /// The most threads that read for each purpose. Each has its own, so that none can starve another.
-const CLIENT_THREAD_COUNT: usize = 16;
+const CLIENT_THREAD_COUNT: usize = 4;
 const PEER_THREAD_COUNT: usize = 4;
 const CHALLENGE_THREAD_COUNT: usize = 4;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// The most damaged entries that one read repairs. It is enough for every sample of a challenge.
-const MAX_REPAIR_COUNT: usize = MAX_SAMPLE_COUNT as usize;
+pub(crate) const MAX_REPAIR_COUNT: usize = MAX_SAMPLE_COUNT as usize;
 
 pub(crate) struct Reader {
+    /// Repairs what the reads of clients find damaged.
     pub client_threads: ReadThreads,
     pub peer_threads: ReadThreads,
     pub challenge_threads: ReadThreads,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, BucketId, MigrationStep, ProviderId};
 use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
-use bucketlog_rpc::{Routes, bind_listener, serve_with_peers};
+use bucketlog_rpc::{Routes, bind_listener, serve_callers};
 use bucketlog_store::Store;
 use futures::FutureExt;
 use tokio::net::TcpListener;
@@ -100,7 +100,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         session.shards.broadcast_input(Input::Provider(record));
     }
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
-    session.spawn_task("server", serve_callers(session.clone(), listener));
+    session.spawn_task("server", serve_port(session.clone(), listener));
     tokio::select! {
         biased;
         Some(error) = error_receiver.recv() => return Err(error),
@@ -121,6 +121,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
+    session.spawn_task("fresh reads", service::fetch_ledger_statements(session.clone()));
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
@@ -205,11 +206,9 @@ impl Drop for StopGuard {
     }
 }
 
-async fn serve_callers(session: Arc<Session>, listener: TcpListener) -> Result<(), SessionError> {
+async fn serve_port(session: Arc<Session>, listener: TcpListener) -> Result<(), SessionError> {
     let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
-    let is_peer = |key: &ProviderId| session.peers.is_registered(key);
-    let accept_link = |stream| peer::accept_link(session.clone(), stream);
-    match serve_with_peers(&listener, &session.node.tls, routes, is_peer, accept_link).await {}
+    match serve_callers(&listener, &session.node.tls, routes, session.node.admission.clone(), session.clone()).await {}
 }
 
 /// Names every bucket with an unfinished round, catch-up or recovery to its shard.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -18,30 +19,33 @@ use tonic::service::Routes;
 use tonic::{Request, Status};
 use tower::ServiceExt;
 
-use crate::budget::{ConnectionBudget, Permit, ResponsePermits};
 use crate::codec::decode_bounded;
 use crate::link::read_bytes;
 use crate::provider::MAX_APPEND_BATCH_BYTES;
-use crate::{MAX_MESSAGE_BYTES, proto};
+use crate::{ConnectionBudget, MAX_MESSAGE_BYTES, Permit, ResponsePermits, encode_overload, proto};
 
 /// The only call with several request messages.
 const APPEND_PATH: &str = "/bucketlog.v1.Provider/Append";
 /// What every call counts as. It covers the call's task, and a request and a response frame of up to this length.
 const CALL_BYTES: usize = 16 << 10;
+/// The estimated CPU time of a call, apart from its service's work.
+const CALL_COST: Duration = Duration::from_micros(30);
 /// A compression flag and a big-endian length.
 const PREFIX_BYTES: usize = 5;
 
+/// A batch counts toward its connection's budget until the next one is requested.
 pub type AppendBatches = BoxStream<'static, Result<proto::AppendBatch, Status>>;
 
 /// Returns the request messages of an `Append` call, whose own stream is empty.
 pub fn take_append_batches<T>(request: &Request<T>) -> Result<AppendBatches, Status> {
     let reader = request.extensions().get::<AppendReader>().and_then(|reader| reader.0.lock().take());
     let reader = reader.ok_or_else(|| Status::internal("the call has no append stream"))?;
-    let read_batch = async |mut reader: MessageReader| match reader.read_message(MAX_APPEND_BATCH_BYTES).await? {
-        Some((message, _permit)) => Ok(Some((decode_bounded(message)?, reader))),
-        None => Ok(None),
+    let read_batch = async |(mut reader, previous_permit): (MessageReader, Option<Permit>)| {
+        drop(previous_permit);
+        let Some((message, permit)) = reader.read_message(MAX_APPEND_BATCH_BYTES).await? else { return Ok(None) };
+        Ok(Some((decode_bounded(message)?, (reader, permit))))
     };
-    Ok(stream::try_unfold(reader, read_batch).boxed())
+    Ok(stream::try_unfold((reader, None), read_batch).boxed())
 }
 
 /// Passes `request` to its service, and keeps the call's permits until the response has left the send buffer.
@@ -50,7 +54,9 @@ pub(crate) async fn serve_call(
     budget: ConnectionBudget,
     request: hyper::Request<Incoming>,
 ) -> Result<hyper::Response<Body>, Status> {
+    let delay = budget.schedule_work(CALL_COST).map_err(encode_overload)?;
     let call_permit = reserve_buffer(&budget, CALL_BYTES)?;
+    crate::wait_unless_zero(delay).await;
     let (mut parts, body) = request.into_parts();
     parts.extensions.insert(budget.clone());
     let mut reader = MessageReader::new(body, budget.clone());
@@ -160,6 +166,5 @@ fn reserve_excess(budget: &ConnectionBudget, byte_count: usize) -> Result<Option
 }
 
 fn reserve_buffer(budget: &ConnectionBudget, byte_count: usize) -> Result<Permit, Status> {
-    let describe_overload = || Status::resource_exhausted(format!("no buffer is free for {byte_count} bytes"));
-    budget.reserve_buffer(byte_count).ok_or_else(describe_overload)
+    budget.reserve_request(byte_count).map_err(encode_overload)
 }

@@ -1,15 +1,18 @@
 //! Bucketlog's gRPC services, TLS identities, connections and ledger client.
 //!
-//! Every connection is TLS 1.3 with an Ed25519 identity at both ends: see [`TlsIdentity`], [`connect`] and [`serve`].
+//! Every connection is TLS 1.3, and a node proves its Ed25519 identity: see [`TlsIdentity`], [`connect`] and [`serve`].
 
-mod budget;
+mod admission;
 mod call;
 pub mod codec;
 mod connection;
 mod connector;
+mod device;
+mod handshake;
 pub mod ledger;
 mod link;
 mod monitoring;
+mod paced_stream;
 pub mod provider;
 mod raft;
 mod server;
@@ -21,16 +24,23 @@ pub mod proto {
     tonic::include_proto!("bucketlog.v1");
 }
 
-pub use budget::{ConnectionBudget, Permit, ResponsePermits};
+pub use admission::{
+    Admission, AdmissionConfig, CallerClass, ConnectionBudget, Pacer, Permit, ResponsePermits, Source,
+};
 pub use call::{AppendBatches, take_append_batches};
 pub use connection::{MAX_MESSAGE_BYTES, connect, connect_through, describe_status};
 pub use connector::{Connector, DirectConnector};
+pub use device::{DeviceConnector, DeviceStream, accept_device};
+pub use handshake::wait_unless_zero;
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
 pub use link::{FrameReader, FrameWriter, LinkStream};
-pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};
-pub use provider::{ProviderClient, ProviderError};
+#[cfg(unix)]
+pub use monitoring::wait_for_termination;
+pub use monitoring::{Metrics, Monitor, serve_monitoring};
+pub use paced_stream::{SOCKET_BYTE_COST, SOCKET_READ_COST};
+pub use provider::{ProviderClient, ProviderError, encode_overload};
 pub use raft::{RaftClient, RaftService, create_raft_server};
-pub use server::{bind_listener, get_caller, serve, serve_with_peers};
+pub use server::{ConnectionHandler, bind_listener, get_caller, serve, serve_callers};
 pub use tls::TlsIdentity;
 pub use tonic::Status;
 pub use tonic::service::Routes;

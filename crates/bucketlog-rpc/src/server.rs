@@ -1,40 +1,60 @@
-//! A node's listener: TLS handshakes, and then HTTP/2 or a link.
+//! A node's listener: admission and a TLS handshake, and then HTTP/2, a link or a device's frames.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{NetworkId, PublicKey};
+use bucketlog_proof::PublicKey;
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio::task::{AbortHandle, JoinSet, yield_now};
+use tokio::time::sleep;
 use tokio_rustls::server::TlsStream;
 use tonic::Status;
 use tonic::service::Routes;
 
-use crate::budget::{ConnectionBudget, Permit, ServerBudget, Source};
+use crate::admission::Resource;
 use crate::call::serve_call;
-use crate::connection::{
-    CONNECTION_WINDOW_BYTES, HANDSHAKE_TIMEOUT, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, Socket,
-    prepare_socket,
+use crate::connection::{CONNECTION_WINDOW_BYTES, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, Socket};
+use crate::handshake::{Accepted, Acceptor};
+use crate::paced_stream::PacedStream;
+use crate::{
+    Admission, AdmissionConfig, CallerClass, ConnectionBudget, DeviceStream, LinkStream, Permit, Source, TlsIdentity,
 };
-use crate::link::{LINK_PROTOCOL, LinkStream};
-use crate::tls::{TlsIdentity, parse_binding};
 
-const MAX_HANDSHAKES: usize = 4096;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A client's answer to a ping may wait behind megabytes on a slow link.
+const CLIENT_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(75);
+
+/// The parts of a listener that differ between nodes. The defaults serve only gRPC, and only to clients.
+pub trait ConnectionHandler: Send + Sync + 'static {
+    /// Runs after each handshake with a client certificate, and at each call for as long as it returns `Client`.
+    fn classify_caller(&self, _caller: &PublicKey) -> CallerClass {
+        CallerClass::Client
+    }
+
+    fn accept_link(self: Arc<Self>, _link: LinkStream) {}
+
+    /// The connection closes when the future completes.
+    fn serve_device(
+        self: Arc<Self>,
+        _stream: DeviceStream,
+        _budget: ConnectionBudget,
+    ) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
+impl ConnectionHandler for () {}
 
 /// Binds `address` with `SO_REUSEADDR`, so that a restarted node gets its port back at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -50,38 +70,40 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     })
 }
 
-/// Serves `routes` until the future is dropped, which closes every connection. Every caller counts as a client.
+/// Like [`serve_callers`], with the default limits. Every caller counts as a client.
 pub async fn serve(listener: &TcpListener, identity: &TlsIdentity, routes: Routes) -> Infallible {
-    serve_with_peers(listener, identity, routes, |_| false, drop).await
+    serve_callers(listener, identity, routes, Admission::new(&AdmissionConfig::default(), 1), Arc::new(())).await
 }
 
-/// Like [`serve`], with a separate budget for the callers that satisfy `is_peer`. Passes each link that is opened on
-/// the same port to `accept_link`.
-pub async fn serve_with_peers(
+/// Serves `routes` and `handler` until the future is dropped, which closes every connection except the links.
+pub async fn serve_callers(
     listener: &TcpListener,
     identity: &TlsIdentity,
     routes: Routes,
-    is_peer: impl Fn(&PublicKey) -> bool,
-    accept_link: impl Fn(LinkStream),
+    admission: Arc<Admission>,
+    handler: Arc<impl ConnectionHandler>,
 ) -> Infallible {
-    let acceptor = TlsAcceptor::from(Arc::new(identity.build_server_config()));
+    let acceptor = Arc::new(Acceptor::new(identity, handler.clone()));
     let routes = routes.prepare();
-    let (mut handshakes, mut connections) = (RecentTasks::new(MAX_HANDSHAKES), JoinSet::new());
-    let mut budgets = ServerBudget::new();
+    let mut handshakes = RecentTasks::new(admission.get_client_limit(Resource::Handshakes));
+    let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             (stream, address) = accept_stream(listener) => {
-                let handshake = complete_handshake(stream, acceptor.clone(), identity.network());
-                handshakes.spawn_task(handshake.map(move |result| (address, result)));
+                let budget = admission.create_budget(Source::from_address(address.ip()));
+                match acceptor.clone().start_handshake(stream, budget) {
+                    Ok(handshake) => handshakes.spawn_task(handshake.map(move |result| (address, result))).await,
+                    Err(overload) => tracing::debug!(%address, %overload, "refused a connection"),
+                }
             }
             Some((address, result)) = handshakes.join_next() => match result {
-                Ok(Accepted::Link(link)) => accept_link(link),
-                Ok(Accepted::Http2 { stream, caller }) => {
-                    let source = if is_peer(&caller) { Source::Peer(caller) } else { Source::from_address(address.ip()) };
-                    match budgets.admit_connection(source) {
-                        Some(admission) => _ = connections.spawn(serve_calls(stream, caller, routes.clone(), admission)),
-                        None => tracing::debug!(%address, "refused a connection, because too many are open"),
-                    }
+                Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
+                Ok(Accepted::Device { stream, permit }) => {
+                    let connection = handler.clone().serve_device(stream, permit.budget().clone());
+                    connections.spawn(connection.map(|()| drop(permit)));
+                }
+                Ok(Accepted::Http2 { stream, caller, permit }) => {
+                    connections.spawn(serve_calls(stream, caller, permit, routes.clone(), handler.clone()));
                 }
                 Err(error) => tracing::debug!(%address, %error, "a handshake failed"),
             },
@@ -93,7 +115,16 @@ pub async fn serve_with_peers(
 /// Returns the identity that the caller proved in the TLS handshake.
 pub fn get_caller<T>(request: &tonic::Request<T>) -> Result<PublicKey, Status> {
     let caller = request.extensions().get::<Caller>();
-    caller.map(|caller| caller.0).ok_or_else(|| Status::unauthenticated("the connection has no TLS identity"))
+    caller.map(|caller| caller.0).ok_or_else(|| Status::unauthenticated("the connection has no client certificate"))
+}
+
+/// Returns the source of a `caller` that is a provider or a ledger node.
+pub(crate) fn get_node_source(handler: &impl ConnectionHandler, caller: PublicKey) -> Option<Source> {
+    match handler.classify_caller(&caller) {
+        CallerClass::Client => None,
+        CallerClass::Provider => Some(Source::Provider(caller)),
+        CallerClass::LedgerNode => Some(Source::LedgerNode(caller)),
+    }
 }
 
 /// Waits out errors such as a lack of file descriptors.
@@ -107,8 +138,8 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketA
     }
 }
 
-/// Tasks of anonymous callers. Each is aborted once `max_count` later ones have started, so callers that send nothing
-/// cannot keep others out.
+/// Tasks of anonymous callers. The oldest is aborted once `max_count` are running, so callers that send nothing cannot
+/// keep others out.
 pub(crate) struct RecentTasks<T> {
     tasks: JoinSet<T>,
     handles: VecDeque<AbortHandle>,
@@ -120,11 +151,16 @@ impl<T: Send + 'static> RecentTasks<T> {
         Self { tasks: JoinSet::new(), handles: VecDeque::new(), max_count }
     }
 
-    pub fn spawn_task(&mut self, task: impl Future<Output = T> + Send + 'static) {
+    pub async fn spawn_task(&mut self, task: impl Future<Output = T> + Send + 'static) {
         // A handle keeps its task's allocation.
         while self.handles.pop_front_if(|handle| handle.is_finished()).is_some() {}
-        if self.handles.len() == self.max_count {
+        if self.handles.len() >= self.max_count {
+            self.handles.retain(|handle| !handle.is_finished());
+        }
+        if self.handles.len() >= self.max_count {
             self.handles.pop_front().inspect(AbortHandle::abort);
+            // The aborted task closes its socket only when it next runs.
+            yield_now().await;
         }
         self.handles.push_back(self.tasks.spawn(task));
     }
@@ -142,35 +178,31 @@ impl<T: Send + 'static> RecentTasks<T> {
 #[derive(Clone, Copy)]
 struct Caller(PublicKey);
 
-enum Accepted {
-    Link(LinkStream),
-    Http2 { stream: Box<TlsStream<Socket>>, caller: PublicKey },
-}
-
-async fn complete_handshake(
-    stream: TcpStream,
-    acceptor: TlsAcceptor,
-    network: NetworkId,
-) -> Result<Accepted, Box<dyn Error + Send + Sync>> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(prepare_socket(stream)?)).await??;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).ok_or("no client certificate")?;
-    // The handshake has verified the binding.
-    let caller = parse_binding(certificate, &network)?.signer;
-    Ok(match stream.get_ref().1.alpn_protocol() {
-        Some(LINK_PROTOCOL) => Accepted::Link(LinkStream::new(stream.into(), caller)?),
-        _ => Accepted::Http2 { stream: stream.into(), caller },
-    })
-}
-
 async fn serve_calls(
     stream: Box<TlsStream<Socket>>,
-    caller: PublicKey,
+    caller: Option<PublicKey>,
+    permit: Permit,
     routes: Routes,
-    (budget, _permit): (ConnectionBudget, Permit),
+    handler: Arc<impl ConnectionHandler>,
 ) {
+    let is_client = |permit: &Permit| permit.budget().source().class() == CallerClass::Client;
+    let keepalive_timeout = if is_client(&permit) { CLIENT_KEEPALIVE_TIMEOUT } else { KEEPALIVE_TIMEOUT };
+    let permit = Arc::new(Mutex::new(permit));
+    let stream_permit = permit.clone();
+    let stream = PacedStream::new(stream, move |cost| stream_permit.lock().budget().charge_work(cost));
     let service = service_fn(move |mut request: hyper::Request<Incoming>| {
-        request.extensions_mut().insert(Caller(caller));
-        let call = serve_call(routes.clone(), budget.clone(), request);
+        let mut permit = permit.lock();
+        if let Some(caller) = caller {
+            request.extensions_mut().insert(Caller(caller));
+            // A provider connects to the ledger before it has registered.
+            if is_client(&permit)
+                && let Some(source) = get_node_source(&*handler, caller)
+                && let Ok(node_permit) = permit.budget().admission().create_budget(source).reserve_connection()
+            {
+                *permit = node_permit;
+            }
+        }
+        let call = serve_call(routes.clone(), permit.budget().clone(), request);
         call.map(|result| Ok::<_, Infallible>(result.unwrap_or_else(Status::into_http)))
     });
     let result = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
@@ -182,11 +214,11 @@ async fn serve_calls(
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         // Clients cancel calls in bulk when they fail over, which must not close the connection.
         .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-        .keep_alive_interval(KEEPALIVE_INTERVAL)
-        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+        .keep_alive_interval(keepalive_timeout)
+        .keep_alive_timeout(keepalive_timeout)
         .serve_connection(TokioIo::new(stream), service)
         .await;
     if let Err(error) = result {
-        tracing::debug!(%caller, %error, "a connection failed");
+        tracing::debug!(?caller, %error, "a connection failed");
     }
 }

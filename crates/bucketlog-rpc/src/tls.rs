@@ -3,7 +3,7 @@
 //! Stock gRPC libraries do not accept Ed25519 certificates, so each process creates a self-signed ECDSA P-256
 //! certificate. An extension holds the identity key and its signature over the network ID and the certificate's key.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{
@@ -15,11 +15,13 @@ use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::NoClientAuth;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use x509_parser::oid_registry::Oid;
 
+use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
 
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
@@ -30,27 +32,38 @@ const EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
 /// The DER header of an OCTET STRING that holds a 32-byte key and a 64-byte signature.
 const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
 
+/// The smallest size at which rustls's ticket cache keeps a server's entry.
+const TICKET_CACHE_SIZE: usize = 16;
+
+static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+
 /// A certificate that is bound to an identity key and a network. Clones share it.
 #[derive(Clone, Debug)]
 pub struct TlsIdentity {
     public_key: PublicKey,
     network: NetworkId,
-    certificate: Arc<SingleCertAndKey>,
-    crypto: Arc<CryptoProvider>,
+    /// `None` for an anonymous client.
+    certificate: Option<Arc<SingleCertAndKey>>,
 }
 
 impl TlsIdentity {
     pub fn new(key: &SigningKey, network: NetworkId) -> Self {
-        let crypto = Arc::new(aws_lc_rs::default_provider());
         let pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("aws-lc-rs supports P-256");
         let signature = key.sign_digest(&hash_binding(&network, &pair.subject_public_key_info()));
         let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
         let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()]).expect("SERVER_NAME is a DNS name");
         parameters.custom_extensions.push(CustomExtension::from_oid_content(&EXTENSION_OID, extension));
         let chain = vec![parameters.self_signed(&pair).expect("the certificate parameters are valid").into()];
-        let certificate = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(pair.serialize_der()).into(), &crypto)
+        let certificate = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(pair.serialize_der()).into(), &CRYPTO)
             .expect("the key matches the certificate");
-        Self { public_key: key.public_key(), network, certificate: Arc::new(certificate.into()), crypto }
+        Self { public_key: key.public_key(), network, certificate: Some(Arc::new(certificate.into())) }
+    }
+
+    /// Creates a client that presents no certificate. Its [`Self::public_key`] is random, and proves nothing.
+    pub fn anonymous(network: NetworkId) -> Self {
+        let mut public_key = PublicKey([0; 32]);
+        CRYPTO.secure_random.fill(&mut public_key.0).expect("the system has a random source");
+        Self { public_key, network, certificate: None }
     }
 
     /// Creates an identity with a random session key, for a client.
@@ -67,30 +80,50 @@ impl TlsIdentity {
     }
 
     pub(crate) fn build_client_config(&self, server: PublicKey, protocol: &[u8]) -> ClientConfig {
-        let mut config = ClientConfig::builder_with_provider(self.crypto.clone())
+        let builder = ClientConfig::builder_with_provider(CRYPTO.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("aws-lc-rs supports TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(self.build_verifier(Some(server)))
-            .with_client_cert_resolver(self.certificate.clone());
+            .with_custom_certificate_verifier(self.build_verifier(Some(server)));
+        let mut config = match &self.certificate {
+            Some(certificate) => builder.with_client_cert_resolver(certificate.clone()),
+            None => builder.with_no_client_auth(),
+        };
         config.alpn_protocols = vec![protocol.to_vec()];
-        config.resumption = Resumption::disabled();
+        config.resumption = match protocol {
+            DEVICE_PROTOCOL => Resumption::in_memory_sessions(TICKET_CACHE_SIZE),
+            _ => Resumption::disabled(),
+        };
         config
     }
 
+    /// Returns the configuration for HTTP/2 and links, which asks for a client certificate.
     pub(crate) fn build_server_config(&self) -> ServerConfig {
-        let mut config = ServerConfig::builder_with_provider(self.crypto.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("aws-lc-rs supports TLS 1.3")
-            .with_client_cert_verifier(self.build_verifier(None))
-            .with_cert_resolver(self.certificate.clone());
+        let mut config = self.start_server_config(self.build_verifier(None));
         config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec()];
         config.send_tls13_tickets = 0;
         config
     }
 
+    /// Returns the configuration for devices. Its tickets hold their own state, under a key that never leaves memory.
+    pub(crate) fn build_device_server_config(&self) -> ServerConfig {
+        let mut config = self.start_server_config(Arc::new(NoClientAuth));
+        config.alpn_protocols = vec![DEVICE_PROTOCOL.to_vec()];
+        config.ticketer = aws_lc_rs::Ticketer::new().expect("the system has a random source");
+        config.send_tls13_tickets = 1;
+        config
+    }
+
+    fn start_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> ServerConfig {
+        ServerConfig::builder_with_provider(CRYPTO.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(self.certificate.clone().expect("a server's identity is not anonymous"))
+    }
+
     fn build_verifier(&self, expected_key: Option<PublicKey>) -> Arc<IdentityVerifier> {
-        Arc::new(IdentityVerifier { network: self.network, expected_key, crypto: self.crypto.clone() })
+        Arc::new(IdentityVerifier { network: self.network, expected_key })
     }
 }
 
@@ -115,7 +148,6 @@ struct IdentityVerifier {
     network: NetworkId,
     /// `None` accepts any identity.
     expected_key: Option<PublicKey>,
-    crypto: Arc<CryptoProvider>,
 }
 
 impl IdentityVerifier {
@@ -148,7 +180,7 @@ macro_rules! define_handshake_checks {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature(message, certificate, signature, &self.crypto.signature_verification_algorithms)
+            verify_tls13_signature(message, certificate, signature, &CRYPTO.signature_verification_algorithms)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -173,6 +205,10 @@ impl ServerCertVerifier for IdentityVerifier {
 }
 
 impl ClientCertVerifier for IdentityVerifier {
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }

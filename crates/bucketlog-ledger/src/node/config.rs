@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use bucketlog_rpc::AdmissionConfig;
 use serde::{Deserialize, Serialize};
 
 /// The largest `snapshot_interval_bytes`, which leaves the log room to grow while a snapshot is written.
@@ -30,6 +31,8 @@ pub struct LedgerConfig {
     /// The most older log that the node keeps on disk while another node lacks it.
     #[serde(default = "get_default_archive_bytes")]
     pub archive_bytes: u64,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
 }
 
 impl LedgerConfig {
@@ -43,6 +46,7 @@ impl LedgerConfig {
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
+            admission: AdmissionConfig::default(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The ledger process. It keeps its listeners open, and restarts its [`Replica`] after any storage failure.
 
 mod admission;
+mod callers;
 mod classes;
 mod config;
 mod elections;
@@ -29,7 +30,7 @@ use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{Digest, Genesis, NetworkId, PublicKey, SigningKey};
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
-    Routes, TlsIdentity, bind_listener, create_raft_server, serve_monitoring, serve_with_peers, wait_for_termination,
+    Routes, TlsIdentity, bind_listener, create_raft_server, serve_callers, serve_monitoring, wait_for_termination,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
@@ -82,6 +83,7 @@ struct Node {
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
     admission: Admission,
+    port_admission: Arc<bucketlog_rpc::Admission>,
     phase: RwLock<Phase>,
     /// The latest request of `bucketlog ledger resume`.
     operator_survey: Mutex<Option<Survey>>,
@@ -109,7 +111,7 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
     let routes = Routes::new(create_ledger_server(service)).add_service(create_raft_server(node.clone()));
     tracing::info!(node_index = node.index, address = %node.config.listen_address, "ledger node started");
     let result = tokio::select! {
-        never = serve_with_peers(&listener, &identity, routes, |key| node.is_ledger_node(key), drop) => match never {},
+        never = serve_callers(&listener, &identity, routes, node.port_admission.clone(), node.clone()) => match never {},
         never = serve_monitoring(http_listener, node.clone()) => match never {},
         never = maintenance::poll_peers(&node) => match never {},
         result = wait_for_termination() => result.map_err(NodeError::from),
@@ -136,6 +138,7 @@ impl Node {
             network: identity.network(),
             peers: Peer::list_all(identity, &genesis, &clock).into_iter().filter(|peer| peer.index != index).collect(),
             admission: Admission::new(),
+            port_admission: bucketlog_rpc::Admission::new(&config.admission, config.threads),
             phase: RwLock::new(Phase::Closed),
             operator_survey: Mutex::new(None),
             voter_position: Mutex::new(None),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_rpc::ledger::LedgerStatus;
-use bucketlog_rpc::{Metrics, Monitor};
+use bucketlog_rpc::{Admission, Metrics, Monitor};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 
@@ -40,6 +40,10 @@ impl Monitor for Node {
 
     fn create_pages(self: Arc<Self>) -> axum::Router {
         create_explorer(self)
+    }
+
+    fn get_admission(&self) -> Option<&Admission> {
+        Some(&self.port_admission)
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

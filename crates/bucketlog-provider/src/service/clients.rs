@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketlog_proof::{BucketId, CachingVerifier};
+use bucketlog_proof::fresh::FreshnessProof;
+use bucketlog_proof::{BucketId, ProgressQuery};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::{Input, RequestToken};
 use bucketlog_rpc::provider::AppendResponse;
 use foldhash::HashMap;
@@ -12,34 +14,43 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::overload::AppendLimiter;
+use super::read_queue::ReadQueue;
+use super::relay::LedgerQueries;
 use super::subscribe::Subscriptions;
 use crate::session::Session;
 
-const CACHED_GRANT_COUNT: usize = 4096;
-/// The most unknown buckets that are looked up on the ledger at once. Other requests are refused as `CatchingUp`.
+/// The most buckets that are looked up on the ledger at once.
 const MAX_BUCKET_LOOKUPS: usize = 16;
 
 /// Unbounded, because a stream's budget bounds the requests that can have replies.
 type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
+/// The requests that wait for one answer of a shard.
+type Waiters<T> = Registry<oneshot::Sender<Result<T, Refusal>>>;
 
 pub(crate) struct Clients {
     pub subscriptions: Subscriptions,
-    pub(super) grant_verifier: CachingVerifier,
+    pub(super) small_reads: ReadQueue,
+    pub(super) bulk_reads: ReadQueue,
+    pub(super) ledger_queries: LedgerQueries,
     pub(super) append_limiter: AppendLimiter,
     pub(super) bucket_lookups: Semaphore,
     pub(super) append_streams: Arc<Registry<ResponseSender>>,
-    settles: Arc<Registry<oneshot::Sender<Result<(), Refusal>>>>,
+    settles: Arc<Waiters<()>>,
+    relayed_reads: Arc<Waiters<Box<FreshnessProof>>>,
 }
 
 impl Default for Clients {
     fn default() -> Self {
         Self {
             subscriptions: Subscriptions::default(),
-            grant_verifier: CachingVerifier::new(CACHED_GRANT_COUNT),
+            small_reads: ReadQueue::for_small_reads(),
+            bulk_reads: ReadQueue::for_bulk_reads(),
+            ledger_queries: LedgerQueries::default(),
             append_limiter: AppendLimiter::default(),
             bucket_lookups: Semaphore::new(MAX_BUCKET_LOOKUPS),
             append_streams: Registry::new(),
             settles: Registry::new(),
+            relayed_reads: Registry::new(),
         }
     }
 }
@@ -52,14 +63,15 @@ impl Clients {
         }
     }
 
-    pub fn handle_relay_output(&self, output: bucketlog_protocol::relay::RelayOutput) {
-        tracing::debug!(?output, "no request waits for a relayed read");
+    pub fn handle_relay_output(&self, output: RelayOutput) {
+        match output {
+            RelayOutput::AskLedger { read_id, query } => self.ledger_queries.add_query(read_id, query),
+            RelayOutput::Finished { token, result } => self.relayed_reads.send_result(token, result),
+        }
     }
 
     pub fn finish_settle(&self, token: RequestToken, result: Result<(), Refusal>) {
-        if let Some(sender) = self.settles.values.lock().remove(&token.request_id) {
-            sender.send(result).ok();
-        }
+        self.settles.send_result(token, result);
     }
 }
 
@@ -70,11 +82,37 @@ pub(crate) async fn settle_bucket(
     min_round: u64,
     is_fresh: bool,
 ) -> Result<(), Refusal> {
-    let (sender, receiver) = oneshot::channel();
-    let registration = session.clients.settles.register_value(sender);
-    let token = RequestToken { connection_id: 0, request_id: registration.id };
-    session.shards.send_inputs(vec![Input::Settle { token, bucket, min_round, is_fresh }], 0).await;
-    receiver.await.unwrap_or(Err(Refusal::CatchingUp))
+    session.clients.settles.call_shard(session, |token| Input::Settle { token, bucket, min_round, is_fresh }).await
+}
+
+/// Waits for the shard's answer to a [`RelayInput::Start`].
+pub(super) async fn relay_read(
+    session: &Session,
+    query: ProgressQuery,
+    min_round: u64,
+) -> Result<Box<FreshnessProof>, Refusal> {
+    let build_input = |token| Input::Relay(RelayInput::Start { token, query, min_round });
+    session.clients.relayed_reads.call_shard(session, build_input).await
+}
+
+impl<T> Waiters<T> {
+    async fn call_shard(
+        self: &Arc<Self>,
+        session: &Session,
+        build_input: impl FnOnce(RequestToken) -> Input,
+    ) -> Result<T, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let registration = self.register_value(sender);
+        let inputs = vec![build_input(RequestToken { connection_id: 0, request_id: registration.id })];
+        session.shards.send_inputs(inputs, 0).await;
+        receiver.await.unwrap_or(Err(Refusal::CatchingUp))
+    }
+
+    fn send_result(&self, token: RequestToken, result: Result<T, Refusal>) {
+        if let Some(sender) = self.values.lock().remove(&token.request_id) {
+            sender.send(result).ok();
+        }
+    }
 }
 
 /// Values under IDs that are never reused.

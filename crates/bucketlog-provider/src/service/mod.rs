@@ -1,91 +1,54 @@
-//! The service for clients.
+//! The service for clients. `device` and `grpc` are its two transports, and share everything else.
 
 mod append;
 mod clients;
+mod costs;
+mod device;
+mod grpc;
 mod overload;
 mod read;
+mod read_queue;
+mod relay;
 mod subscribe;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::BucketId;
+use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::Refusal;
-use bucketlog_rpc::proto::provider_server::{Provider, ProviderServer};
-use bucketlog_rpc::provider::{MAX_APPEND_BATCH_BYTES, encode_refusal};
-use bucketlog_rpc::{ConnectionBudget, ResponsePermits, Wire, get_caller, proto, take_append_batches};
-use futures::stream::{BoxStream, StreamExt};
+use bucketlog_protocol::device::Overload;
+use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream};
 use tokio::time::timeout;
-use tonic::{Request, Response, Status, Streaming};
 
 pub(crate) use self::clients::{Clients, settle_bucket};
-use self::read::ReadCall;
+pub(crate) use self::grpc::create_server;
+pub(crate) use self::relay::fetch_ledger_statements;
 use crate::session::Session;
 
 /// How long a request for an unknown bucket waits for the ledger's feed to announce it.
 const NEW_BUCKET_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) fn create_server(session: &Arc<Session>) -> ProviderServer<ClientService> {
-    ProviderServer::new(ClientService(session.clone())).max_decoding_message_size(MAX_APPEND_BATCH_BYTES)
+/// Why a request was not served.
+#[derive(Clone, Debug, thiserror::Error)]
+enum RequestError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Overloaded(#[from] Overload),
 }
 
-pub(crate) struct ClientService(Arc<Session>);
-
-type Reply<T> = Result<Response<T>, Status>;
-
-#[tonic::async_trait]
-impl Provider for ClientService {
-    type AppendStream = BoxStream<'static, Result<proto::AppendReplyBatch, Status>>;
-    type SubscribeStream = BoxStream<'static, Result<proto::ReadResponse, Status>>;
-
-    async fn append(&self, request: Request<Streaming<proto::AppendBatch>>) -> Reply<Self::AppendStream> {
-        let budget = ConnectionBudget::from_request(&request)?;
-        Ok(Response::new(append::serve_appends(self.0.clone(), budget, take_append_batches(&request)?).boxed()))
+impl ConnectionHandler for Session {
+    fn classify_caller(&self, caller: &PublicKey) -> CallerClass {
+        if self.peers.is_registered(caller) { CallerClass::Provider } else { CallerClass::Client }
     }
 
-    async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
-        let (call, request) = self.start_read(request)?;
-        let response = call.read_log(request).await.map_err(encode_refusal)?;
-        Ok(call.permits.build_response(response.into_proto()))
+    fn accept_link(self: Arc<Self>, link: LinkStream) {
+        crate::peer::accept_link(self, link);
     }
 
-    async fn prove(&self, request: Request<proto::ProveRequest>) -> Reply<proto::ProveResponse> {
-        let (call, request) = self.start_read(request)?;
-        let response = call.prove_entry(request).await.map_err(encode_refusal)?;
-        Ok(call.permits.build_response(response.into_proto()))
-    }
-
-    async fn get_policy(&self, request: Request<proto::PolicyRequest>) -> Reply<proto::PolicyResponse> {
-        let (call, request) = self.start_read(request)?;
-        let (policy, version) = call.read_policy(request).await.map_err(encode_refusal)?;
-        Ok(call.permits.build_response(proto::PolicyResponse { policy, version }))
-    }
-
-    async fn sample(&self, request: Request<proto::SampleRequest>) -> Reply<proto::SampleResponse> {
-        let (call, request) = self.start_read(request)?;
-        let answer = call.sample_bucket(request).await.map_err(encode_refusal)?;
-        Ok(call.permits.build_response(proto::SampleResponse { answer: bucketlog_rpc::encode_bytes(&answer) }))
-    }
-
-    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
-        let (call, request) = self.start_read(request)?;
-        let permits = call.permits.clone();
-        let responses = subscribe::stream_responses(call, request);
-        Ok(permits.build_response(responses.map(|result| result.map(Wire::into_proto).map_err(encode_refusal)).boxed()))
-    }
-}
-
-impl ClientService {
-    fn start_read<T: Wire>(&self, request: Request<T::Proto>) -> Result<(ReadCall, T), Status> {
-        let call = ReadCall {
-            session: self.0.clone(),
-            session_key: get_caller(&request)?,
-            budget: ConnectionBudget::from_request(&request)?,
-            permits: ResponsePermits::default(),
-        };
-        let request = T::from_proto(request.into_inner());
-        Ok((call, request.map_err(|error| encode_refusal(Refusal::Invalid(error.to_string())))?))
+    fn serve_device(self: Arc<Self>, stream: DeviceStream, budget: ConnectionBudget) -> impl Future<Output = ()> {
+        device::serve_connection(self, stream, budget)
     }
 }
 

@@ -2,55 +2,93 @@
 
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use bucketlog_proof::audit::ChallengeAnswer;
 use bucketlog_proof::error::check_limit;
+use bucketlog_proof::fresh::FreshnessProof;
 use bucketlog_proof::mmr::prove_consistency;
-use bucketlog_proof::{BucketId, Checkpoint, PublicKey, ReadGrant, SignatureVerifier};
-use bucketlog_protocol::LogReader;
-use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_range};
+use bucketlog_proof::{
+    BucketId, CachingVerifier, Checkpoint, Policy, ProgressQuery, PublicKey, ReadGrant, ReadNonce, SignatureVerifier,
+    SignedDigest,
+};
+use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_limited_range};
+use bucketlog_protocol::device::OverloadCause;
 use bucketlog_protocol::storage::{BucketState, Role};
+use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_rpc::provider::{
     AnchorPath, EntryKey, MAX_KNOWN_SIZES, PolicyRequest, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
     SampleRequest,
 };
-use bucketlog_rpc::{ConnectionBudget, ResponsePermits, encode_bytes};
-use bytes::Bytes;
+use bucketlog_rpc::{ConnectionBudget, Permit};
+use futures::future::OptionFuture;
+use futures::{FutureExt, TryFutureExt};
 
-use super::clients::settle_bucket;
-use super::wait_for_bucket;
+use super::clients::{relay_read, settle_bucket};
+use super::read_queue::ReadQueue;
+use super::{RequestError, costs, wait_for_bucket};
 use crate::audit;
-use crate::reader::ReadError;
+use crate::reader::{MAX_REPAIR_COUNT, ReadError};
 use crate::session::Session;
 
-/// One call other than `Append`.
+/// A read of at most this many entries or bytes counts as small.
+const MAX_SMALL_READ_COUNT: u64 = 4;
+const MAX_SMALL_READ_BYTES: usize = 64 << 10;
+
+/// A response, and the permit that counts its memory until it is sent.
+pub(super) type ReadResult<T> = Result<(T, Permit), RequestError>;
+
+/// The caller of any request other than an append.
+#[derive(Clone)]
 pub(super) struct ReadCall {
     pub session: Arc<Session>,
-    pub session_key: PublicKey,
+    /// The key of the client certificate, which grants must then name. Without one, they must name this provider.
+    pub session_key: Option<PublicKey>,
     pub budget: ConnectionBudget,
-    pub permits: ResponsePermits,
 }
 
 /// What a call reads, and what it requires of the bucket.
 #[derive(Clone)]
 struct Access {
     bucket: BucketId,
-    needs_grant: bool,
     min_round: u64,
     is_fresh: bool,
-    grant: Option<ReadGrant>,
-    session_key: PublicKey,
+    is_bulk: bool,
+    /// The key that the policy must allow to read. `None` for a read of the checkpoint alone.
+    reader: Option<PublicKey>,
+    /// The signature of `reader`'s grant, unless an earlier read of the same subscription has verified it.
+    grant: Option<SignedDigest>,
 }
 
 impl ReadCall {
-    pub async fn read_log(&self, request: ReadRequest) -> Result<ReadResponse, Refusal> {
-        let ReadRequest { bucket, grant, first_sequence, max_count, min_round, is_fresh, known_sizes } = request;
-        check_limit("known size count", known_sizes.len(), MAX_KNOWN_SIZES)
-            .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let access =
-            Access { bucket, needs_grant: max_count > 0, min_round, is_fresh, grant, session_key: self.session_key };
+    pub async fn read_log(&self, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
+        self.read_range(self.build_log_access(&request, max_bytes)?, request, max_bytes).await
+    }
+
+    /// Like [`Self::read_log`], for a grant with which that has succeeded. Only the policy is checked again.
+    pub async fn read_log_again(&self, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
+        self.read_range(Access { grant: None, ..self.build_log_access(&request, max_bytes)? }, request, max_bytes).await
+    }
+
+    pub async fn read_fresh(
+        &self,
+        request: ReadRequest,
+        max_bytes: usize,
+        nonce: ReadNonce,
+    ) -> ReadResult<(ReadResponse, Box<FreshnessProof>)> {
+        let access = Access { is_fresh: false, ..self.build_log_access(&request, max_bytes)? };
+        self.check_queue(&access)?;
+        let query = ProgressQuery { nonce, bucket: request.bucket };
+        let proof = self.call_shard(&query.bucket, || relay_read(&self.session, query, request.min_round)).await?;
+        let (response, permit) = self.read_range(access, request, max_bytes).await?;
+        Ok(((response, proof), permit))
+    }
+
+    async fn read_range(&self, access: Access, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
+        let ReadRequest { bucket, first_sequence, max_count, known_sizes, .. } = request;
         self.run_read(access, move |session, state| {
             let max_count = audit::limit_read(session, &state.checkpoint, first_sequence, max_count)?;
-            let FetchResponse { checkpoint, range } = read_range(&session.store, &bucket, first_sequence, max_count)?;
+            let FetchResponse { checkpoint, range } =
+                read_limited_range(&session.store, &bucket, first_sequence, max_count, max_bytes)?;
             let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
             if range.is_none() && max_count > 0 && first_sequence < size {
                 return Err(Refusal::CatchingUp.into());
@@ -67,9 +105,10 @@ impl ReadCall {
         .await
     }
 
-    pub async fn prove_entry(&self, request: ProveRequest) -> Result<ProveResponse, Refusal> {
+    pub async fn prove_entry(&self, request: ProveRequest) -> ReadResult<ProveResponse> {
         let ProveRequest { bucket, grant, entry, is_earliest, min_round } = request;
         let access = self.build_granted_access(bucket, min_round, grant);
+        let budget = self.budget.clone();
         self.run_read(access, move |session, _| {
             let store = &session.store;
             let sequence = match entry {
@@ -86,6 +125,8 @@ impl ReadCall {
             let earliest = if is_earliest { store.find_earliest_checkpoint(&bucket, sequence)? } else { None };
             let stored = earliest.unwrap_or(latest);
             let (header, proof) = prove_entry(store, &bucket, sequence, stored.signed.checkpoint.size)?;
+            // The header is stored with its blob.
+            budget.charge_response(costs::get_response_cost(header.blob_length as usize));
             let anchor =
                 store.prove_anchor(&stored)?.map(|proof| AnchorPath { root: proof.root, inclusion: proof.inclusion });
             Ok(ProveResponse { header, proof, checkpoint: stored.signed, anchor })
@@ -93,84 +134,157 @@ impl ReadCall {
         .await
     }
 
-    /// Returns the encoded policy and its version.
+    /// Returns the policy and its version.
     pub async fn read_policy(
         &self,
         PolicyRequest { bucket, grant, min_round }: PolicyRequest,
-    ) -> Result<(Bytes, u64), Refusal> {
+    ) -> ReadResult<(Policy, u64)> {
         let access = self.build_granted_access(bucket, min_round, grant);
-        self.run_read(access, |_, state| Ok((encode_bytes(&state.info.policy), state.info.policy_version))).await
+        self.run_read(access, |_, state| Ok((state.info.policy.clone(), state.info.policy_version))).await
     }
 
     pub async fn sample_bucket(
         &self,
         SampleRequest { grant, challenge }: SampleRequest,
-    ) -> Result<ChallengeAnswer, Refusal> {
+    ) -> ReadResult<ChallengeAnswer> {
         let Checkpoint { bucket, round: min_round, .. } = challenge.request.checkpoint.checkpoint;
         let access = self.build_granted_access(bucket, min_round, grant);
-        self.run_read(access, move |session, _| audit::build_answer(session, &challenge)).await
+        self.run_read(Access { is_bulk: true, ..access }, move |session, _| audit::build_answer(session, &challenge))
+            .await
+    }
+
+    fn build_log_access(&self, request: &ReadRequest, max_bytes: usize) -> Result<Access, RequestError> {
+        let ReadRequest { bucket, min_round, is_fresh, max_count, .. } = *request;
+        check_limit("known size count", request.known_sizes.len(), MAX_KNOWN_SIZES)
+            .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if max_count == 0 {
+            return Ok(Access { bucket, min_round, is_fresh, is_bulk: false, reader: None, grant: None });
+        }
+        let grant = request.grant.clone().ok_or(Refusal::Unauthorized)?;
+        let is_bulk = max_count > MAX_SMALL_READ_COUNT && max_bytes > MAX_SMALL_READ_BYTES;
+        Ok(Access { is_fresh, is_bulk, ..self.build_granted_access(bucket, min_round, grant) })
     }
 
     fn build_granted_access(&self, bucket: BucketId, min_round: u64, grant: ReadGrant) -> Access {
-        Access {
-            bucket,
-            needs_grant: true,
-            min_round,
-            is_fresh: false,
-            grant: Some(grant),
-            session_key: self.session_key,
-        }
+        let network = &self.session.identity.network;
+        let signed = match &self.session_key {
+            Some(session_key) => grant.to_signed_digest(network, &bucket, session_key),
+            None => grant.to_provider_digest(network, &bucket, &self.session.id()),
+        };
+        Access { bucket, min_round, is_fresh: false, is_bulk: false, reader: Some(grant.reader), grant: Some(signed) }
     }
 
     /// Runs `read` once the bucket satisfies `access`.
     ///
     /// The shard is involved only if the read is fresh, or if a first attempt fails and a later round might help.
-    async fn run_read<T: Send + 'static>(
+    async fn run_read<T: BorshSerialize + Send + 'static>(
         &self,
         access: Access,
         read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let (session, bucket) = (&*self.session, access.bucket);
+    ) -> ReadResult<T> {
+        self.check_queue(&access)?;
         let mut is_fresh = access.is_fresh;
         if !is_fresh {
-            match self.attempt_read(access.clone(), read.clone()).await {
+            match self.attempt_read(&access, read.clone()).await {
                 Err(ReadError::Refused(Refusal::CatchingUp | Refusal::UnknownBucket)) => {}
                 // A round that is in progress may add the entry or authorize the reader.
                 Err(ReadError::Refused(Refusal::Invalid(_) | Refusal::Unauthorized)) => is_fresh = true,
-                result => return Ok(result?),
+                result => return self.finish_read(result),
             }
         }
-        match settle_bucket(session, bucket, access.min_round, is_fresh).await {
-            Err(Refusal::UnknownBucket) => {
-                wait_for_bucket(session, &bucket).await?;
-                settle_bucket(session, bucket, access.min_round, is_fresh).await?;
-            }
-            result => result?,
-        }
-        Ok(self.attempt_read(access, read).await?)
+        let Access { bucket, min_round, .. } = access;
+        self.call_shard(&bucket, || settle_bucket(&self.session, bucket, min_round, is_fresh)).await?;
+        self.finish_read(self.attempt_read(&access, read).await)
     }
 
-    async fn attempt_read<T: Send + 'static>(
+    /// Runs `call`, and runs it again if the feed announces `bucket` soon after.
+    async fn call_shard<T, F: Future<Output = Result<T, Refusal>>>(
         &self,
-        access: Access,
+        bucket: &BucketId,
+        call: impl Fn() -> F,
+    ) -> Result<T, RequestError> {
+        match call().await {
+            Err(Refusal::UnknownBucket) => wait_for_bucket(&self.session, bucket).and_then(|()| call()).await,
+            result => result,
+        }
+        .map_err(|refusal| self.record_refusal(refusal))
+    }
+
+    async fn attempt_read<T: BorshSerialize + Send + 'static>(
+        &self,
+        access: &Access,
         read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
-    ) -> Result<T, ReadError> {
-        let permit = self.budget.reserve_response().await;
-        let bucket = access.bucket;
-        let checked_read = move |session: &Session, state: BucketState| {
-            access.check_state(session, &state)?;
-            read(session, &state)
+    ) -> Result<ReadResult<T>, ReadError> {
+        let mut repair_count = 0;
+        loop {
+            self.budget.wait_for_response_space().await;
+            let rate_wait = self.is_above_rate(access).then(|| self.budget.wait_for_response_rate());
+            let _rate_guard = OptionFuture::from(rate_wait).await;
+            let (call, job_access, read) = (self.clone(), access.clone(), read.clone());
+            let job = move |verifier: &CachingVerifier| call.read_store(&job_access, verifier, read);
+            match self.get_queue(access).run_read(access.grant, job).await {
+                Ok(None) => {}
+                Ok(Some(result)) => return Ok(result),
+                Err(ReadError::Storage(StorageError::DamagedEntry { bucket, sequence }))
+                    if repair_count < MAX_REPAIR_COUNT
+                        && self
+                            .session
+                            .reader
+                            .client_threads
+                            .repair_entry(&self.session, bucket, sequence)
+                            .boxed()
+                            .await? =>
+                {
+                    repair_count += 1;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Blocks. Returns `None` if the connection has too many unsent responses, or its address is above its rate.
+    fn read_store<T: BorshSerialize>(
+        &self,
+        access: &Access,
+        verifier: &CachingVerifier,
+        read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError>,
+    ) -> Result<Option<ReadResult<T>>, ReadError> {
+        let Some(mut permit) = self.budget.start_response().filter(|_| !self.is_above_rate(access)) else {
+            return Ok(None);
         };
-        let threads = &self.session.reader.client_threads;
-        let response = threads.read_with_repair(&self.session, bucket, checked_read).await?;
-        self.permits.add_permit(permit);
+        let state = self.session.store.load_bucket(&access.bucket)?.ok_or(Refusal::UnknownBucket)?;
+        access.check_state(&self.session, &state, verifier)?;
+        let response = read(&self.session, &state)?;
+        let byte_count = borsh::object_length(&response).expect("counting bytes cannot fail");
+        self.budget.charge_response(costs::get_response_cost(byte_count));
         self.session.counters.reads.add(1);
-        Ok(response)
+        Ok(Some(permit.set_response_length(byte_count).map(|()| (response, permit)).map_err(RequestError::from)))
+    }
+
+    /// A read of the checkpoint alone has no stored bytes to wait for.
+    fn is_above_rate(&self, access: &Access) -> bool {
+        access.reader.is_some() && self.budget.is_above_response_rate()
+    }
+
+    fn finish_read<T>(&self, result: Result<ReadResult<T>, ReadError>) -> ReadResult<T> {
+        result.map_err(|error| self.record_refusal(error.into()))?
+    }
+
+    fn check_queue(&self, access: &Access) -> Result<(), RequestError> {
+        if self.get_queue(access).is_full() { Err(self.record_refusal(Refusal::Overloaded)) } else { Ok(()) }
+    }
+
+    fn get_queue(&self, access: &Access) -> &ReadQueue {
+        if access.is_bulk { &self.session.clients.bulk_reads } else { &self.session.clients.small_reads }
+    }
+
+    fn record_refusal(&self, refusal: Refusal) -> RequestError {
+        costs::record_refusal(&self.session, &self.budget, refusal, OverloadCause::ReadQueue)
     }
 }
 
 impl Access {
-    fn check_state(&self, session: &Session, state: &BucketState) -> Result<(), Refusal> {
+    fn check_state(&self, session: &Session, state: &BucketState, verifier: &CachingVerifier) -> Result<(), Refusal> {
         // The shard decides whether a provider that is not an active primary refuses the read or holds it.
         let is_active = matches!(state.info.role, Role::Active { .. });
         if !is_active || session.identity.needs_recovery(&state.info) || state.checkpoint.round < self.min_round {
@@ -179,16 +293,9 @@ impl Access {
         if !session.is_disk_confirmed(&state.info.record.primaries) {
             return Err(Refusal::CatchingUp);
         }
-        if !self.needs_grant {
-            return Ok(());
-        }
-        let grant =
-            self.grant.as_ref().filter(|grant| state.info.policy.may_read(&state.info.record.owner, &grant.reader));
-        let signed = grant.ok_or(Refusal::Unauthorized)?.to_signed_digest(
-            &session.identity.network,
-            &self.bucket,
-            &self.session_key,
-        );
-        session.clients.grant_verifier.verify_signature(&signed).map_err(|_| Refusal::Unauthorized)
+        let is_authorized =
+            self.reader.is_none_or(|reader| state.info.policy.may_read(&state.info.record.owner, &reader))
+                && self.grant.is_none_or(|signed| verifier.verify_signature(&signed).is_ok());
+        if is_authorized { Ok(()) } else { Err(Refusal::Unauthorized) }
     }
 }

@@ -179,7 +179,7 @@ impl Cluster {
         wait_until(&description, async || self.get_metric(index, name).await.filter(|value| *value == expected)).await;
     }
 
-    async fn get_http(&self, index: usize, path: &str) -> Option<String> {
+    pub async fn get_http(&self, index: usize, path: &str) -> Option<String> {
         let mut stream = TcpStream::connect(self.configs[index].http_address).await.ok()?;
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
         let mut response = String::new();

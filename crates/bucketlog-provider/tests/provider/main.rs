@@ -1,9 +1,12 @@
 //! Providers and a ledger in one process, each on its own runtime, called over loopback without the SDK.
 
+mod admission;
 mod audits;
 mod bucket;
 mod cluster;
 mod collusion;
+mod device;
+mod device_service;
 mod faults;
 mod limits;
 mod losses;

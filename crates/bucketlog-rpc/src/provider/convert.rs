@@ -3,6 +3,7 @@
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{Entry, LogRange, SignedEntry, VerifyError, decode};
 use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_protocol::device::Overload;
 use prost::Message;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -28,9 +29,23 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
         Refusal::Moved | Refusal::Limit(_) => Code::FailedPrecondition,
     };
-    let mut status = Status::new(code, refusal.to_string());
-    status.metadata_mut().insert_bin(REFUSAL_KEY, MetadataValue::from_bytes(&refusal.into_proto().encode_to_vec()));
+    attach_refusal(Status::new(code, refusal.to_string()), &refusal.into_proto())
+}
+
+/// Returns the status with which a node refuses a call for lack of capacity.
+pub fn encode_overload(overload: Overload) -> Status {
+    attach_refusal(Status::resource_exhausted(overload.to_string()), &overload.into())
+}
+
+fn attach_refusal(mut status: Status, refusal: &proto::Refusal) -> Status {
+    status.metadata_mut().insert_bin(REFUSAL_KEY, MetadataValue::from_bytes(&refusal.encode_to_vec()));
     status
+}
+
+impl From<Overload> for proto::Refusal {
+    fn from(Overload { cause, retry_after_ms }: Overload) -> Self {
+        Self { detail: cause.name().into(), retry_after_ms: retry_after_ms.into(), ..Refusal::Overloaded.into_proto() }
+    }
 }
 
 impl From<Status> for ProviderError {

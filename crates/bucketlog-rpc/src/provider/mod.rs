@@ -11,7 +11,7 @@ pub use bucketlog_protocol::device::{
     ReadRequest, ReadResponse, SampleRequest,
 };
 pub use client::ProviderClient;
-pub use convert::encode_refusal;
+pub use convert::{encode_overload, encode_refusal};
 
 /// The largest encoded batch of appends. A larger one fails its stream.
 pub const MAX_APPEND_BATCH_BYTES: usize = 4 << 20;

@@ -1,0 +1,100 @@
+//! A device connection's unsent responses.
+
+use std::io;
+use std::task::Context;
+
+use bucketlog_protocol::device::{FrameEncoder, MAX_WHOLE_MESSAGE_BYTES, Response};
+use bucketlog_rpc::{DeviceStream, Permit};
+use foldhash::HashMap;
+use tokio::time::Instant;
+
+/// With this many bytes of small responses unsent, the connection produces no further one.
+const MAX_SMALL_BYTES: usize = 32 << 10;
+/// The chunk bytes of one write. They double while the socket accepts them, so a slow link has few bytes that a small
+/// response cannot overtake, and a fast one needs few system calls.
+const MIN_WRITE_BYTES: usize = 8 << 10;
+const MAX_WRITE_BYTES: usize = 256 << 10;
+
+pub(super) struct OutputQueue {
+    encoder: FrameEncoder,
+    small_byte_count: usize,
+    /// The memory of the read responses in `encoder`, by request ID.
+    small_permits: Vec<(u64, Permit)>,
+    chunked_permits: HashMap<u64, Permit>,
+    is_blocked: bool,
+    progress_time: Instant,
+}
+
+impl OutputQueue {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            encoder: FrameEncoder::default(),
+            small_byte_count: 0,
+            small_permits: Vec::new(),
+            chunked_permits: HashMap::default(),
+            is_blocked: false,
+            progress_time: now,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.small_byte_count >= MAX_SMALL_BYTES
+    }
+
+    /// Returns true if the socket has not accepted all of the latest write.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    /// Returns the time of the latest write.
+    pub fn progress_time(&self) -> Instant {
+        self.progress_time
+    }
+
+    /// Returns true if a chunked response to request `id` is unsent.
+    pub fn has_chunks(&self, id: u64) -> bool {
+        self.chunked_permits.contains_key(&id)
+    }
+
+    /// Queues a response of a few kilobytes at most.
+    pub fn queue_response(&mut self, id: u64, response: &Response) {
+        self.small_byte_count += self.push_message(id, response);
+    }
+
+    /// Queues a response, and keeps `permit` until it is written.
+    pub fn queue_read(&mut self, id: u64, response: &Response, permit: Permit) {
+        let old_byte_count = self.encoder.count_unsent_bytes();
+        if self.encoder.push_message(id, response) > MAX_WHOLE_MESSAGE_BYTES {
+            self.chunked_permits.insert(id, permit);
+        } else {
+            self.small_byte_count += self.encoder.count_unsent_bytes() - old_byte_count;
+            self.small_permits.push((id, permit));
+        }
+    }
+
+    /// Writes until the queue is empty or the socket is full. Returns the IDs of the [`Self::queue_read`]s written.
+    pub fn write_responses(&mut self, context: &mut Context<'_>, stream: &mut DeviceStream) -> io::Result<Vec<u64>> {
+        let (mut sent_ids, mut write_bytes) = (Vec::new(), MIN_WRITE_BYTES);
+        loop {
+            self.is_blocked = stream.poll_flush(context)?.is_pending();
+            if self.is_blocked || self.encoder.is_empty() {
+                return Ok(sent_ids);
+            }
+            let mut frames = Vec::new();
+            for id in self.encoder.write_frames(&mut frames, write_bytes) {
+                sent_ids.extend(self.chunked_permits.remove(&id).map(|_| id));
+            }
+            sent_ids.extend(std::mem::take(&mut self.small_permits).into_iter().map(|(id, _)| id));
+            stream.write_plaintext(&frames)?;
+            (self.small_byte_count, self.progress_time) = (0, Instant::now());
+            write_bytes = MAX_WRITE_BYTES.min(2 * write_bytes);
+        }
+    }
+
+    /// Returns the length of the message's frames.
+    fn push_message(&mut self, id: u64, response: &Response) -> usize {
+        let old_byte_count = self.encoder.count_unsent_bytes();
+        self.encoder.push_message(id, response);
+        self.encoder.count_unsent_bytes() - old_byte_count
+    }
+}

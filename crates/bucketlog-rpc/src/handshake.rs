@@ -1,0 +1,133 @@
+//! A server's TLS handshake, whose ALPN name selects the protocol and whether a client certificate is needed.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{NetworkId, PublicKey};
+use bucketlog_protocol::device::{FrameEncoder, Overload, OverloadCause, Response};
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
+
+use crate::admission::{Pacer, Resource};
+use crate::connection::{HANDSHAKE_TIMEOUT, Socket, prepare_socket};
+use crate::device::DEVICE_PROTOCOL;
+use crate::link::LINK_PROTOCOL;
+use crate::server::get_node_source;
+use crate::tls::parse_binding;
+use crate::{ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream, Permit, TlsIdentity};
+
+/// The estimated CPU time of accepting and closing one connection.
+const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+/// The share of the threads for the handshakes of all devices, so that rounds continue when all reconnect at once.
+const DEVICE_HANDSHAKE_SHARE: f64 = 0.3;
+/// With an address's own delay, this leaves a handshake 2 s of [`HANDSHAKE_TIMEOUT`].
+const MAX_DEVICE_DELAY: Duration = Duration::from_secs(2);
+/// How much of a refused device's input is read, so that closing the socket does not discard the refusal.
+const MAX_DISCARDED_BYTES: u64 = 64 << 10;
+
+type HandshakeResult = Result<Accepted, Box<dyn Error + Send + Sync>>;
+
+/// Each `permit` counts the connection.
+pub(crate) enum Accepted {
+    Link(LinkStream),
+    Device { stream: DeviceStream, permit: Permit },
+    Http2 { stream: Box<TlsStream<Socket>>, caller: Option<PublicKey>, permit: Permit },
+}
+
+pub(crate) struct Acceptor<H> {
+    network: NetworkId,
+    device_config: Arc<ServerConfig>,
+    default_config: Arc<ServerConfig>,
+    device_pacer: Mutex<Pacer>,
+    handler: Arc<H>,
+}
+
+impl<H: ConnectionHandler> Acceptor<H> {
+    pub fn new(identity: &TlsIdentity, handler: Arc<H>) -> Self {
+        Self {
+            network: identity.network(),
+            device_config: Arc::new(identity.build_device_server_config()),
+            default_config: Arc::new(identity.build_server_config()),
+            device_pacer: Mutex::default(),
+            handler,
+        }
+    }
+
+    /// Charges the handshake to `budget`, which is that of the caller's address, and returns it.
+    pub fn start_handshake(
+        self: Arc<Self>,
+        stream: TcpStream,
+        budget: ConnectionBudget,
+    ) -> Result<impl Future<Output = HandshakeResult>, Overload> {
+        let permit = budget.reserve_resource(Resource::Handshakes, 1)?;
+        let delay = budget.schedule_work(HANDSHAKE_COST)?;
+        let handshake = async move {
+            wait_unless_zero(delay).await;
+            self.complete_handshake(stream, permit.budget()).await
+        };
+        Ok(async { timeout(HANDSHAKE_TIMEOUT, handshake).await? })
+    }
+
+    async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
+        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
+        if start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == DEVICE_PROTOCOL)) {
+            return self.accept_device(start, budget).await;
+        }
+        let start = StartHandshake::from_parts(start.accepted, prepare_socket(start.io)?);
+        let stream = start.into_stream(self.default_config.clone()).await?;
+        // The handshake has verified the binding.
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let caller = certificate.map(|certificate| parse_binding(certificate, &self.network)).transpose()?;
+        let caller = caller.map(|binding| binding.signer);
+        if stream.get_ref().1.alpn_protocol() == Some(LINK_PROTOCOL) {
+            let peer = caller.ok_or("a link needs a client certificate")?;
+            return Ok(Accepted::Link(LinkStream::new(stream.into(), peer)?));
+        }
+        let permit = match caller.and_then(|caller| get_node_source(&*self.handler, caller)) {
+            Some(source) => budget.admission().create_budget(source).reserve_connection()?,
+            None => budget.reserve_connection()?,
+        };
+        Ok(Accepted::Http2 { stream: stream.into(), caller, permit })
+    }
+
+    async fn accept_device(&self, start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
+        wait_unless_zero(self.schedule_device(budget)?).await;
+        start.io.set_nodelay(true)?;
+        let mut stream = start.into_stream(self.device_config.clone()).await?;
+        let overload = match budget.reserve_connection() {
+            Ok(permit) => return Ok(Accepted::Device { stream: DeviceStream::new(stream)?, permit }),
+            Err(overload) => overload,
+        };
+        let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
+        encoder.push_message(0, &Response::Overloaded(overload));
+        encoder.write_frames(&mut frame, 0);
+        stream.write_all(&frame).await?;
+        stream.shutdown().await?;
+        let mut input = tokio::io::AsyncReadExt::take(stream.into_inner().0, MAX_DISCARDED_BYTES);
+        tokio::io::copy(&mut input, &mut tokio::io::sink()).await?;
+        Err(overload.into())
+    }
+
+    fn schedule_device(&self, budget: &ConnectionBudget) -> Result<Duration, Overload> {
+        let (mut pacer, admission, now) = (self.device_pacer.lock(), budget.admission(), Instant::now());
+        let delay = pacer.get_delay(now);
+        if delay > MAX_DEVICE_DELAY {
+            return Err(admission.record_refusal(OverloadCause::Connections, delay));
+        }
+        pacer.add_work(HANDSHAKE_COST, DEVICE_HANDSHAKE_SHARE * admission.thread_count() as f64, now);
+        Ok(delay)
+    }
+}
+
+/// A zero sleep would still wait for the timer's next tick.
+pub async fn wait_unless_zero(delay: Duration) {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+}
