@@ -14,6 +14,7 @@ mod node;
 mod options;
 mod plan;
 mod progress;
+mod raw;
 mod reads;
 mod report;
 mod resources;
@@ -35,6 +36,7 @@ use crate::node::NodeCommand;
 use crate::options::{CommonOptions, RunOptions};
 use crate::plan::Plan;
 use crate::progress::report_progress;
+use crate::raw::transports::{TransportOptions, measure_transport};
 use crate::reads::ReadOptions;
 use crate::run::{RunOutput, execute_plan};
 use crate::scenario::ScenarioOptions;
@@ -65,6 +67,8 @@ enum Command {
     Scenario(Box<ScenarioOptions>),
     /// Measure reads, subscriptions, uploads and restores, and their effect on small writes
     Reads(Box<ReadOptions>),
+    /// Measure the providers' memory and CPU time per connection and per request
+    Transport(Box<TransportOptions>),
     #[command(subcommand, hide = true)]
     Provider(NodeCommand),
     #[command(subcommand, hide = true)]
@@ -77,6 +81,7 @@ fn main() -> ExitCode {
         Command::Provider(command) => return get_exit_code(node::run_provider(command).map(|()| 0)),
         Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
         Command::Reads(options) => return get_exit_code(run_reads(&options, json)),
+        Command::Transport(options) => return get_exit_code(run_transport(&options, json)),
         Command::Run(options) => (Plan::from_options(*options), None),
         Command::Scenario(options) => (options.build_plan(), Some(*options)),
     };
@@ -98,6 +103,15 @@ fn run_reads(options: &ReadOptions, is_json: bool) -> Result<u8> {
     let measure = async |available_cpus: &[usize]| reads::measure_reads(options, available_cpus).await;
     let reports = run_on_generator_cpus(&options.common, measure)?;
     let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { reads::format_reports(&reports) };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
+    Ok(0)
+}
+
+/// Returns the exit code.
+fn run_transport(options: &TransportOptions, is_json: bool) -> Result<u8> {
+    let measure = async |available_cpus: &[usize]| measure_transport(options, available_cpus).await;
+    let report = run_on_generator_cpus(&options.common, measure)?;
+    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { toml::to_string(&report)? };
     std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
     Ok(0)
 }

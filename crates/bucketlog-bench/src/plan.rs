@@ -195,5 +195,6 @@ fn plan_devices(options: &RunOptions, arrivals: &[Arrival], duration_us: u64) ->
         subscriber_count: options.real.subscribers.unwrap_or(0),
         link: options.real.link,
         reconnect_time: options.real.reconnect_at,
+        interference: options.real.interference.clone(),
     }))
 }

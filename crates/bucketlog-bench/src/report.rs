@@ -26,6 +26,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub devices: Option<crate::devices::report::DeviceReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub interference: Option<crate::raw::interference::InterferenceReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub handoff: Option<crate::scenario::HandoffReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration: Option<crate::migration::MigrationReport>,

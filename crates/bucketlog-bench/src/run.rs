@@ -33,6 +33,7 @@ use crate::node::tap::read_statements;
 use crate::options::{CommonOptions, MAX_IN_FLIGHT_COUNT};
 use crate::plan::{Network, Plan};
 use crate::progress::report_progress;
+use crate::raw::interference::Interference;
 use crate::report::{Latencies, Rates, Report, RunDetails, build_timeline};
 use crate::resources::Sampler;
 use crate::retry::retry_for;
@@ -107,6 +108,8 @@ async fn run_phases(
     let (subscriber_count, bucket_count) =
         (device_plan.map_or(0, |plan| plan.subscriber_count), plan.bucket_numbers.len());
     let subscribers = Subscribers::connect(&devices, subscriber_count, bucket_count as u32, plan.common.seed).await?;
+    let interference = device_plan.map(|plan| Interference::start(&plan.interference, &client, buckets.providers()));
+    let interference = OptionFuture::from(interference).await.transpose()?.flatten();
 
     let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
     let generator =
@@ -121,6 +124,7 @@ async fn run_phases(
     let ((measurement, mut injection), initial_bytes) =
         tokio::try_join!(run_load(&plan, cluster, &client, &generator, &collector), get_initial_bytes)?;
     let subscriber_bytes = subscribers.get_traffic_bytes() - initial_bytes;
+    let interference = interference.map(Interference::into_report);
     let repair = OptionFuture::from(repair).await.transpose()?.transpose()?;
     let statistics = if device_plan.is_some() { devices.get_statistics() } else { client.get_statistics() };
     generator.recorder.take_operations(&mut operations);
@@ -187,6 +191,7 @@ async fn run_phases(
             is_disk_limit_reached: measurement.is_disk_limit_reached,
         },
         devices: device_plan.map(|_| DeviceReport::new(&devices, &operations, plan.warm_up_us, subscriber_bytes)),
+        interference,
         handoff: None,
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,

@@ -29,6 +29,7 @@ use crate::load::recorder::Recorder;
 use crate::load::workload::Arrival;
 use crate::migration::preload::append_random_blobs;
 use crate::progress::create_progress_bar;
+use crate::raw::interference::InterferenceOptions;
 
 /// A device exits when its next operation is more than this far away.
 const MAX_IDLE_US: u64 = 2_000_000;
@@ -49,6 +50,7 @@ pub struct DevicePlan {
     pub link: Option<LinkShape>,
     /// The time at which every connection breaks.
     pub reconnect_time: Option<Duration>,
+    pub interference: InterferenceOptions,
 }
 
 /// Creates the devices of one run.

@@ -6,6 +6,7 @@ use clap::{ArgGroup, Args, value_parser};
 
 use super::link::LinkShape;
 use crate::options::{parse_duration, parse_fraction};
+use crate::raw::interference::InterferenceOptions;
 
 #[derive(Args, Clone, Debug)]
 #[command(group(ArgGroup::new("has_devices").multiple(true)))]
@@ -31,4 +32,6 @@ pub struct DeviceOptions {
     /// Break every device's connections at this time after the start of the load
     #[arg(long, value_name = "DURATION", requires = "has_devices", value_parser = parse_duration)]
     pub reconnect_at: Option<Duration>,
+    #[command(flatten)]
+    pub interference: InterferenceOptions,
 }
