@@ -41,6 +41,7 @@ STRUCTURES = {
     "LapsedReceiptEvidence": "entry:EntryHeader receipt:Receipt bucket_record:RecordProof verdict:RecordProof",
     "EquivocationEvidence": "statements:Equivocation verdict:RecordProof?",
     "FailedChallengeEvidence": "provider:key bucket_record:RecordProof verdict:RecordProof",
+    "ForkEvidence": "first:EpochCheckpoint second:EpochCheckpoint prefix:PrefixProof?",
     "ProofFile": "network:hash entry:EntryHeader bucket_record:RecordProof checkpoint:SignedCheckpoint size:u64 "
     "root:hash leaf:leaf index:u64 path:hash* anchor:AnchorProof?",
     "ReceiptFile": "network:hash entry:EntryHeader bucket_record:RecordProof receipt:Receipt",
@@ -80,6 +81,7 @@ ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
         "lapsed_receipt": (0, "LapsedReceiptEvidence"),
         "equivocation": (1, "EquivocationEvidence"),
         "failed_challenge": (2, "FailedChallengeEvidence"),
+        "fork": (3, "ForkEvidence"),
     },
 }
 
@@ -98,6 +100,8 @@ def encode_value(type_name: str, value: Any) -> bytes:
         require(isinstance(value, list) and length in ("", str(len(value))), type_name)
         prefix = b"" if length else encode_value("u32", len(value))
         return prefix + b"".join(encode_value(item_type, item) for item in value)
+    if type_name == "SignedCheckpoint" and isinstance(value, dict) and "lock_key" in value:
+        return encode_locked_checkpoint(value)
     if type_name in STRUCTURES:
         fields = dict(field.split(":") for field in STRUCTURES[type_name].split())
         require(isinstance(value, dict) and value.keys() == fields.keys(), f"keys of {type_name}")
@@ -105,6 +109,12 @@ def encode_value(type_name: str, value: Any) -> bytes:
     if type_name in ENUMERATIONS:
         return encode_variant(type_name, value)
     return encode_scalar(type_name, value)
+
+
+def encode_locked_checkpoint(value: dict[str, Any]) -> bytes:
+    encoding = bytearray(encode_value("SignedCheckpoint", {key: value[key] for key in value if key != "lock_key"}))
+    encoding[len(encode_value("Checkpoint", value["checkpoint"])) - 1] += 2
+    return bytes(encoding) + encode_value("hash", value["lock_key"])
 
 
 def encode_variant(type_name: str, value: Any) -> bytes:

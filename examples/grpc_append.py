@@ -40,8 +40,8 @@ SERVER_NAME = "bucketlog"
 TIMEOUT_SECONDS = 10
 ATTEMPT_COUNT = 20
 
-CHECKPOINT_LAYOUT = "bucket epoch:4 round:8 size:8 byte_count:8 live_byte_count:8 root is_sealed:1"
-CHECKPOINT_STATEMENT = b"\2"
+CHECKPOINT_LAYOUT = "bucket epoch:4 round:8 size:8 byte_count:8 live_byte_count:8 root flags:1"
+SEALED_FLAG, LOCKED_FLAG = 1, 2
 CREATE_BUCKETS_OPERATION = b"\1"
 BLOB_ENTRY = b"\0"
 ACTIVE_PROVIDER = b"\0"
@@ -173,12 +173,12 @@ class Client:
         """Checks that two primaries signed a checkpoint that contains the entry. Returns its sequence and that."""
         stream, bucket = io.BytesIO(saved.checkpoint), header[:32]
         checkpoint = read_fields(stream, CHECKPOINT_LAYOUT)
-        statement = CHECKPOINT_STATEMENT + saved.checkpoint[: stream.tell()]
-        signatures = [read_statement_signature(stream) for _ in range(2)]
-        require(checkpoint["bucket"] == bucket.hex() and checkpoint["epoch"] == 0, "checkpoint")
-        require(signatures[0]["signer"] != signatures[1]["signer"], "signers")
-        for signed in signatures:
-            self.verifier.verify_statement(signed, statement, {"primaries": primary_keys})
+        flags = checkpoint.pop("flags")
+        checkpoint["is_sealed"] = bool(flags & SEALED_FLAG)
+        signed: Json = {"checkpoint": checkpoint, "signatures": [read_statement_signature(stream) for _ in range(2)]}
+        if flags & LOCKED_FLAG:
+            signed |= read_fields(stream, "lock_key")
+        self.verifier.verify_cosignatures(signed, {"bucket": bucket.hex(), "epoch": 0, "primaries": primary_keys})
         stream = io.BytesIO(saved.proof)
         sequence: int = read_fields(stream, "sequence:8 byte_offset:8")["sequence"]
         leaf = b"\1" + bucket + saved.proof[:16] + hash_tagged("entry", header)

@@ -21,6 +21,9 @@ Json = dict[str, Any]
 MAX_FILE_BYTES = 1 << 20
 VOTE_TAG = b"\0"
 CHECKPOINT_TAG = b"\2"
+LOCKED_CHECKPOINT_TAG = b"\3"
+# A file has version 2 exactly if it has one of these keys or values.
+VERSION_2_NAMES = ("lock_key", "fork", "lost_proof", "interrupted")
 
 
 def hash_bytes(data: bytes) -> bytes:
@@ -125,11 +128,12 @@ class Verifier:
     def verify_file(self, contents: bytes) -> None:
         require(len(contents) <= MAX_FILE_BYTES, "file size")
         file = json.loads(contents.decode("utf-8-sig"), object_pairs_hook=build_object, parse_int=parse_integer)
+        version = 2 if any(f'"{name}"' in json.dumps(file) for name in VERSION_2_NAMES) else 1
         formats = {
-            "bucketlog/proof-file/1": ("ProofFile", self.verify_proof),
+            f"bucketlog/proof-file/{version}": ("ProofFile", self.verify_proof),
             "bucketlog/receipt-file/1": ("ReceiptFile", self.verify_receipt),
-            "bucketlog/continuity-file/1": ("ContinuityFile", self.verify_continuity),
-            "bucketlog/evidence-file/1": ("EvidenceFile", self.verify_evidence),
+            f"bucketlog/continuity-file/{version}": ("ContinuityFile", self.verify_continuity),
+            f"bucketlog/evidence-file/{version}": ("EvidenceFile", self.verify_evidence),
         }
         require(isinstance(file, dict) and str(file.get("format")) in formats, "format")
         type_name, verify_contents = formats[file.pop("format")]
@@ -161,13 +165,20 @@ class Verifier:
         verify_signature(signed["signer"], hash_tagged("batch", self.network + batch), signed["signature"])
 
     def verify_checkpoint(self, signed_checkpoint: Json, bucket_record: Json) -> Json:
+        return self.verify_cosignatures(signed_checkpoint, self.verify_record(bucket_record, "bucket"))
+
+    def verify_cosignatures(self, signed_checkpoint: Json, record: Json) -> Json:
         """Returns the checkpoint without its signatures."""
-        record = self.verify_record(bucket_record, "bucket")
         checkpoint, signatures = signed_checkpoint["checkpoint"], signed_checkpoint["signatures"]
         require(have_equal_fields(checkpoint, record, "bucket", "epoch"), "checkpoint")
         require(signatures[0]["signer"] != signatures[1]["signer"], "signers")
-        for signed in signatures:
-            self.verify_statement(signed, CHECKPOINT_TAG + encode_value("Checkpoint", checkpoint), record)
+        encoding = encode_value("Checkpoint", checkpoint)
+        statements = [CHECKPOINT_TAG + encoding] * 2
+        if "lock_key" in signed_checkpoint:
+            lock = bytes.fromhex(signatures[0]["signer"] + signed_checkpoint["lock_key"])
+            statements[1] = LOCKED_CHECKPOINT_TAG + encoding + lock
+        for signed, statement in zip(signatures, statements, strict=True):
+            self.verify_statement(signed, statement, record)
         return dict(checkpoint)
 
     def verify_proof(self, file: Json) -> None:
@@ -207,6 +218,10 @@ class Verifier:
         [(kind, evidence)] = file["evidence"].items()
         if kind == "lapsed_receipt":
             self.verify_lapsed_receipt(evidence)
+        elif kind == "fork":
+            parts = (evidence["first"], evidence["second"])
+            checkpoints = [self.verify_checkpoint(part["checkpoint"], part["bucket_record"]) for part in parts]
+            verify_checkpoint_conflict({"checkpoints": checkpoints, "prefix": evidence["prefix"]})
         elif kind == "equivocation":
             self.verify_equivocation(evidence)
         else:

@@ -110,16 +110,23 @@ impl ConflictingVotes {
 impl ConflictingCheckpoints {
     /// Checks the conflict, but not the signatures.
     pub fn check_conflict(&self) -> Result<(), VerifyError> {
-        let [first, second] = &self.checkpoints;
-        check_field("bucket", first.bucket, second.bucket)?;
-        let Some(prefix) = &self.prefix else {
-            let is_same_round = (first.epoch, first.round) == (second.epoch, second.round);
-            let is_same_size = first.size == second.size;
-            return require_conflict((is_same_round && first != second) || (is_same_size && first.root != second.root));
-        };
-        verify_prefix((first.size, &prefix.root), (second.size, &second.root), &prefix.path)?;
-        require_conflict(prefix.root != first.root)
+        check_checkpoint_conflict(self.checkpoints.each_ref(), self.prefix.as_ref())
     }
+}
+
+/// Checks that two checkpoints cannot belong to one history.
+pub fn check_checkpoint_conflict(
+    [first, second]: [&Checkpoint; 2],
+    prefix: Option<&PrefixProof>,
+) -> Result<(), VerifyError> {
+    check_field("bucket", first.bucket, second.bucket)?;
+    let Some(prefix) = prefix else {
+        let is_same_round = (first.epoch, first.round) == (second.epoch, second.round);
+        let is_same_size = first.size == second.size;
+        return require_conflict((is_same_round && first != second) || (is_same_size && first.root != second.root));
+    };
+    verify_prefix((first.size, &prefix.root), (second.size, &second.root), &prefix.path)?;
+    require_conflict(prefix.root != first.root)
 }
 
 fn require_conflict(is_conflict: bool) -> Result<(), VerifyError> {

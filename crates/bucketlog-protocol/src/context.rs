@@ -68,6 +68,8 @@ pub(crate) struct Context<S> {
     pub equivocations: Equivocations,
     /// Statements to sign, each once the journal is durable up to its sequence number.
     pub unsigned: Vec<(JournalSequence, Statement)>,
+    /// Like `unsigned`, for a vote and its locked co-signature, which are signed as sibling leaves.
+    pub unsigned_pairs: Vec<(JournalSequence, [Statement; 2])>,
     /// Migration steps to post, each once the journal is durable up to its sequence number.
     pub unsent_steps: Vec<(JournalSequence, MigrationStep)>,
     /// The latest time at which storage had capacity.
@@ -93,6 +95,7 @@ impl<S: Storage> Context<S> {
             outputs: Vec::new(),
             equivocations: Equivocations::default(),
             unsigned: Vec::new(),
+            unsigned_pairs: Vec::new(),
             unsent_steps: Vec::new(),
             capacity_us: 0,
             unsynced_copies: UnsyncedCopies::default(),

@@ -12,6 +12,7 @@ use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
 use crate::packet::{Envelope, Node, Packet};
 use crate::provider::MachineConditions;
+use crate::topology::derive_link_secret;
 
 const FETCH_TIMEOUT_US: u64 = 2_000_000;
 /// The longest that a message that is not urgent waits for other traffic.
@@ -96,7 +97,10 @@ impl Process {
             if self.update_link(peer_node, is_connected) {
                 let peer = env.topology.get_provider_id(peer_index);
                 self.inputs.push(Input::PeerLink { peer, is_connected });
-                self.inputs.push(Input::LinkSecret { peer, secret: derive_link_secret(own_index, peer_index) });
+                self.inputs.push(Input::LinkSecret {
+                    peer,
+                    secret: derive_link_secret(env.topology.get_provider_id(own_index), peer),
+                });
             }
         }
         if self.update_link(Node::Ledger, can_reach_ledger) {
@@ -262,10 +266,4 @@ impl Process {
             Output::Committed { .. } | Output::Relay(_) => None,
         }
     }
-}
-
-/// Returns a secret that both providers derive, and that the adversary never uses.
-fn derive_link_secret(first_index: usize, second_index: usize) -> bucketlog_protocol::LinkSecret {
-    let pair = (first_index.min(second_index) as u64, first_index.max(second_index) as u64);
-    bucketlog_proof::encoding::hash_tagged("simulated link", &pair).0
 }

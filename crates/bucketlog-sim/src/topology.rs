@@ -55,3 +55,8 @@ impl Topology {
 pub fn derive_key(role: &str, index: usize) -> SigningKey {
     SigningKey::from_seed(blake3::hash(format!("{role}/{index}").as_bytes()).as_bytes())
 }
+
+/// Returns the secret of the link between two providers. The adversary uses only those of its own links.
+pub fn derive_link_secret(first: ProviderId, second: ProviderId) -> bucketlog_protocol::LinkSecret {
+    bucketlog_proof::encoding::hash_tagged("simulated link", &(first.min(second), first.max(second))).0
+}

@@ -24,7 +24,10 @@ async fn two_roots_for_one_round_convict_a_signer() {
     *world.log.lock() = Log::default();
     assert!(matches!(bucket.append(build_blob(7)).await, Err(Error::Fork { .. })));
     let summary = evidence.try_recv().unwrap().verify(&world.genesis).unwrap();
-    assert!(world.primaries.0.contains(&summary.provider) && summary.to_string().contains("one history"), "{summary}");
+    assert!(
+        world.primaries.0.contains(&summary.provider.unwrap()) && summary.to_string().contains("one history"),
+        "{summary}"
+    );
 }
 
 #[tokio::test]
@@ -42,5 +45,5 @@ async fn receipts_of_two_proposals_for_one_round_convict_their_signer() {
         signers.push(pending.wait_for_receipt().await.unwrap().proposal.proposer);
     }
     let summary = evidence.try_recv().unwrap().verify(&world.genesis).unwrap();
-    assert_eq!(signers, [summary.provider; 2]);
+    assert_eq!(signers, [summary.provider.unwrap(); 2]);
 }

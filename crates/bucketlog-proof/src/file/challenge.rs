@@ -70,6 +70,12 @@ impl FailedChallengeEvidence {
             },
             describe_consequence(verdict),
         ];
-        Ok(EvidenceSummary { kind: "failed_challenge", provider, bucket, verdict: Some(verdict.clone()), description })
+        Ok(EvidenceSummary {
+            kind: "failed_challenge",
+            provider: Some(provider),
+            bucket,
+            verdict: Some(verdict.clone()),
+            description,
+        })
     }
 }

@@ -35,7 +35,7 @@ pub struct EpochCheckpoint {
 impl ContinuityFile {
     /// Assembles a file without verifying it.
     pub fn new(network: NetworkId, seal: EpochCheckpoint, first: EpochCheckpoint) -> Self {
-        Self { format: FileFormat::Continuity, network, seal, first }
+        Self { format: select_format([&seal, &first]), network, seal, first }
     }
 
     /// Returns indented JSON that ends with a newline.
@@ -44,7 +44,7 @@ impl ContinuityFile {
     }
 
     pub fn verify(&self, genesis: &Genesis) -> Result<ContinuitySummary, VerifyError> {
-        check_field("format", FileFormat::Continuity, self.format)?;
+        check_field("format", select_format([&self.seal, &self.first]), self.format)?;
         let (source, target) = (self.seal.verify(&self.network, genesis)?, self.first.verify(&self.network, genesis)?);
         let (seal, first) = (self.seal.checkpoint.checkpoint, self.first.checkpoint.checkpoint);
         let successor = seal.to_successor(first.epoch);
@@ -65,8 +65,13 @@ impl ContinuityFile {
     }
 }
 
+fn select_format(parts: [&EpochCheckpoint; 2]) -> FileFormat {
+    let has_lock = parts.iter().any(|part| part.checkpoint.lock_key.is_some());
+    if has_lock { FileFormat::ContinuityV2 } else { FileFormat::Continuity }
+}
+
 impl EpochCheckpoint {
-    fn verify(&self, network: &NetworkId, genesis: &Genesis) -> Result<BucketRecord, VerifyError> {
+    pub(super) fn verify(&self, network: &NetworkId, genesis: &Genesis) -> Result<BucketRecord, VerifyError> {
         let (bucket, epoch) = (self.checkpoint.checkpoint.bucket, self.checkpoint.checkpoint.epoch);
         let record = verify_bucket_record(&self.bucket_record, network, (bucket, epoch), genesis)?;
         self.checkpoint.clone().verify(network, &bucket, &record.primaries, &DirectVerifier).map(|_| record)

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{FileFormat, ReceiptFile, format_json, format_time, to_malformed};
+use crate::audit::ChallengeFailure;
 use crate::dispute::Promise;
 use crate::equivocation::Equivocation;
 use crate::error::check_field;
@@ -30,6 +31,7 @@ pub enum Evidence {
     LapsedReceipt(Box<LapsedReceiptEvidence>),
     Equivocation(Box<EquivocationEvidence>),
     FailedChallenge(Box<super::FailedChallengeEvidence>),
+    Fork(Box<super::ForkEvidence>),
 }
 
 /// A receipt, and the ledger's verdict on its dispute.
@@ -56,8 +58,8 @@ pub struct EquivocationEvidence {
 pub struct EvidenceSummary {
     /// The name of the [`Evidence`] variant in the file.
     pub kind: &'static str,
-    /// The provider whose promise was broken. `verdict` says whether it was penalized.
-    pub provider: ProviderId,
+    /// The provider whose promise was broken. `verdict` says whether it was penalized. A fork names none.
+    pub provider: Option<ProviderId>,
     pub bucket: BucketId,
     pub verdict: Option<Verdict>,
     /// Sentences that state what the provider promised and what happened.
@@ -67,7 +69,7 @@ pub struct EvidenceSummary {
 impl EvidenceFile {
     /// Assembles a file without verifying it.
     pub fn new(network: NetworkId, evidence: Evidence) -> Self {
-        Self { format: FileFormat::Evidence, network, evidence }
+        Self { format: evidence.select_format(), network, evidence }
     }
 
     /// Returns indented JSON that ends with a newline.
@@ -76,13 +78,35 @@ impl EvidenceFile {
     }
 
     pub fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
-        check_field("format", FileFormat::Evidence, self.format)?;
+        check_field("format", self.evidence.select_format(), self.format)?;
         check_field("network", genesis.network_id(), self.network)?;
         match &self.evidence {
             Evidence::LapsedReceipt(evidence) => evidence.verify(genesis),
             Evidence::Equivocation(evidence) => evidence.verify(genesis),
+            Evidence::Fork(evidence) => evidence.verify(genesis),
             Evidence::FailedChallenge(evidence) => evidence.verify(genesis),
         }
+    }
+}
+
+impl Evidence {
+    fn select_format(&self) -> FileFormat {
+        let proof = match self {
+            Self::Equivocation(_) => return FileFormat::Evidence,
+            Self::Fork(_) => return FileFormat::EvidenceV2,
+            Self::LapsedReceipt(evidence) => &evidence.verdict,
+            Self::FailedChallenge(evidence) => &evidence.verdict,
+        };
+        let Record::Verdict(verdict) = &proof.record else { return FileFormat::Evidence };
+        let needs_version_2 = match &verdict.fault {
+            Fault::LapsedReceipt(lapse) => lapse.exemption == Some(Exemption::LostProof),
+            Fault::FailedChallenge(failed) => {
+                failed.challenge.request.checkpoint.lock_key.is_some()
+                    || failed.failure == ChallengeFailure::Interrupted
+            }
+            Fault::Equivocation(_) => false,
+        };
+        if needs_version_2 { FileFormat::EvidenceV2 } else { FileFormat::Evidence }
     }
 }
 
@@ -117,7 +141,13 @@ impl LapsedReceiptEvidence {
         ];
         description.extend(lapse.exemption.map(describe_exemption));
         description.push(describe_consequence(verdict));
-        Ok(EvidenceSummary { kind: "lapsed_receipt", provider, bucket, verdict: Some(verdict.clone()), description })
+        Ok(EvidenceSummary {
+            kind: "lapsed_receipt",
+            provider: Some(provider),
+            bucket,
+            verdict: Some(verdict.clone()),
+            description,
+        })
     }
 }
 
@@ -159,7 +189,13 @@ impl EquivocationEvidence {
             }
             description.push(describe_consequence(verdict));
         }
-        Ok(EvidenceSummary { kind: "equivocation", provider, bucket, verdict: verdict.cloned(), description })
+        Ok(EvidenceSummary {
+            kind: "equivocation",
+            provider: Some(provider),
+            bucket,
+            verdict: verdict.cloned(),
+            description,
+        })
     }
 }
 

@@ -4,6 +4,7 @@ pub mod archive;
 mod challenge;
 mod continuity;
 mod evidence;
+mod fork;
 mod proof;
 mod receipt;
 
@@ -17,13 +18,14 @@ use serde_json::Value;
 pub use self::challenge::FailedChallengeEvidence;
 pub use self::continuity::{ContinuityFile, ContinuitySummary, EpochCheckpoint};
 pub use self::evidence::{EquivocationEvidence, Evidence, EvidenceFile, EvidenceSummary, LapsedReceiptEvidence};
+pub use self::fork::ForkEvidence;
 pub use self::proof::{AnchorProof, AnchorSummary, ProofFile, ProofSummary};
 pub use self::receipt::{ReceiptFile, ReceiptSummary};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_FILE_BYTES;
 use crate::{BucketId, BucketRecord, DirectVerifier, Genesis, NetworkId, Record, RecordProof, VerifyError};
 
-/// The value of a file's `format` key.
+/// The value of a file's `format` key. A file has the lowest version that can express it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileFormat {
     #[serde(rename = "bucketlog/proof-file/1")]
@@ -34,6 +36,12 @@ pub enum FileFormat {
     Continuity,
     #[serde(rename = "bucketlog/evidence-file/1")]
     Evidence,
+    #[serde(rename = "bucketlog/proof-file/2")]
+    ProofV2,
+    #[serde(rename = "bucketlog/continuity-file/2")]
+    ContinuityV2,
+    #[serde(rename = "bucketlog/evidence-file/2")]
+    EvidenceV2,
 }
 
 /// What a valid file proves. `Display` states it in sentences.
@@ -70,10 +78,16 @@ pub fn verify_file(bytes: &[u8], genesis: &Genesis) -> Result<FileSummary, Verif
     let text = str::from_utf8(bytes).map_err(to_malformed)?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     match serde_json::from_str::<Preamble>(text).map_err(to_malformed)?.format {
-        FileFormat::Proof => parse_canonical::<ProofFile>(text)?.verify(genesis).map(FileSummary::Proof),
+        FileFormat::Proof | FileFormat::ProofV2 => {
+            parse_canonical::<ProofFile>(text)?.verify(genesis).map(FileSummary::Proof)
+        }
         FileFormat::Receipt => parse_canonical::<ReceiptFile>(text)?.verify(genesis).map(FileSummary::Receipt),
-        FileFormat::Continuity => parse_canonical::<ContinuityFile>(text)?.verify(genesis).map(FileSummary::Continuity),
-        FileFormat::Evidence => parse_canonical::<EvidenceFile>(text)?.verify(genesis).map(FileSummary::Evidence),
+        FileFormat::Continuity | FileFormat::ContinuityV2 => {
+            parse_canonical::<ContinuityFile>(text)?.verify(genesis).map(FileSummary::Continuity)
+        }
+        FileFormat::Evidence | FileFormat::EvidenceV2 => {
+            parse_canonical::<EvidenceFile>(text)?.verify(genesis).map(FileSummary::Evidence)
+        }
     }
 }
 

@@ -45,7 +45,7 @@ impl ProofFile {
         anchor: Option<AnchorProof>,
     ) -> Self {
         Self {
-            format: FileFormat::Proof,
+            format: select_format(&checkpoint),
             network,
             leaf: proof.to_leaf(&entry).to_bytes(),
             index: proof.sequence,
@@ -65,7 +65,7 @@ impl ProofFile {
     }
 
     pub fn verify(&self, genesis: &Genesis) -> Result<ProofSummary, VerifyError> {
-        check_field("format", FileFormat::Proof, self.format)?;
+        check_field("format", select_format(&self.checkpoint), self.format)?;
         let checkpoint = self.checkpoint.checkpoint;
         let bucket = self.entry.bucket;
         let record = verify_bucket_record(&self.bucket_record, &self.network, (bucket, checkpoint.epoch), genesis)?;
@@ -151,4 +151,8 @@ impl fmt::Display for ProofSummary {
             None => write!(formatter, "The file contains no ledger anchor, so it does not prove a time."),
         }
     }
+}
+
+fn select_format(signed: &SignedCheckpoint) -> FileFormat {
+    if signed.lock_key.is_some() { FileFormat::ProofV2 } else { FileFormat::Proof }
 }

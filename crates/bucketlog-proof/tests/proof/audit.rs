@@ -173,7 +173,7 @@ fn sign_vote(fixture: &Fixture, key: &SigningKey) -> Box<SignedVote> {
 fn evidence_blames_only_a_primary_for_a_cosigned_checkpoint() {
     let fixture = Fixture::new();
     let summary = build_challenge_evidence(&fixture).verify(&fixture.genesis).unwrap();
-    assert_eq!((summary.provider, summary.kind), (fixture.providers[1].public_key(), "failed_challenge"));
+    assert_eq!((summary.provider.unwrap(), summary.kind), (fixture.providers[1].public_key(), "failed_challenge"));
     assert!(summary.to_string().contains("online for 30 s and had sent no valid answer"), "{summary}");
 
     let [mut non_primary, mut unsigned] = [(); 2].map(|()| challenge_position(&fixture, 0));

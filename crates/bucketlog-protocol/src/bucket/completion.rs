@@ -89,7 +89,7 @@ impl Bucket {
             for peer_index in self.list_peer_indexes() {
                 // A peer whose vote was relayed holds the candidate too.
                 if tally.has_current_support(peer_index) {
-                    self.send_support(context, index, peer_index);
+                    self.send_support(context, index, peer_index, None);
                 } else {
                     self.send_offer(context, index, peer_index);
                 }

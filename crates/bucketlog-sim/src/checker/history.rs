@@ -172,3 +172,17 @@ fn compute_root(leaves: &[impl AsRef<[u8]>]) -> Digest {
     };
     Digest(hasher.finalize().into())
 }
+
+/// Returns the checkpoint of `proposal`'s round, if the log then consists of `log`.
+pub fn compute_checkpoint(proposal: &Proposal, log: &[&Entry]) -> Checkpoint {
+    Checkpoint {
+        bucket: proposal.bucket,
+        epoch: proposal.epoch,
+        round: proposal.round,
+        size: log.len() as u64,
+        byte_count: log.iter().map(|entry| entry.blob.len() as u64).sum(),
+        live_byte_count: count_live_bytes(log),
+        root: compute_log_root(log),
+        is_sealed: proposal.is_seal(),
+    }
+}

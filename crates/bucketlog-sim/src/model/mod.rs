@@ -5,6 +5,7 @@
 //! possible statement. Blobs and timeouts are not modeled, and [`EpochModel`] covers epochs.
 
 mod epochs;
+mod locks;
 mod state;
 mod steps;
 

@@ -34,6 +34,12 @@ pub struct RoundRecord {
     /// The first value that an honest primary co-signed or that the ledger decided.
     pub outcome: Option<Value>,
     pub is_ledger_decided: bool,
+    /// For each value of the Byzantine primary, a bit set of the keys under which each follower has co-signed.
+    pub locks: [[u8; 3]; 2],
+    /// Likewise, the keys that the other follower's tags have revealed.
+    pub lock_keys: [[u8; 3]; 2],
+    /// True once the Byzantine primary has unlocked a co-signature of `outcome`, and so has a checkpoint.
+    pub is_unlocked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

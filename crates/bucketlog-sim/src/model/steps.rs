@@ -102,6 +102,7 @@ impl RoundModel {
         for index in self.list_honest() {
             let replica = &state.replicas[index];
             steps.push(Step::Restart(index));
+            steps.extend(state.has_locked_checkpoint(index).then_some(Step::Advance(index)));
             // The honest primaries are interchangeable, so they lose their disks in the order of their indexes.
             if loss_count < self.disk_loss_count && self.list_honest().nth(loss_count) == Some(index) {
                 steps.extend((0..=replica.round).map(|round| Step::LoseDisk { index, round }));
@@ -139,6 +140,7 @@ impl RoundModel {
                     }
                 }
                 record_support(&mut state, index, value, kind);
+                self.record_lock(&mut state, index, is_open);
             }
             Step::CosignDirectly(index, value) => self.cosign_directly(&mut state, index, value)?,
             Step::CosignDecision(index) => {
@@ -151,7 +153,8 @@ impl RoundModel {
                 state.record_outcome(round, value);
             }
             Step::LearnIncarnation { index, peer } => {
-                state.replicas[index].incarnations[peer] = state.incarnations[peer]
+                state.replicas[index].incarnations[peer] = state.incarnations[peer];
+                self.record_lock(&mut state, index, false);
             }
             Step::ReceiveReport { index, peer } => {
                 let Replica { round, ballot, incarnations, recovery, .. } = &previous.replicas[peer];

@@ -83,10 +83,16 @@ fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
         run_collusion_seed(seed, &mut total);
     }
     println!("{total:?}");
-    let CollusionSummary { answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count } =
-        total;
+    let CollusionSummary {
+        answer_count,
+        partial_count,
+        later_deletion_count,
+        cosignature_count,
+        later_epoch_count,
+        unlocked_count,
+    } = total;
     assert!(
-        [answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count]
+        [answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count, unlocked_count]
             .iter()
             .all(|count| *count > 100)
     );

@@ -10,6 +10,7 @@ fn first_seeds_pass_and_cover_each_fault_class() {
         total += run_seed(seed, false);
     }
     assert!(total.byzantine_run_count > 100 && total.disk_loss_run_count > 50, "{total:?}");
+    assert!(total.locked_checkpoint_count > 3000, "{total:?}");
     assert!(total.saved_write_count > 4000 && total.fresh_read_count > 1000, "{total:?}");
     assert!(total.ledger_round_count > 1000 && total.round_count - total.ledger_round_count > 1000, "{total:?}");
 }

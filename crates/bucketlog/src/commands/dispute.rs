@@ -76,7 +76,8 @@ pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()>
 /// Returns the file's description as JSON and as text.
 fn write_evidence(bucket: &Bucket, file: &EvidenceFile, directory: &Path) -> Result<(Value, String)> {
     let summary = file.verify(bucket.client().genesis())?;
-    let case = summary.verdict.as_ref().map_or(Digest(summary.provider.0), |verdict| verdict.case);
+    let subject = Digest(summary.provider.map_or(summary.bucket.0, |provider| provider.0));
+    let case = summary.verdict.as_ref().map_or(subject, |verdict| verdict.case);
     let path = directory.join(format!("{}-{case:.16}.json", summary.kind.replace('_', "-")));
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     replace_file(&path, file.to_json().as_bytes(), PUBLIC_MODE)

@@ -306,5 +306,5 @@ fn restarted_client_disputes_its_lapsed_receipt_without_being_asked() {
         let _bucket = client.open_owned_bucket(&owner, 0).await.unwrap();
         tokio::time::timeout(Duration::from_secs(120), receiver.recv()).await.unwrap().unwrap()
     });
-    assert_eq!(file.verify(fixture.client.genesis()).unwrap().provider, primaries.0[0]);
+    assert_eq!(file.verify(fixture.client.genesis()).unwrap().provider.unwrap(), primaries.0[0]);
 }
