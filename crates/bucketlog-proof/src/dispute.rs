@@ -98,7 +98,7 @@ pub enum Defense {
     /// The checkpoint contains the entry. `anchor` is its path in an anchor of the transaction's sender.
     Saved { proof: EntryProof, anchor: Option<InclusionPath> },
     /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer
-    /// or outdates the entry.
+    /// or outdates the entry. Or `policy` is a collapse entry in it, whose horizon covers the entry.
     Revoked { policy: Entry, proof: EntryProof },
     /// The checkpoint is of the promised round or a later one, and the bucket's limits left no room for the entry.
     OverLimit,
@@ -143,7 +143,10 @@ impl DisputeAnswer {
             Defense::Revoked { policy, proof } => {
                 proof.verify(&policy.header, &verified)?;
                 // A policy is the last entry of its round, so this shows that it was in force at the checkpoint.
-                check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
+                // A horizon never recedes.
+                if policy.header.kind != EntryKind::Collapse {
+                    check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
+                }
                 policy.verify_blob()?;
                 check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
             }
@@ -159,8 +162,12 @@ impl DisputeAnswer {
     }
 }
 
-/// Returns true if `policy` is a policy entry of a log under which the writer of `entry` may not append it.
+/// Returns true if `policy` is a policy entry of a log under which the writer of `entry` may not append it, or
+/// a collapse entry after which `entry` has expired.
 pub fn is_revoked_by(entry: &EntryHeader, policy: &Entry) -> bool {
+    if let Some(horizon) = crate::Horizon::from_header(&policy.header) {
+        return horizon.covers(entry);
+    }
     // A log contains policy entries by its owner only.
     let owner: &PublicKey = &policy.header.writer;
     let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());

@@ -22,6 +22,8 @@ pub enum EntryKind {
     Policy,
     /// The blob is an encoded [`crate::Deletion`], which releases the blobs of earlier entries.
     Delete,
+    /// The blob is an encoded [`crate::Collapse`], which removes earlier dead entries. Only a primary writes it.
+    Collapse,
 }
 
 /// Describes one write. It names no epoch, leader or position, so it can be retried at any primary.

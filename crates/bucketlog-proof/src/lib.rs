@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod checkpoint;
+pub mod collapse;
 pub mod credits;
 pub mod deletion;
 pub mod dispute;
@@ -25,11 +26,13 @@ pub mod proposal;
 pub mod random;
 pub mod range;
 pub mod record;
+pub mod salvage;
 pub mod statement;
 pub mod transaction;
 pub mod verdict;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
+pub use collapse::{Collapse, CollapsedRun, Horizon, RunBounds};
 pub use credits::Credits;
 pub use deletion::{Deletion, DeletionProof, VerifiedDeletion};
 pub use encoding::{Canonical, decode, encode};
@@ -45,7 +48,7 @@ pub use migration::{MigrationOperation, MigrationRecord, MigrationRequest, Migra
 pub use mmr::{Frontier, InclusionPath, MerkleTree, NodeId};
 pub use policy::Policy;
 pub use proposal::{Proposal, Receipt, RoundValue, Support, SupportKind};
-pub use range::{EntryProof, HashedRange, LogPosition, LogRange, PackedRange};
+pub use range::{EntryProof, HashedRange, LogPosition, LogRange, PackedRange, RangeEntry, RangePart};
 pub use record::{AnchorRecord, BucketRecord, Primaries, ProviderRecord, ProviderStatus, Record, RecordProof};
 pub use statement::{BatchPosition, SignedBatch, Statement, StatementSignature};
 pub use transaction::{BucketRequest, Operation, Submission, Transaction};

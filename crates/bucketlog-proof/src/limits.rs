@@ -12,6 +12,8 @@ pub const MAX_DELETION_RANGES: usize = 128;
 pub const MAX_DELETION_SEQUENCES: usize = 4096;
 /// The most sequence numbers that the delete entries of one round cover.
 pub const MAX_ROUND_DELETION_SEQUENCES: usize = 2 * MAX_DELETION_SEQUENCES;
+/// The most runs in one collapse entry.
+pub const MAX_COLLAPSE_RUNS: usize = 64;
 /// The most entries in one range of a log.
 pub const MAX_RANGE_ENTRIES: u64 = 4096;
 /// The most deletion proofs in one range of a log.

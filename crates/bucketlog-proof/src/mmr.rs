@@ -44,7 +44,7 @@ pub struct Frontier {
 impl Frontier {
     /// Reads the peaks of the tree of `size` leaves.
     pub fn load<E>(size: u64, get_node: impl FnMut(NodeId) -> Result<Digest, E>) -> Result<Self, E> {
-        Ok(Self { size, peaks: list_subtrees(0..size).map(get_node).collect::<Result<_, E>>()? })
+        Ok(Self { size, peaks: list_aligned_subtrees(0..size).map(get_node).collect::<Result<_, E>>()? })
     }
 
     pub fn size(&self) -> u64 {
@@ -61,20 +61,24 @@ impl Frontier {
     }
 
     pub fn list_peaks(&self) -> impl Iterator<Item = (NodeId, Digest)> {
-        list_subtrees(0..self.size).zip(self.peaks.iter().copied())
+        list_aligned_subtrees(0..self.size).zip(self.peaks.iter().copied())
     }
 
     /// Appends a leaf and calls `visit_node` for each subtree that it completes, starting with the leaf itself.
-    pub fn append_leaf(&mut self, leaf_hash: Digest, mut visit_node: impl FnMut(NodeId, Digest)) {
-        let mut hash = leaf_hash;
-        visit_node(NodeId { level: 0, index: self.size }, hash);
-        for level in 1..=self.size.trailing_ones() {
+    pub fn append_leaf(&mut self, leaf_hash: Digest, visit_node: impl FnMut(NodeId, Digest)) {
+        self.append_subtree(0, leaf_hash, visit_node);
+    }
+
+    /// Like [`Self::append_leaf`], for a perfect subtree at `level`. The size must be a multiple of its leaf count.
+    pub(crate) fn append_subtree(&mut self, level: u8, mut hash: Digest, mut visit_node: impl FnMut(NodeId, Digest)) {
+        visit_node(NodeId { level, index: self.size >> level }, hash);
+        for level in level + 1..=level + (self.size >> level).trailing_ones() as u8 {
             let Some(left) = self.peaks.pop() else { break };
             hash = hash_node(&left, &hash);
-            visit_node(NodeId { level: level as u8, index: self.size >> level }, hash);
+            visit_node(NodeId { level, index: self.size >> level }, hash);
         }
         self.peaks.push(hash);
-        self.size += 1;
+        self.size += 1 << level;
     }
 }
 
@@ -260,11 +264,11 @@ fn list_siblings(first_level: u32, index: u64, size: u64) -> impl Iterator<Item 
     })
 }
 
-/// Lists the perfect subtrees that cover `range`, whose start is aligned to the largest of them.
-fn list_subtrees(range: Range<u64>) -> impl Iterator<Item = NodeId> {
+/// Lists the largest perfect subtrees that cover `range`, from left to right.
+pub(crate) fn list_aligned_subtrees(range: Range<u64>) -> impl Iterator<Item = NodeId> {
     let mut start = range.start;
     std::iter::from_fn(move || {
-        let level = (range.end - start).checked_ilog2()?;
+        let level = range.end.checked_sub(start)?.checked_ilog2()?.min(start.trailing_zeros());
         let node = NodeId { level: level as u8, index: start >> level };
         start += 1 << level;
         Some(node)
@@ -276,7 +280,7 @@ fn hash_ranges<E>(
     mut get_node: impl FnMut(NodeId) -> Result<Digest, E>,
 ) -> Result<Vec<Digest>, E> {
     ranges
-        .map(|range| Ok(fold_peaks(&list_subtrees(range).map(&mut get_node).collect::<Result<Vec<_>, E>>()?)))
+        .map(|range| Ok(fold_peaks(&list_aligned_subtrees(range).map(&mut get_node).collect::<Result<Vec<_>, E>>()?)))
         .collect()
 }
 

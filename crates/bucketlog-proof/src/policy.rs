@@ -71,6 +71,8 @@ impl Policy {
             }
             EntryKind::Delete => self.may_delete(owner, &header.writer),
             EntryKind::Policy => header.writer == *owner,
+            // Primaries write these without the policy's permission, and promise them to nobody.
+            EntryKind::Collapse => false,
         }
     }
 

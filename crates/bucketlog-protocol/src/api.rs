@@ -119,7 +119,7 @@ pub fn read_limited_range(
     let start = LogPosition { frontier: Frontier::load(first_sequence, get_node)?, byte_count: stored[0].byte_offset };
     let path = prove_consistency(first_sequence + stored.len() as u64, size, get_node)?;
     let entries = stored.into_iter().map(|stored| stored.entry).collect();
-    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, deletions, path }) })
+    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, runs: Vec::new(), deletions, path }) })
 }
 
 /// Returns the header of entry `sequence` and its proof in the log of `size` entries. Requires `sequence < size`.

@@ -15,6 +15,7 @@ mod metrics;
 mod node;
 mod peer;
 mod reader;
+mod salvage;
 mod service;
 mod session;
 mod shard;

@@ -26,7 +26,7 @@ use crate::reader::Reader;
 use crate::service::{self, Clients};
 use crate::shard::{self, ShardRouter};
 use crate::witnesses::LedgerWitness;
-use crate::{RunError, metadata};
+use crate::{RunError, metadata, salvage};
 
 /// How long startup waits for the ledger and for peers that have not yet answered the rollback check.
 const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(800);
@@ -57,11 +57,15 @@ pub(crate) type StartupCheck = mpsc::Sender<Infallible>;
 
 /// Serves until the session fails. Dropping the future cancels all of its tasks and closes its connections.
 pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infallible, SessionError> {
+    let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
     let incarnation = match metadata::load_incarnation(store)? {
         Some(incarnation) if !store.has_lost_state() => incarnation,
-        _ => ledger::register_incarnation(node, store).await?,
+        // Owners can salvage their buckets for as long as the registration waits for the ledger.
+        _ => tokio::select! {
+            incarnation = ledger::register_incarnation(node, store) => incarnation?,
+            never = bucketlog_rpc::serve(&listener, &node.tls, Routes::new(salvage::create_server(store))) => match never {},
+        },
     };
-    let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
     let (error_sender, mut error_receiver) = mpsc::channel(1);
     let (submissions, submission_receiver) = SubmissionQueue::new();
     let (migration_steps, step_receiver) = mpsc::channel(ledger::MAX_QUEUED_STEPS);
@@ -207,7 +211,9 @@ impl Drop for StopGuard {
 }
 
 async fn serve_port(session: Arc<Session>, listener: TcpListener) -> Result<(), SessionError> {
-    let routes = Routes::new(service::create_server(&session)).add_service(peer::create_server(&session));
+    let routes = Routes::new(service::create_server(&session))
+        .add_service(peer::create_server(&session))
+        .add_service(salvage::create_server(&session.store));
     match serve_callers(&listener, &session.node.tls, routes, session.node.admission.clone(), session.clone()).await {}
 }
 

@@ -1,7 +1,7 @@
 //! Index lookups with which audits choose bytes. They read only packs from the journal, and all of them block.
 
 use bucketlog_proof::audit::ByteRange;
-use bucketlog_proof::{BucketId, Checkpoint};
+use bucketlog_proof::{BucketId, Checkpoint, Leaf};
 use bucketlog_protocol::StorageError;
 
 use crate::index::{EntryRow, Key};
@@ -52,6 +52,12 @@ impl Store {
     pub fn get_entry_bytes(&self, bucket: &BucketId, sequence: u64) -> Result<ByteRange, StorageError> {
         let row = self.load_entry_row(bucket, sequence)?;
         Ok(ByteRange { start: row.byte_offset, end: row.byte_offset + u64::from(row.blob.length) })
+    }
+
+    /// Returns the entry's leaf, even if the entry is damaged.
+    pub fn get_leaf(&self, bucket: &BucketId, sequence: u64) -> Result<Leaf, StorageError> {
+        let row = self.load_entry_row(bucket, sequence)?;
+        Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id })
     }
 
     pub fn is_entry_deleted(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {

@@ -106,9 +106,12 @@ pub enum Command {
     Export {
         /// The archive to create, or an earlier archive of this bucket to replace
         file: PathBuf,
-        /// Succeed even if the reachable primaries lack the last entries that this profile saw saved
+        /// Succeed even if some saved entries are damaged or absent on every reachable primary
         #[arg(long)]
         allow_missing: bool,
+        /// As the owner, read the copies of recovering and former primaries too, without the ledger; never fresh
+        #[arg(long)]
+        salvage: bool,
     },
     /// Copy an archive into a new bucket and switch the profile to it; resumes when repeated
     Import {

@@ -2,7 +2,10 @@
 
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
-use bucketlog_proof::{BucketId, Checkpoint, Credits, Entry, Primaries, PublicKey, SignedEntry, SigningKey, WriteId};
+use bucketlog_proof::{
+    BucketId, Checkpoint, Credits, Deletion, Entry, EntryKind, Primaries, PublicKey, RangeEntry, SignedEntry,
+    SigningKey, WriteId,
+};
 use futures::TryStreamExt;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,7 +42,8 @@ pub struct Imported {
 impl Client {
     /// Copies every entry of `archive` to the same sequence number of a new bucket of `owner`.
     ///
-    /// Kinds and blobs are unchanged, `owner` becomes the writer, and a deleted entry gets an empty blob. It continues
+    /// Kinds and blobs are unchanged, `owner` becomes the writer, and a deleted entry gets an empty blob. A collapse
+    /// entry, a collapsed entry or a lost one becomes a delete entry that covers nothing. It continues
     /// in `owner`'s last bucket if that is empty or holds the start of this import, and otherwise creates the next one
     /// as [`Self::create_bucket`] does.
     pub async fn import_archive(
@@ -58,7 +62,7 @@ impl Client {
             (self.attach_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
         let mut size = imported.resumed_count;
         let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
-        let mut signing = spawn_signing(archive.read_range(size..));
+        let mut signing = spawn_signing(read_imported_entries(archive.clone(), size));
         while size < source.size {
             let byte_count = bucket.get_known_checkpoint().byte_count;
             report_progress(CopyProgress { size, byte_count, total_size: source.size, total_byte_count });
@@ -170,6 +174,29 @@ async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Op
         }
     }
     Ok(Some(size))
+}
+
+/// Returns the entries from `first_sequence` on, with the kinds and blobs that they get in the new bucket.
+fn read_imported_entries(archive: Archive, first_sequence: u64) -> EntryStream {
+    let entries = archive.read_range(first_sequence..);
+    let read_next = async |(archive, mut entries): (Archive, EntryStream)| {
+        let sequence = match entries.try_next().await {
+            Ok(Some(entry)) if entry.collapsed_run.is_some() || entry.header.kind == EntryKind::Collapse => {
+                entry.sequence
+            }
+            Err(Error::EntryLost { sequence }) => {
+                entries = archive.read_range(sequence + 1..);
+                sequence
+            }
+            result => return Ok(result?.map(|entry| (entry, (archive, entries)))),
+        };
+        // Unlike an empty blob, this can be collapsed again.
+        let mut entry = Entry::for_collapsed(archive.id());
+        (entry.header.kind, entry.blob) = (EntryKind::Delete, Deletion::default().to_blob());
+        let entry = RangeEntry { sequence, entry, deleted_by: None, collapsed_run: None };
+        Ok(Some((LogEntry::new(entry, archive.checkpoint()), (archive, entries))))
+    };
+    Box::pin(futures::stream::try_unfold((archive, entries), read_next))
 }
 
 /// Signs as many of `entries` as fit in one round, and returns the rest.

@@ -4,6 +4,7 @@ mod export;
 mod import;
 mod partial;
 mod reader;
+mod salvage;
 
 use std::io;
 use std::path::Path;

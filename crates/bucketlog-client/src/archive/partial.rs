@@ -5,9 +5,12 @@ use std::io::{self, BufReader, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
-use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter};
+use bucketlog_proof::file::archive::{
+    ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, RunFrame,
+};
 use bucketlog_proof::{BucketId, Genesis};
 
+use super::salvage::Page;
 use super::{Archive, BUFFER_BYTES, to_archive_error, to_file_error};
 use crate::{DestinationConflict, Error, InputError, LogEntry, Source, VerificationCause};
 
@@ -16,6 +19,7 @@ const SYNC_INTERVAL_BYTES: usize = 32 << 20;
 
 pub(super) struct PartialArchive {
     pub writer: ArchiveWriter<BufWriter<SyncingFile>>,
+    genesis: Genesis,
     partial_path: PathBuf,
     final_path: PathBuf,
 }
@@ -23,7 +27,17 @@ pub(super) struct PartialArchive {
 impl PartialArchive {
     /// Opens and locks `PATH.partial`, and keeps the entries that an earlier export of `bucket` left intact in it.
     pub fn open(path: &Path, genesis: Genesis, bucket: BucketId) -> Result<Self, Error> {
+        Self::open_prefix(path, genesis, bucket, u64::MAX)
+    }
+
+    /// Keeps at most `max_size` entries.
+    fn open_prefix(path: &Path, genesis: Genesis, bucket: BucketId, max_size: u64) -> Result<Self, Error> {
         let partial_path = path.with_added_extension("partial");
+        if fs::metadata(&partial_path).is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(
+                InputError::Destination { path: partial_path, conflict: DestinationConflict::NotRegularFile }.into()
+            );
+        }
         let convert_error = |error| to_file_error(&partial_path, error);
         let options = File::options().read(true).write(true).create(true).truncate(false).clone();
         let mut file = options.open(&partial_path).map_err(convert_error)?;
@@ -35,7 +49,9 @@ impl PartialArchive {
             Ok(mut scanner) => {
                 check_same_bucket(&partial_path, &scanner, &genesis, bucket)?;
                 let mut offset = scanner.offset();
-                while let Ok(None) = scanner.verify_next() {
+                while scanner.log().size() < max_size
+                    && let Ok(None) = scanner.verify_next()
+                {
                     offset = scanner.offset();
                 }
                 Some((scanner.log().clone(), offset))
@@ -43,24 +59,60 @@ impl PartialArchive {
             Err(ArchiveError::Invalid { .. }) => None,
             Err(ArchiveError::Io(error)) => return Err(convert_error(error)),
         };
+        // The copies are asked again for an entry that an earlier export gave up on.
+        if let Some(sequence) = prefix.as_ref().and_then(|(log, _)| log.first_lost_sequence()) {
+            drop(file);
+            return Self::open_prefix(path, genesis, bucket, sequence);
+        }
         let offset = prefix.as_ref().map_or(0, |(_, offset)| *offset);
         file.set_len(offset).and_then(|()| file.seek(SeekFrom::Start(offset))).map_err(convert_error)?;
         let output = BufWriter::with_capacity(BUFFER_BYTES, SyncingFile { file, unsynced_bytes: 0, sync: None });
         let writer = match prefix {
-            Some((log, offset)) => ArchiveWriter::resume(output, genesis, log, offset),
-            None => ArchiveWriter::new(output, genesis, bucket).map_err(convert_error)?,
+            Some((log, offset)) => ArchiveWriter::resume(output, genesis.clone(), log, offset),
+            None => ArchiveWriter::new(output, genesis.clone(), bucket).map_err(convert_error)?,
         };
-        Ok(Self { writer, partial_path, final_path: path.to_owned() })
+        Ok(Self { writer, genesis, partial_path, final_path: path.to_owned() })
     }
 
-    pub fn write_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), Error> {
-        let write_entry = |entry: LogEntry| self.writer.write_entry(entry.header, &entry.blob, entry.deleted_by);
-        entries.into_iter().try_for_each(write_entry).map_err(|error| to_archive_error(&self.partial_path, error))
+    /// Appends `page`, which starts at the archive's end.
+    pub fn write_page(mut self, page: Page) -> Result<Self, Error> {
+        let entries = match page {
+            Page::Entries(entries) => entries,
+            Page::Lost(run) => {
+                let result = self.writer.write_run(RunFrame { run, collapsed_by: None });
+                return result.map_err(|error| to_archive_error(&self.partial_path, error)).map(|()| self);
+            }
+        };
+        for LogEntry { sequence, header, blob, deleted_by, collapsed_run, .. } in entries {
+            let size = self.writer.log().size();
+            let result = match collapsed_run {
+                Some(_) if sequence < size => Ok(()),
+                // The run was collapsed after its first entries were exported, and it replaces them.
+                Some(run) if run.bounds.sequences.start < size => {
+                    self.writer.into_output().flush().map_err(|error| to_file_error(&self.partial_path, error))?;
+                    return Self::open_prefix(
+                        &self.final_path,
+                        self.genesis,
+                        header.bucket,
+                        run.bounds.sequences.start,
+                    );
+                }
+                Some(run) => self.writer.write_run(RunFrame { run: (*run).clone(), collapsed_by: deleted_by }),
+                None => self.writer.write_entry(header, &blob, deleted_by),
+            };
+            result.map_err(|error| to_archive_error(&self.partial_path, error))?;
+        }
+        Ok(self)
     }
 
     /// Recomputes the root, syncs the file and renames it.
     pub fn finish(self, trailer: ArchiveTrailer) -> Result<ArchiveSummary, Error> {
-        let Self { writer, partial_path, final_path } = self;
+        let Self { writer, partial_path, final_path, .. } = self;
+        if writer.log().lost_count() > 0 && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
+            return Err(
+                InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
+            );
+        }
         let (mut output, summary) = writer.finish(trailer).map_err(|error| match error {
             ArchiveError::Io(error) => to_file_error(&partial_path, error),
             error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),

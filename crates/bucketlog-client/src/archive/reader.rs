@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummary, FrameReader};
-use bucketlog_proof::{BucketId, Checkpoint};
+use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummary, FrameReader, LogFrame, RunFrame};
+use bucketlog_proof::{BucketId, Checkpoint, Entry, RangeEntry};
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
 use futures::stream;
 
@@ -16,7 +16,7 @@ use super::{run_blocking, to_archive_error, to_file_error};
 use crate::read::{flatten_pages, resolve_bounds};
 use crate::{EntryStream, Error, LogEntry};
 
-/// The index has the offset of every entry whose sequence number is a multiple of this.
+/// The index has the first sequence number and the offset of one frame in this many.
 const INDEX_INTERVAL: u64 = 64;
 /// Small, because a scan discards the buffer at every blob that it skips.
 const SCAN_BUFFER_BYTES: usize = 16 << 10;
@@ -33,7 +33,7 @@ struct Index {
     path: PathBuf,
     file: File,
     summary: ArchiveSummary,
-    offsets: Vec<u64>,
+    offsets: Vec<(u64, u64)>,
 }
 
 impl Archive {
@@ -45,11 +45,11 @@ impl Archive {
         let mut scan = || {
             let mut scanner = ArchiveScanner::new(BufReader::with_capacity(SCAN_BUFFER_BYTES, &file))?;
             loop {
-                if scanner.log().size().is_multiple_of(INDEX_INTERVAL) {
-                    offsets.push(scanner.offset());
-                }
-                if let Some(summary) = scanner.skip_next()? {
-                    return Ok(summary);
+                offsets.push((scanner.log().size(), scanner.offset()));
+                for _ in 0..INDEX_INTERVAL {
+                    if let Some(summary) = scanner.skip_next()? {
+                        return Ok(summary);
+                    }
                 }
             }
         };
@@ -97,36 +97,50 @@ impl Archive {
         if range.end > size {
             return Err(Error::EntryNotFound { sequence: range.start.max(range.end - 1), size });
         }
-        run_blocking(move || index.read_page(range).map_err(|error| to_archive_error(&index.path, error))).await
+        let sequence = range.start;
+        let read_page = move || index.read_page(range).map_err(|error| to_archive_error(&index.path, error));
+        Some(run_blocking(read_page).await?).filter(|entries| !entries.is_empty()).ok_or(Error::EntryLost { sequence })
     }
 }
 
 impl Index {
+    /// Stops before a lost entry.
     fn read_page(&self, range: Range<u64>) -> Result<Vec<LogEntry>, ArchiveError> {
-        let offset = self.offsets[(range.start / INDEX_INTERVAL) as usize];
+        let (mut sequence, offset) = self.offsets[self.offsets.partition_point(|frame| frame.0 <= range.start) - 1];
         let source = BufReader::with_capacity(SCAN_BUFFER_BYTES, FileCursor { file: &self.file, offset });
-        let mut frames = FrameReader::new(source, offset, range.start - range.start % INDEX_INTERVAL);
-        for _ in 0..range.start % INDEX_INTERVAL {
-            let frame = frames.read_entry_frame()?;
-            frames.skip_blob(&frame)?;
-        }
+        let (mut frames, checkpoint) = (FrameReader::new(source, offset, sequence), self.summary.checkpoint);
+        let end = range.end.min(range.start + MAX_RANGE_ENTRIES);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
-        for sequence in range.take(MAX_RANGE_ENTRIES as usize) {
-            let frame = frames.read_entry_frame()?;
-            let blob = frames.read_blob(&frame)?.unwrap_or_default();
-            byte_count += blob.len();
-            entries.push(LogEntry {
-                sequence,
-                header: frame.header,
-                blob,
-                deleted_by: frame.deleted_by,
-                checkpoint: self.summary.checkpoint,
-            });
-            if byte_count >= MAX_RANGE_BYTES {
-                break;
+        while sequence < end && byte_count < MAX_RANGE_BYTES {
+            match frames.read_log_frame()? {
+                LogFrame::Entry(frame) if sequence < range.start => {
+                    frames.skip_blob(&frame)?;
+                    sequence += 1;
+                }
+                LogFrame::Entry(frame) => {
+                    let blob = frames.read_blob(&frame)?.unwrap_or_default();
+                    byte_count += blob.len();
+                    let (entry, deleted_by) = (Entry { header: frame.header, blob }, frame.deleted_by);
+                    entries.push(RangeEntry { sequence, entry, deleted_by, collapsed_run: None });
+                    sequence += 1;
+                }
+                LogFrame::Run(RunFrame { run, collapsed_by }) => {
+                    let (sequences, run) =
+                        (sequence.max(range.start)..run.bounds.sequences.end.min(end), Arc::new(run));
+                    if collapsed_by.is_none() && !sequences.is_empty() {
+                        break;
+                    }
+                    entries.extend(sequences.map(|sequence| RangeEntry {
+                        sequence,
+                        entry: Entry::for_collapsed(checkpoint.bucket),
+                        deleted_by: collapsed_by,
+                        collapsed_run: Some(run.clone()),
+                    }));
+                    sequence = run.bounds.sequences.end;
+                }
             }
         }
-        Ok(entries)
+        Ok(entries.into_iter().map(|entry| LogEntry::new(entry, checkpoint)).collect())
     }
 }
 

@@ -116,6 +116,8 @@ pub enum InputError {
     NotPrimary { provider: ProviderId, bucket: BucketId, epoch: u32 },
     #[error("only the owner of bucket {bucket} can migrate it")]
     NotOwner { bucket: BucketId },
+    #[error("only the owner of bucket {bucket} can salvage its entries")]
+    SalvageByOtherKey { bucket: BucketId },
     #[error("epoch {epoch} of bucket {bucket} has never been active")]
     UnknownEpoch { bucket: BucketId, epoch: u32 },
     #[error("epoch 0 is a bucket's first, so no migration led to it")]

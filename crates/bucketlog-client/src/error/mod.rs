@@ -51,6 +51,9 @@ pub enum Error {
     /// The reachable primaries end before entries that this client has seen saved.
     #[error("entries {first_sequence} to {} are saved, but no reachable primary has them", size - 1)]
     MissingEntries { first_sequence: u64, size: u64 },
+    /// No copy of the entry can be read, or the archive was exported without it.
+    #[error("entry {sequence} is saved, but no intact copy of it was found")]
+    EntryLost { sequence: u64 },
     /// The ledger aborted a migration. The bucket continues on its previous primaries.
     #[error(
         "the migration to epoch {epoch} was aborted: {}",
@@ -78,7 +81,7 @@ impl Error {
             Self::Unavailable { .. } | Self::MissingEntries { .. } | Self::MigrationAborted { .. } => {
                 ErrorKind::Unavailable
             }
-            Self::Verification { .. } | Self::Fork { .. } => ErrorKind::Verification,
+            Self::Verification { .. } | Self::Fork { .. } | Self::EntryLost { .. } => ErrorKind::Verification,
             _ => ErrorKind::Other,
         }
     }

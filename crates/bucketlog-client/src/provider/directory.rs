@@ -41,6 +41,20 @@ impl Client {
         Ok(shared.directory.refresh_records(shared).await?.into_iter().map(build_info).collect())
     }
 
+    /// Returns the address of `provider`, from the store if the ledger does not answer.
+    pub(crate) async fn get_provider_address(&self, provider: &ProviderId) -> Result<String, Error> {
+        let shared = self.shared();
+        let find_address = |records: Vec<ProviderRecord>| {
+            Some(records.into_iter().find(|record| record.provider == *provider)?.address)
+        };
+        let records = match timeout(MIN_REFRESH_INTERVAL, shared.directory.refresh_records(shared)).await {
+            Ok(Ok(records)) => records,
+            _ => shared.persistence.load_providers().await?.unwrap_or_default(),
+        };
+        let failures = ProviderFailures(vec![(*provider, Failure::Unreachable("its address is unknown".into()))]);
+        Ok(find_address(records).ok_or(UnavailableCause::Provider(failures))?)
+    }
+
     /// Measures one round trip to `provider` on an open connection.
     pub async fn measure_latency(&self, provider: &ProviderId) -> Result<Duration, Error> {
         let shared = self.shared();

@@ -96,7 +96,9 @@ impl Bucket {
         }
         check_field("consistency path count", known.len(), response.consistency_paths.len())?;
         for (known, path) in known.iter().zip(&response.consistency_paths) {
-            verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+            if !verified.as_ref().is_some_and(|verified| verified.has_collapsed_size(known.size, &response.collapses)) {
+                verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+            }
         }
         let mut prefixes: Vec<_> = known.iter().map(|known| Prefix { size: known.size, root: known.root }).collect();
         let mut entries = Vec::new();
@@ -162,7 +164,7 @@ fn verify_range(
     query: Query,
     prefixes: &mut Vec<Prefix>,
 ) -> Result<Vec<LogEntry>, VerifyError> {
-    let range = range.filter(|range| !range.entries.is_empty()).ok_or_else(|| VerifyError::Malformed {
+    let range = range.filter(|range| !range.is_empty()).ok_or_else(|| VerifyError::Malformed {
         format: "read response",
         reason: format!("entry {} is missing", query.first_sequence),
     })?;
@@ -170,15 +172,6 @@ fn verify_range(
     let end = range.verify(verified, query.first_sequence)?;
     prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
     let checkpoint = *verified.checkpoint();
-    let deleting_sequences = range.list_deleting_sequences();
-    let entries = range.entries.into_iter().zip(deleting_sequences).zip(query.first_sequence..);
-    Ok(entries
-        .map(|((entry, deleted_by), sequence)| LogEntry {
-            sequence,
-            header: entry.header,
-            blob: entry.blob,
-            deleted_by,
-            checkpoint,
-        })
-        .collect())
+    let entries = range.into_entries(query.first_sequence..query.first_sequence.saturating_add(query.max_count));
+    Ok(entries.into_iter().map(|entry| LogEntry::new(entry, checkpoint)).collect())
 }

@@ -7,7 +7,9 @@ mod query;
 mod range;
 mod subscription;
 
-use bucketlog_proof::{Checkpoint, EntryHeader, SignedCheckpoint};
+use std::sync::Arc;
+
+use bucketlog_proof::{Checkpoint, CollapsedRun, EntryHeader, RangeEntry, SignedCheckpoint};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
@@ -30,8 +32,17 @@ pub struct LogEntry {
     pub blob: Bytes,
     /// The sequence number of a delete entry that is verified to have released the blob.
     pub deleted_by: Option<u64>,
+    /// Set if a collapse entry, which `deleted_by` then names, has removed the entry. Its `header` is then all zeros.
+    pub collapsed_run: Option<Arc<CollapsedRun>>,
     /// A checkpoint that is verified to contain the entry.
     pub checkpoint: Checkpoint,
+}
+
+impl LogEntry {
+    /// Converts an entry of a range that was verified against `checkpoint`.
+    pub fn new(RangeEntry { sequence, entry, deleted_by, collapsed_run }: RangeEntry, checkpoint: Checkpoint) -> Self {
+        Self { sequence, header: entry.header, blob: entry.blob, deleted_by, collapsed_run, checkpoint }
+    }
 }
 
 /// A verified checkpoint of a bucket, which may be empty.

@@ -4,13 +4,14 @@ use bao_tree::io::outboard::PreOrderMemOutboard;
 use bao_tree::io::sync::{DecodeResponseIter, encode_ranges};
 use bao_tree::{BaoTree, BlockSize, ChunkNum, ChunkRanges};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use super::Challenge;
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
 use crate::{
-    DeletionProof, Digest, EntryHeader, EntryProof, NetworkId, SignatureVerifier, SignedCheckpoint, VerifiedCheckpoint,
-    VerifyError,
+    Collapse, DeletionProof, Digest, Entry, EntryHeader, EntryProof, NetworkId, SignatureVerifier, SignedCheckpoint,
+    VerifiedCheckpoint, VerifyError,
 };
 
 /// BLAKE3 hashes 16 chunks at once with SIMD. The encoding of a single chunk does not depend on this size.
@@ -20,7 +21,8 @@ const OUTBOARD_BLOCK_SIZE: BlockSize = BlockSize::from_chunk_log(4);
 pub struct ChallengeAnswer {
     /// The challenged checkpoint, or a later one of its epoch, which may contain delete entries that it lacks.
     pub checkpoint: SignedCheckpoint,
-    /// The consistency proof from the challenged checkpoint.
+    /// The consistency proof from the challenged checkpoint. It is empty if that checkpoint ends inside a collapsed run,
+    /// which an additional first sample then proves.
     pub path: Vec<Digest>,
     /// One for each of [`Challenge::list_positions`], up to the last live one that the challenge requires.
     pub samples: Vec<Sample>,
@@ -39,6 +41,8 @@ pub enum SampleContent {
     /// The blob's 1,024-byte BLAKE3 chunk at the position, preceded by its parent nodes from the root down.
     Chunk(Vec<u8>),
     Deleted(Box<DeletionProof>),
+    /// The sample's entry is a collapse entry with this blob, and one of its runs contains the position.
+    Collapsed(Bytes),
 }
 
 impl ChallengeAnswer {
@@ -54,8 +58,17 @@ impl ChallengeAnswer {
         challenge.request.check_limits()?;
         check_field("epoch", challenged.epoch, self.checkpoint.checkpoint.epoch)?;
         let checkpoint = self.checkpoint.clone().verify(network, &challenged.bucket, &challenge.primaries, verifier)?;
-        checkpoint.verify_extension(challenged.size, &challenged.root, &self.path)?;
-        verify_samples(&self.samples, challenge.list_positions(), challenge.request.sample_count, &checkpoint)
+        let samples = match self.samples.split_first() {
+            Some((first, samples))
+                if self.path.is_empty() && (1..checkpoint.checkpoint().size).contains(&challenged.size) =>
+            {
+                let runs = first.verify_collapse(&checkpoint)?.runs;
+                check_field("is_checkpoint_collapsed", true, runs.iter().any(|run| run.splits_at(challenged.size)))?;
+                samples
+            }
+            _ => checkpoint.verify_extension(challenged.size, &challenged.root, &self.path).map(|()| &self.samples)?,
+        };
+        verify_samples(samples, challenge.list_positions(), challenge.request.sample_count, &checkpoint)
     }
 }
 
@@ -87,6 +100,10 @@ impl Sample {
 
     fn verify(&self, position: u64, checkpoint: &VerifiedCheckpoint) -> Result<(), VerifyError> {
         let Self { header, proof, content } = self;
+        if let SampleContent::Collapsed(_) = content {
+            let runs = self.verify_collapse(checkpoint)?.runs;
+            return check_field("is_position_collapsed", true, runs.iter().any(|run| run.bytes.contains(&position)));
+        }
         proof.verify(header, checkpoint)?;
         let sequence = proof.sequence;
         let offset = position.checked_sub(proof.byte_offset).filter(|offset| *offset < header.blob_length.into());
@@ -94,8 +111,21 @@ impl Sample {
         match content {
             SampleContent::Chunk(encoded) => verify_chunk(header, offset, encoded),
             SampleContent::Deleted(deletion) if deletion.verify(checkpoint)?.releases(sequence, header) => Ok(()),
-            SampleContent::Deleted(_) => Err(to_malformed(format!("the delete entry does not cover entry {sequence}"))),
+            _ => Err(to_malformed(format!("the delete entry does not cover entry {sequence}"))),
         }
+    }
+
+    fn verify_collapse(&self, checkpoint: &VerifiedCheckpoint) -> Result<Collapse, VerifyError> {
+        let SampleContent::Collapsed(blob) = &self.content else {
+            return Err(to_malformed("the consistency path is missing".into()));
+        };
+        let entry = Entry { header: self.header.clone(), blob: blob.clone() };
+        DeletionProof { entry, proof: self.proof.clone() }.verify_collapse(checkpoint)
+    }
+
+    /// Returns the sample for any position in the runs of a collapse entry.
+    pub fn from_collapse(DeletionProof { entry, proof }: DeletionProof) -> Self {
+        Self { header: entry.header, proof, content: SampleContent::Collapsed(entry.blob) }
     }
 }
 

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use super::{HashedRange, LogPosition, LogRange};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_RANGE_ENTRIES;
-use crate::{BucketId, DeletionProof, Digest, Entry, EntryHeader, EntryKind, PublicKey, VerifyError, WriteId};
+use crate::{
+    BucketId, CollapsedRun, DeletionProof, Digest, Entry, EntryHeader, EntryKind, PublicKey, VerifyError, WriteId,
+};
 
 const _: () = assert!(MAX_RANGE_ENTRIES <= u16::MAX as u64);
 
@@ -21,6 +23,7 @@ pub struct PackedRange {
     headers: Vec<PackedHeader>,
     /// The blobs that are not deleted, in order.
     blobs: Bytes,
+    runs: Vec<CollapsedRun>,
     deletions: Vec<DeletionProof>,
     path: Vec<Digest>,
 }
@@ -37,7 +40,7 @@ struct PackedHeader {
 
 impl From<LogRange> for PackedRange {
     /// Requires at most [`MAX_RANGE_ENTRIES`] entries.
-    fn from(LogRange { start, entries, deletions, path }: LogRange) -> Self {
+    fn from(LogRange { start, entries, runs, deletions, path }: LogRange) -> Self {
         let (mut writers, mut writer_indexes) = (Vec::new(), HashMap::new());
         let mut blobs = Vec::with_capacity(entries.iter().map(|entry| entry.blob.len()).sum());
         let pack_entry = |Entry { header, blob }: &Entry| {
@@ -51,14 +54,14 @@ impl From<LogRange> for PackedRange {
             PackedHeader { kind, write_id, writer_index, blob_length, blob_hash }
         };
         let headers = entries.iter().map(pack_entry).collect();
-        Self { start, writers, headers, blobs: blobs.into(), deletions, path }
+        Self { start, writers, headers, blobs: blobs.into(), runs, deletions, path }
     }
 }
 
 impl PackedRange {
     /// Restores the entries of `bucket`, and hashes each blob once.
     pub fn unpack(self, bucket: BucketId) -> Result<HashedRange, VerifyError> {
-        let Self { start, writers, headers, mut blobs, deletions, path } = self;
+        let Self { start, writers, headers, mut blobs, runs, deletions, path } = self;
         check_limit("entry count", headers.len(), MAX_RANGE_ENTRIES as usize)?;
         let mut entries = Vec::with_capacity(headers.len());
         for PackedHeader { kind, write_id, writer_index, blob_length, blob_hash } in headers {
@@ -78,6 +81,6 @@ impl PackedRange {
         check_field("unused blob bytes", 0, blobs.len())?;
         // The hash of every other blob was just computed from its bytes.
         let verify_blob = |entry: &Entry| if entry.blob.is_empty() { entry.verify_blob() } else { Ok(()) };
-        Ok(HashedRange::new(LogRange { start, entries, deletions, path }, verify_blob))
+        Ok(HashedRange::new(LogRange { start, entries, runs, deletions, path }, verify_blob))
     }
 }

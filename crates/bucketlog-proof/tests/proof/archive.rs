@@ -12,7 +12,7 @@ struct Sample {
     offsets: Vec<usize>,
 }
 
-fn sign_trailer(fixture: &Fixture, checkpoint: SignedCheckpoint) -> ArchiveTrailer {
+pub fn sign_trailer(fixture: &Fixture, checkpoint: SignedCheckpoint) -> ArchiveTrailer {
     let bucket_record = fixture.prove_record(Record::Bucket(fixture.record));
     let claims = ArchiveClaims {
         checkpoint: Some(checkpoint),

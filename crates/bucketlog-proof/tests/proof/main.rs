@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod collapse;
 mod deletions;
 mod evidence;
 mod files;

@@ -34,6 +34,7 @@ impl Bucket {
             EntryKind::Blob => (),
             EntryKind::Policy => drop(Policy::from_blob(&signed.entry.blob)?),
             EntryKind::Delete => drop(Deletion::from_blob(&signed.entry.blob)?),
+            EntryKind::Collapse => drop(bucketlog_proof::Collapse::from_blob(&signed.entry.blob)?),
         }
         context.verifier.verify_signature(&signed.to_signed_digest(&context.identity.network)?)
     }

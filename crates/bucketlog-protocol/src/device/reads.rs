@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, Digest, EntryHeader, EntryProof, InclusionPath, LogRange, ReadGrant, SignedCheckpoint,
+    BucketId, DeletionProof, Digest, EntryHeader, EntryProof, InclusionPath, LogRange, ReadGrant, SignedCheckpoint,
 };
 
 /// The most consistency proofs that one read asks for.
@@ -33,6 +33,8 @@ pub struct ReadResponse {
     /// The consistency proof from each known size to `checkpoint`. It is empty if that size is 0 or exceeds the
     /// checkpoint's.
     pub consistency_paths: Vec<Vec<Digest>>,
+    /// The collapse entries inside whose runs a known size ends. Such a size has an empty consistency proof.
+    pub collapses: Vec<DeletionProof>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

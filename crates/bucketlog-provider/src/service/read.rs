@@ -100,7 +100,7 @@ impl ReadCall {
                 _ => Ok(Vec::new()),
             };
             let consistency_paths = known_sizes.iter().map(prove_prefix).collect::<Result<_, _>>()?;
-            Ok(ReadResponse { checkpoint, range, consistency_paths })
+            Ok(ReadResponse { checkpoint, range, consistency_paths, collapses: Vec::new() })
         })
         .await
     }

@@ -86,7 +86,8 @@ impl Subscriber {
         // Boxed, so that an idle subscriber does not hold the memory of a read.
         let (response, permit) = Box::pin(self.read_response()).await?;
         let size = response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
-        self.request.first_sequence += response.range.as_ref().map_or(0, |range| range.entries.len() as u64);
+        let sequences = self.request.first_sequence..self.request.first_sequence.saturating_add(self.request.max_count);
+        self.request.first_sequence += response.range.as_ref().map_or(0, |range| range.count_entries(sequences));
         self.request.known_sizes = vec![size];
         self.request.is_fresh = false;
         let is_current = self.request.max_count == 0 || self.request.first_sequence >= size;

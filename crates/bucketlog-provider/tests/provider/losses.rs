@@ -2,6 +2,13 @@
 
 use std::fs;
 
+use bucketlog_proof::decode;
+use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
+use bucketlog_protocol::api::FetchRequest;
+use bucketlog_rpc::proto::Payload;
+use bucketlog_rpc::proto::salvage_client::SalvageClient;
+use bucketlog_rpc::{TlsIdentity, encode_bytes};
+
 use crate::bucket::Bucket;
 use crate::cluster::Cluster;
 
@@ -108,4 +115,18 @@ async fn volume_that_returns_after_another_has_voted_is_not_trusted() {
     assert!(bucket.try_append(&client, &bucket.sign_blob("refused")).await.is_err());
     cluster.start_provider(1).await;
     assert_eq!(bucket.read_blobs(&client, 2).await, ["first", "later"]);
+}
+
+#[tokio::test]
+async fn salvage_answers_only_the_owner() {
+    let cluster = Cluster::start().await;
+    let (bucket, other, _) = fill_buckets(&cluster).await;
+    let read = async |key| {
+        let channel = cluster.open_channel(0, &TlsIdentity::new(key, cluster.identity.network()));
+        let data = encode_bytes(&FetchRequest { bucket: bucket.id, first_sequence: 0, max_count: 9 });
+        SalvageClient::new(channel).read(Payload { data }).await
+    };
+    assert!(read(&other.owner).await.unwrap_err().message().contains("not authorized"));
+    let response: SalvageResponse = decode(&read(&bucket.owner).await.unwrap().get_ref().data).unwrap();
+    assert!(matches!(response.content, SalvageContent::Range(range) if range.entries[0].blob == "first"));
 }

@@ -181,6 +181,7 @@ impl Wire for ReadResponse {
         proto::ReadResponse {
             checkpoint: self.checkpoint.as_ref().map(encode_bytes),
             range: self.range.map(Wire::into_proto),
+            collapses: encode_list(&self.collapses),
             consistency_paths: self
                 .consistency_paths
                 .iter()
@@ -193,6 +194,7 @@ impl Wire for ReadResponse {
         Ok(Self {
             checkpoint: decode_optional(message.checkpoint)?,
             range: message.range.map(Wire::from_proto).transpose()?,
+            collapses: decode_list(message.collapses)?,
             consistency_paths: message
                 .consistency_paths
                 .into_iter()
@@ -211,6 +213,7 @@ impl Wire for LogRange {
         proto::LogRange {
             start: encode_bytes(&self.start),
             entries,
+            runs: encode_list(&self.runs),
             deletions: encode_list(&self.deletions),
             path: encode_list(&self.path),
         }
@@ -222,6 +225,7 @@ impl Wire for LogRange {
         Ok(Self {
             start: decode(&message.start)?,
             entries,
+            runs: decode_list(message.runs)?,
             deletions: decode_list(message.deletions)?,
             path: decode_list(message.path)?,
         })

@@ -20,13 +20,20 @@ pub struct ArchiveSession {
     pub phrase: RecoveryPhrase,
 }
 
-pub async fn export_bucket(context: &Context, path: &Path, allows_missing_tail: bool) -> Result<()> {
+pub async fn export_bucket(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
     let session = context.open_session().await?;
     let bar = create_byte_bar("exporting", None);
     let report_progress = |progress| set_copy_progress(&bar, progress);
-    let result = session.bucket.export_archive(path, ExportOptions { allows_missing_tail }, report_progress).await;
+    let result = session.bucket.export_archive(path, options, report_progress).await;
     drop(bar);
-    let summary = result.with_context(|| format!("the export to {} is not complete", path.display()))?;
+    let summary = result.with_context(|| {
+        let advice = match options {
+            ExportOptions { is_salvage: false, .. } => " (if that persists, see --salvage and --allow-missing)",
+            ExportOptions { allows_lost_entries: false, .. } => " (if that persists, see --allow-missing)",
+            _ => "",
+        };
+        format!("the export to {} is not complete{advice}", path.display())
+    })?;
     warn_unless_fresh(context, &summary);
     let mut json = serde_json::to_value(summary)?;
     json["file"] = path.display().to_string().into();

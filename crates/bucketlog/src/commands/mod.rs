@@ -64,8 +64,13 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Verify { file } => evidence::verify_file(context, &file),
         Command::Migrate(options) => block_on(migrate::migrate_bucket(context, options)),
         Command::Continuity { epoch } => block_on(migrate::prove_continuity(context, epoch)),
-        Command::Export { file, allow_missing } => {
-            block_on_threads(archive::export_bucket(context, &file, allow_missing))
+        Command::Export { file, allow_missing, salvage } => {
+            let options = bucketlog_client::ExportOptions {
+                allows_missing_tail: allow_missing,
+                allows_lost_entries: allow_missing,
+                is_salvage: salvage,
+            };
+            block_on_threads(archive::export_bucket(context, &file, options))
         }
         Command::Import { file, providers, max_cost } => {
             block_on_threads(archive::import_archive(context, &file, ImportOptions { primaries: providers, max_cost }))

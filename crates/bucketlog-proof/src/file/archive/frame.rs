@@ -8,10 +8,12 @@ use bytes::Bytes;
 use super::{ArchiveError, ArchiveTrailer, to_malformed};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
-use crate::{BucketId, Entry, EntryHeader, Genesis, VerifyError, decode};
+use crate::{BucketId, CollapsedRun, Entry, EntryHeader, Genesis, VerifyError, decode};
 
 /// The first bytes of an archive.
-pub(super) const MAGIC: &[u8] = b"bucketlog/archive/1\n";
+pub(super) const MAGIC: &[u8] = b"bucketlog/archive/2\n";
+/// Version 1 differs only in that it has no [`Frame::Run`].
+const MAGIC_1: &[u8] = b"bucketlog/archive/1\n";
 /// The largest frame. An entry's has 127 bytes, and a header or trailer a few thousand.
 const MAX_FRAME_BYTES: usize = 64 << 10;
 
@@ -20,6 +22,23 @@ pub(super) enum Frame {
     Header(ArchiveHeader),
     Entry(EntryFrame),
     Trailer(Box<ArchiveTrailer>),
+    Run(RunFrame),
+}
+
+/// Entries of which the archive has only hashes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RunFrame {
+    pub run: CollapsedRun,
+    /// `None` if the entries are lost: no primary returned them. Otherwise verification proves that some later entry
+    /// collapses them, but not that this one does.
+    pub collapsed_by: Option<u64>,
+}
+
+/// A frame between the header and the trailer.
+#[derive(Clone, Debug)]
+pub enum LogFrame {
+    Entry(EntryFrame),
+    Run(RunFrame),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -65,11 +84,12 @@ impl<R: Read> FrameReader<R> {
         self.offset
     }
 
-    /// Reads an entry's frame. [`Self::read_blob`] or [`Self::skip_blob`] must follow.
-    pub fn read_entry_frame(&mut self) -> Result<EntryFrame, ArchiveError> {
+    /// Reads a run's or an entry's frame. [`Self::read_blob`] or [`Self::skip_blob`] must follow the latter.
+    pub fn read_log_frame(&mut self) -> Result<LogFrame, ArchiveError> {
         let locate = self.get_locator();
         match self.read_frame()? {
-            Frame::Entry(frame) => Ok(frame),
+            Frame::Entry(frame) => Ok(LogFrame::Entry(frame)),
+            Frame::Run(frame) => Ok(LogFrame::Run(frame)),
             _ => Err(locate(to_malformed("the frame is not an entry"))),
         }
     }
@@ -94,7 +114,7 @@ impl<R: Read> FrameReader<R> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(MAGIC.len()).map_err(|error| convert_read_error(error, &locate))?;
-        if self.buffer != MAGIC {
+        if self.buffer != MAGIC && self.buffer != MAGIC_1 {
             return Err(locate(to_malformed(format!("it does not start with \"{}\"", MAGIC.escape_ascii()))));
         }
         let locate = self.get_locator();
@@ -122,13 +142,19 @@ impl<R: Read> FrameReader<R> {
         }
     }
 
-    fn decode_frame(&self) -> Result<Frame, VerifyError> {
+    fn decode_frame(&mut self) -> Result<Frame, VerifyError> {
         let (bytes, checksum) = self.buffer.split_at(self.buffer.len() - 4);
         check_field("frame checksum", decode::<u32>(checksum)?, crc32fast::hash(bytes))?;
         let frame = decode(&bytes[4..])?;
         if let Frame::Entry(EntryFrame { sequence, header, .. }) = &frame {
             check_field("sequence", self.sequence, *sequence)?;
             check_limit("blob length", header.blob_length as usize, MAX_BLOB_BYTES)?;
+        }
+        if let Frame::Run(RunFrame { run, .. }) = &frame {
+            check_field("sequence", self.sequence, run.bounds.sequences.start)?;
+            // The bound keeps the sequence numbers of later entries from overflowing.
+            check_field("end of a run", run.bounds.sequences.end.min(1 << 63), run.bounds.sequences.end)?;
+            self.sequence = run.bounds.sequences.end;
         }
         Ok(frame)
     }

@@ -1,12 +1,14 @@
-//! What a writer or verifier remembers of an archive's entries: the tree's peaks and one bit per omitted blob.
+//! What a writer or verifier remembers of an archive's entries: the tree's peaks , and what is omitted without a proof so far.
+
+use std::collections::BTreeMap;
 
 use roaring::RoaringTreemap;
 
-use super::{EntryFrame, to_malformed};
+use super::{EntryFrame, RunFrame, to_malformed};
 use crate::deletion::Deletion;
 use crate::error::check_field;
 use crate::mmr::check_root;
-use crate::{BucketId, Checkpoint, EntryKind, LogPosition, VerifyError};
+use crate::{BucketId, Checkpoint, Collapse, EntryKind, LogPosition, VerifyError};
 
 #[derive(Clone, Debug)]
 pub struct ArchivedLog {
@@ -16,6 +18,10 @@ pub struct ArchivedLog {
     stored_byte_count: u64,
     /// The entries without a blob that no delete entry covers yet.
     uncovered: RoaringTreemap,
+    /// The start and end of each run that no collapse entry covers yet.
+    uncovered_runs: BTreeMap<u64, u64>,
+    lost_count: u64,
+    first_lost_sequence: Option<u64>,
 }
 
 impl ArchivedLog {
@@ -26,6 +32,9 @@ impl ArchivedLog {
             deleted_count: 0,
             stored_byte_count: 0,
             uncovered: RoaringTreemap::new(),
+            uncovered_runs: BTreeMap::new(),
+            lost_count: 0,
+            first_lost_sequence: None,
         }
     }
 
@@ -53,7 +62,30 @@ impl ArchivedLog {
 
     /// Returns the first entry whose blob is omitted although no entry so far deletes it.
     pub fn find_uncovered_entry(&self) -> Option<u64> {
-        self.uncovered.min()
+        self.uncovered.min().into_iter().chain(self.uncovered_runs.keys().next().copied()).min()
+    }
+
+    /// Returns the number of entries that no primary returned.
+    pub fn lost_count(&self) -> u64 {
+        self.lost_count
+    }
+
+    pub fn first_lost_sequence(&self) -> Option<u64> {
+        self.first_lost_sequence
+    }
+
+    /// After an error the log is unchanged.
+    pub(super) fn append_run(&mut self, frame: &RunFrame) -> Result<(), VerifyError> {
+        self.end.append_run(&frame.run, |_, _| ())?;
+        let sequences = &frame.run.bounds.sequences;
+        if frame.collapsed_by.is_some() {
+            self.uncovered_runs.insert(sequences.start, sequences.end);
+            self.deleted_count += sequences.end - sequences.start;
+        } else {
+            self.first_lost_sequence.get_or_insert(sequences.start);
+            self.lost_count += sequences.end - sequences.start;
+        }
+        Ok(())
     }
 
     /// `blob` is required unless the entry is ciphertext. After an error the log is unchanged.
@@ -68,6 +100,12 @@ impl ArchivedLog {
                     .ranges()
                     .iter()
                     .for_each(|range| _ = self.uncovered.remove_range(range.clone()));
+            }
+            (EntryKind::Collapse, Some(blob)) => {
+                for run in Collapse::from_blob(blob)?.runs {
+                    self.uncovered.remove_range(run.sequences.clone());
+                    self.uncovered_runs.extract_if(run.sequences.clone(), |_, end| *end <= run.sequences.end).count();
+                }
             }
             (EntryKind::Policy, Some(_)) => {}
         }

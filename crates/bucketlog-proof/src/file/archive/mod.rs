@@ -9,7 +9,7 @@ mod trailer;
 use std::io::{self, Read, Seek, Write};
 
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
-pub use self::frame::{EntryFrame, FrameReader};
+pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
 pub use self::log::ArchivedLog;
 pub use self::trailer::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
 use crate::error::check_field;
@@ -90,6 +90,7 @@ impl<R: Read> ArchiveScanner<R> {
                 };
                 self.log.append_entry(&frame, blob.as_deref()).map(|()| None).map_err(locate)
             }
+            Frame::Run(frame) => self.log.append_run(&frame).map(|()| None).map_err(locate),
             Frame::Trailer(trailer) => {
                 let summary = trailer.verify(&self.genesis, &self.log).map_err(locate)?;
                 self.frames.check_end().map(|()| Some(summary))
@@ -144,6 +145,18 @@ impl<W: Write> ArchiveWriter<W> {
         let blob = blob.unwrap_or_default();
         self.offset += write_frame(&mut self.output, &Frame::Entry(frame))? + blob.len() as u64;
         Ok(self.output.write_all(blob)?)
+    }
+
+    /// Appends the next entries as hashes.
+    pub fn write_run(&mut self, frame: RunFrame) -> Result<(), ArchiveError> {
+        self.log.append_run(&frame).map_err(|cause| self.locate_error(cause))?;
+        self.offset += write_frame(&mut self.output, &Frame::Run(frame))?;
+        Ok(())
+    }
+
+    /// Returns the output, which is not flushed.
+    pub fn into_output(self) -> W {
+        self.output
     }
 
     /// Ends the archive, and returns its flushed output.

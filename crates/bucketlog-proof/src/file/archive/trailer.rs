@@ -59,6 +59,8 @@ impl ArchiveTrailer {
             owner: record.owner,
             checkpoint,
             deleted_count: log.deleted_count(),
+            lost_count: log.lost_count(),
+            first_lost_sequence: log.first_lost_sequence(),
             stored_byte_count: log.stored_byte_count(),
             exporter: *exporter,
             time_ms: claims.time_ms,
@@ -78,6 +80,9 @@ pub struct ArchiveSummary {
     pub checkpoint: Checkpoint,
     /// The number of entries whose blobs a later entry deletes, and which the archive omits.
     pub deleted_count: u64,
+    /// The number of entries below `checkpoint` that no primary returned. The archive has only their hashes.
+    pub lost_count: u64,
+    pub first_lost_sequence: Option<u64>,
     /// The total length of the blobs that the archive holds.
     pub stored_byte_count: u64,
     /// The key that states `time_ms`, `is_fresh` and `missing_count`.
@@ -91,9 +96,16 @@ pub struct ArchiveSummary {
 impl fmt::Display for ArchiveSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Checkpoint { bucket, epoch, size, root, .. } = self.checkpoint;
-        match size.checked_sub(1) {
-            Some(last) => writeln!(formatter, "Entries 0 to {last} of bucket {bucket} are present, with no gap.")?,
-            None => writeln!(formatter, "The archive holds no entries of bucket {bucket}.")?,
+        match (size.checked_sub(1), self.first_lost_sequence) {
+            (Some(last), Some(first)) => writeln!(
+                formatter,
+                "Of entries 0 to {last} of bucket {bucket}, {} ARE MISSING: no primary returned them. The first is entry {first}.",
+                self.lost_count
+            )?,
+            (Some(last), None) => {
+                writeln!(formatter, "Entries 0 to {last} of bucket {bucket} are present, with no gap.")?
+            }
+            (None, _) => writeln!(formatter, "The archive holds no entries of bucket {bucket}.")?,
         }
         if self.deleted_count > 0 {
             writeln!(formatter, "The blobs of {} of them are deleted by later entries.", self.deleted_count)?;
@@ -106,7 +118,8 @@ impl fmt::Display for ArchiveSummary {
             writeln!(formatter, "Entries {size} to {last} were saved and ARE MISSING: no primary returned them.")?;
         }
         if self.is_fresh {
-            return write!(formatter, "It confirmed that the archive includes every write saved before then.");
+            let writes = if self.lost_count == 0 { "every write" } else { "every other write" };
+            return write!(formatter, "It confirmed that the archive includes {writes} saved before then.");
         }
         let first = size + self.missing_count;
         write!(formatter, "Freshness is NOT confirmed: entries from {first} on may have been saved and are missing.")

@@ -1,0 +1,145 @@
+//! Reads a bucket through the providers' salvage service, which answers the owner from any copy.
+
+use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
+use bucketlog_proof::{
+    BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, ProviderId, VerifiedCheckpoint, VerifyError, decode,
+};
+use bucketlog_protocol::api::FetchRequest;
+use bucketlog_rpc::proto::Payload;
+use bucketlog_rpc::proto::salvage_client::SalvageClient;
+use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, TlsIdentity, connect_through, describe_status};
+use foldhash::HashMap;
+use futures::future::join_all;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::{Bucket, Error, Failure, InputError, LogEntry, ProviderFailures, UnavailableCause, VerifiedHead};
+
+/// The primaries of this many epochs before the latest known one are asked too.
+const FORMER_EPOCH_COUNT: u32 = 2;
+/// A page may take this many times `read_timeout`, so that a slow link can carry the largest one.
+const PAGE_TIMEOUT_FACTOR: u32 = 12;
+
+/// The copies of one bucket that answer.
+pub(super) struct Copies {
+    bucket: Bucket,
+    /// The copy with the highest checkpoint is first.
+    connections: Vec<(ProviderId, SalvageClient<Channel>)>,
+    /// By epoch. A failure is kept too, because it takes a timeout while the ledger is down.
+    records: Mutex<HashMap<u32, Result<BucketRecord, Error>>>,
+}
+
+/// What follows a prefix of the log.
+pub(super) enum Page {
+    Entries(Vec<LogEntry>),
+    /// One entry that no copy can return.
+    Lost(CollapsedRun),
+}
+
+impl Copies {
+    /// Asks the current and former primaries for their checkpoints, and returns the highest too.
+    pub async fn find(bucket: &Bucket) -> Result<(Self, VerifiedHead), Error> {
+        let record = bucket.record();
+        if record.owner != bucket.key.public_key() {
+            return Err(InputError::SalvageByOtherKey { bucket: record.bucket }.into());
+        }
+        let mut copies = Self { bucket: bucket.clone(), connections: Vec::new(), records: Mutex::default() };
+        let mut providers = record.primaries.0.to_vec();
+        for epoch in record.epoch.saturating_sub(FORMER_EPOCH_COUNT)..record.epoch {
+            providers.extend(copies.get_record(epoch).await.into_iter().flat_map(|record| record.primaries.0));
+        }
+        providers.sort_unstable();
+        providers.dedup();
+        let results = join_all(providers.iter().map(|provider| copies.connect(provider))).await;
+        let (mut found, mut failures) = (Vec::new(), Vec::new());
+        for (provider, result) in providers.into_iter().zip(results) {
+            match result {
+                Ok((connection, verified)) => found.push((verified, (provider, connection))),
+                Err(failure) => failures.push((provider, failure)),
+            }
+        }
+        found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.checkpoint().round));
+        let highest = found.first().ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?.0.clone();
+        copies.connections.extend(found.into_iter().map(|(_, connection)| connection));
+        Ok((copies, VerifiedHead { checkpoint: *highest.checkpoint(), signed: Some(highest.into_signed()) }))
+    }
+
+    /// Returns entries of `checkpoint` from `first_sequence` on, from the first copy that has them.
+    pub async fn read_page(&mut self, first_sequence: u64, checkpoint: &Checkpoint) -> Result<Page, Error> {
+        let (mut lost, mut failures) = (None, Vec::new());
+        for (index, (provider, connection)) in self.connections.iter().enumerate() {
+            match self.read_copy(connection, first_sequence, checkpoint).await {
+                Ok(Some(page @ Page::Entries(_))) => {
+                    // A copy that fails or stalls is not asked first again.
+                    self.connections.rotate_left(index);
+                    return Ok(page);
+                }
+                Ok(page) => lost = page.or(lost),
+                Err(failure) => failures.push((*provider, failure)),
+            }
+        }
+        Ok(lost.ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?)
+    }
+
+    async fn read_copy(
+        &self,
+        connection: &SalvageClient<Channel>,
+        first_sequence: u64,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<Page>, Failure> {
+        let (verified, content) = self.call(connection, first_sequence, checkpoint.size - first_sequence).await?;
+        Ok(match content {
+            SalvageContent::None => None,
+            SalvageContent::Lost(entry) => Some(Page::Lost(entry.verify(&verified, first_sequence)?)),
+            SalvageContent::Range(range) => {
+                range.verify(&verified, first_sequence)?;
+                let entries = range.into_entries(first_sequence..checkpoint.size).into_iter();
+                let entries: Vec<_> = entries.map(|entry| LogEntry::new(entry, *verified.checkpoint())).collect();
+                (!entries.is_empty()).then_some(Page::Entries(entries))
+            }
+        })
+    }
+
+    async fn connect(&self, provider: &ProviderId) -> Result<(SalvageClient<Channel>, VerifiedCheckpoint), Failure> {
+        let client = &self.bucket.client;
+        let address = client.get_provider_address(provider).await.map_err(to_unreachable)?;
+        let identity = TlsIdentity::new(&self.bucket.key, *client.network_id());
+        let channel = connect_through(client.shared().config.connector.clone(), &identity, &address, *provider);
+        let connection = SalvageClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        self.call(&connection, 0, 0).await.map(|(verified, _)| (connection, verified))
+    }
+
+    async fn call(
+        &self,
+        connection: &SalvageClient<Channel>,
+        first_sequence: u64,
+        max_count: u64,
+    ) -> Result<(VerifiedCheckpoint, SalvageContent), Failure> {
+        let (client, bucket, mut connection) = (&self.bucket.client, self.bucket.id(), connection.clone());
+        let data = bucketlog_rpc::encode_bytes(&FetchRequest { bucket, first_sequence, max_count });
+        let duration = client.shared().config.read_timeout * if max_count > 0 { PAGE_TIMEOUT_FACTOR } else { 1 };
+        let response = timeout(duration, connection.read(Payload { data })).await.map_err(to_unreachable)?;
+        let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
+        let SalvageResponse { checkpoint, content } = decode(&payload.data)?;
+        // An empty provider is never taken for an empty bucket.
+        let signed = checkpoint.ok_or(VerifyError::Malformed { format: "copy", reason: "it is empty".into() })?;
+        let record = self.get_record(signed.checkpoint.epoch).await.map_err(to_unreachable)?;
+        Ok((signed.verify(client.network_id(), &bucket, &record.primaries, &DirectVerifier)?, content))
+    }
+
+    async fn get_record(&self, epoch: u32) -> Result<BucketRecord, Error> {
+        let mut records = self.records.lock().await;
+        if let Some(result) = records.get(&epoch) {
+            return result.clone();
+        }
+        let (bucket, genesis) = (self.bucket.id(), self.bucket.client.genesis());
+        let result = (self.bucket.get_record_proof(epoch).await)
+            .and_then(|proof| proof.verify_bucket(&bucket, genesis, &DirectVerifier).map_err(Error::from_ledger_proof));
+        records.insert(epoch, result.clone());
+        result
+    }
+}
+
+fn to_unreachable(error: impl ToString) -> Failure {
+    Failure::Unreachable(error.to_string())
+}
