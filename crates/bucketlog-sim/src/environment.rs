@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bucketlog_proof::CachingVerifier;
 
+use crate::adversary::StatementLog;
 use crate::checker::Checker;
 use crate::network::Network;
 use crate::packet::Envelope;
@@ -20,11 +21,10 @@ const START_UNIX_MS: u64 = 1_800_000_000_000;
 pub(crate) enum Event {
     Deliver(Box<Envelope>),
     Provider(usize, ProviderEvent),
-    /// The timeout of one attempt of a client's request.
-    Retry {
-        request_index: usize,
-        attempt: u64,
-    },
+    /// The timeout of the client device with this index.
+    Device(usize),
+    /// The adversary answers this read.
+    FalseRead(Box<Envelope>),
     LedgerTick,
     /// A periodic attack schedules the next one.
     Attack {
@@ -51,6 +51,7 @@ pub struct Environment {
     pub topology: Rc<Topology>,
     pub checker: Checker,
     pub transcript: Transcript,
+    pub statement_log: StatementLog,
     /// Shared by all nodes, so that each signature is verified at most once.
     pub verifier: Arc<CachingVerifier>,
     pub is_tracing: bool,
@@ -69,6 +70,7 @@ impl Environment {
             checker: Checker::new(topology.clone()),
             topology,
             transcript: Transcript::default(),
+            statement_log: StatementLog::default(),
             verifier: Arc::new(CachingVerifier::new(1 << 16)),
             is_tracing: false,
             events: BTreeMap::new(),
@@ -111,6 +113,7 @@ impl Environment {
     /// Sends `envelope` after the sender has held it for `hold_us`.
     pub(crate) fn send_envelope(&mut self, envelope: Envelope, hold_us: u64) {
         self.transcript.record_packet(&envelope.packet);
+        self.statement_log.record_packet(&envelope.packet);
         let delays = self.network.draw_delays(&envelope, &mut self.random);
         self.trace_event(|| format!("send x{} {envelope}", delays.len()));
         for delay_us in delays {

@@ -8,8 +8,8 @@ use bucketlog_proof::dispute::DisputeOperation;
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::Verdict;
 use bucketlog_proof::{
-    AnchorRecord, BatchPosition, BucketId, Canonical, Digest, MigrationOperation, Operation, ProviderId, Record,
-    RoundValue, SigningKey, Transaction,
+    AnchorRecord, BatchPosition, BucketId, BucketLookup, Canonical, Digest, MigrationOperation, Operation, ProviderId,
+    Record, RecordProof, RoundValue, SignedDigest, SignedProgress, SigningKey, Transaction,
 };
 
 use crate::disk::Image;
@@ -125,10 +125,15 @@ impl LedgerNode {
                 self.submit_operation(&key, Operation::SubmitRounds(vec![*submission]), env);
                 self.get_decision(&bucket).map(Packet::SubmitReply)
             }
-            (_, Packet::GetRound { request_id, bucket }) => {
-                let entry = self.get_bucket(&bucket);
-                let round = entry.decision.map_or(0, |value| value.round);
-                Some(Packet::GetRoundReply { request_id, round, record: entry.record })
+            (_, Packet::GetProgress { read_id, query }) => {
+                let progress = self.state.view().get_bucket_progress(&query.bucket).expect(STORE_ERROR);
+                let answer = (query, progress.expect("the bucket exists"));
+                let signed =
+                    SignedProgress::sign_batch(&[answer], &env.topology.ledger_key, 0, &env.topology.network).remove(0);
+                Some(Packet::ProgressReply { read_id, query, signed })
+            }
+            (_, Packet::Lookup { request_id, bucket, epoch }) => {
+                Some(Packet::LookupReply { request_id, lookup: self.look_up_bucket(&bucket, epoch, env).map(Box::new) })
             }
             (_, Packet::Locate(bucket)) => Some(Packet::LocateReply(self.get_bucket(&bucket).record)),
             (Node::Provider(sender), Packet::Migrate(step)) => {
@@ -139,8 +144,26 @@ impl LedgerNode {
             (_, packet) => unreachable!("the ledger does not serve {packet:?}"),
         };
         if let Some(packet) = reply {
-            env.send_envelope(Envelope { sender: Node::Ledger, recipient: envelope.sender, packet }, 0);
+            env.send_envelope(Envelope { sender: envelope.recipient, recipient: envelope.sender, packet }, 0);
         }
+    }
+
+    fn look_up_bucket(&self, bucket: &BucketId, epoch: Option<u32>, env: &Environment) -> Option<BucketLookup> {
+        let (view, key) = (self.state.view(), &env.topology.ledger_key);
+        let (record, index) =
+            view.find_epoch(bucket, epoch.unwrap_or(self.get_bucket(bucket).record.epoch)).expect(STORE_ERROR)?;
+        let head = view.summary.get_head();
+        let digest = head.signing_digest(&env.topology.network);
+        let signature = key.sign_digest(&digest);
+        env.verifier.insert_valid(SignedDigest { signer: key.public_key(), digest, signature });
+        let prove_record = |index| {
+            let (row, path) = view.prove_record(index).expect(STORE_ERROR).expect("the record exists");
+            RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, node_index: 0, signature }
+        };
+        let get_provider =
+            |provider| view.get_provider(&provider).expect(STORE_ERROR).expect("a primary is registered");
+        let providers = record.primaries.0.map(|provider| prove_record(get_provider(provider).record_index));
+        Some(BucketLookup { bucket: prove_record(index), providers })
     }
 
     pub fn submit_operation(&mut self, sender: &SigningKey, operation: Operation, env: &mut Environment) -> Outcome {

@@ -22,6 +22,7 @@ pub mod process;
 mod progress;
 pub mod provider;
 pub mod random;
+mod read_service;
 mod scenario;
 pub mod topology;
 pub mod transcript;

@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketlog_proof::{BatchPosition, BucketId, ProviderId, ProviderRecord, Record};
+use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, Record};
 use bucketlog_protocol::api::{FetchRequest, read_range};
+use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
-use bucketlog_protocol::{Identity, Input, LogReader, Now, Output, RequestToken, Shard, ShardConfig, Storage};
+use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage};
 
 use crate::disk::{JournalRecord, SharedDisk};
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
 use crate::packet::{Envelope, Node, Packet};
 use crate::provider::MachineConditions;
+use crate::read_service::ReadService;
 use crate::topology::derive_link_secret;
 
 const FETCH_TIMEOUT_US: u64 = 2_000_000;
@@ -40,8 +42,7 @@ pub struct Process {
     connected_nodes: BTreeSet<Node>,
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
-    /// The bucket of each read that waits for `Output::Settled`.
-    reads: BTreeMap<RequestToken, BucketId>,
+    reads: ReadService,
     feed_cursor: u64,
     /// The provider record at `feed_cursor`, which blocks the feed until its journal record is durable.
     unsynced_record: Option<(JournalSequence, ProviderRecord)>,
@@ -75,7 +76,7 @@ impl Process {
             connected_nodes: BTreeSet::new(),
             fetches: BTreeMap::new(),
             fetch_count: u64::from(boot_id) << 32,
-            reads: BTreeMap::new(),
+            reads: ReadService::default(),
             feed_cursor: image.feed_cursor,
             unsynced_record: None,
             stepped_sequence: 0,
@@ -164,6 +165,7 @@ impl Process {
         for envelope in std::mem::take(&mut self.received) {
             packets.extend(self.receive_envelope(envelope, env));
         }
+        self.inputs.extend(self.reads.start_pushes(&self.disk));
         let durable_sequence = self.disk.get_durable_sequence();
         let is_synced = self.shard.is_waiting_for_sync() && durable_sequence > self.stepped_sequence;
         let is_due = self.shard.get_deadline_us().is_some_and(|deadline_us| deadline_us <= env.now_us);
@@ -224,10 +226,13 @@ impl Process {
             (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
                 Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry, is_takeover }
             }
-            (Node::Client(client), Packet::Read { request_id, bucket, min_round }) => {
-                let token = RequestToken { connection_id: client as u64, request_id };
-                self.reads.insert(token, bucket);
-                Input::Settle { token, bucket, min_round, is_fresh: true }
+            (Node::Client(client), Packet::Read { request_id, query, mode }) => {
+                self.reads.start_read(RequestToken { connection_id: client as u64, request_id }, query, mode)?
+            }
+            (sender, Packet::Ping { request_id }) => return Some((sender, Packet::Pong { request_id }, 0)),
+            (_, Packet::Checkpoint(signed)) => Input::Checkpoint(signed),
+            (_, Packet::ProgressReply { read_id, query, signed }) => {
+                Input::Relay(RelayInput::LedgerAnswer { read_id, bucket: query.bucket, answer: Some(signed) })
             }
             (_, Packet::LocateReply(record)) => Input::Located(record),
             (_, Packet::SubmitReply(value)) => Input::Decision(value),
@@ -245,9 +250,13 @@ impl Process {
                 Some((get_client(token), Packet::AppendReply { request_id: token.request_id, reply }, 0))
             }
             Output::Settled { token, result } => {
-                let bucket = self.reads.remove(&token)?;
-                let result = result.map(|()| self.disk.get_checkpoint(&bucket).expect(STORAGE_ERROR));
-                Some((get_client(token), Packet::ReadReply { request_id: token.request_id, result }, 0))
+                Some((get_client(token), self.reads.finish_read(token, result.map(|()| None), &self.disk)?, 0))
+            }
+            Output::Relay(RelayOutput::Finished { token, result }) => {
+                Some((get_client(token), self.reads.finish_read(token, result.map(Some), &self.disk)?, 0))
+            }
+            Output::Relay(RelayOutput::AskLedger { read_id, query }) => {
+                Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
             Output::Send { peer, message, is_urgent } => {
                 let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
@@ -263,7 +272,7 @@ impl Process {
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
             Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
             Output::Locate(bucket) => Some((Node::Ledger, Packet::Locate(bucket), 0)),
-            Output::Committed { .. } | Output::Relay(_) => None,
+            Output::Committed { .. } => None,
         }
     }
 }

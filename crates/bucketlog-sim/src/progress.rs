@@ -12,6 +12,7 @@ pub const PROGRESS_TIMEOUT_US: u64 = RECEIPT_DEADLINE_MS * 1000;
 impl Cluster {
     /// Requires that `buckets` finish all requests, honor all receipts, and serve new writes and reads.
     pub fn check_progress(&mut self, buckets: &[BucketId]) {
+        self.clients.finish_subscriptions(buckets, &self.env);
         self.require("a request is unfinished", |cluster| cluster.find_unfinished_request(buckets));
         self.require("a receipt is not honored", |cluster| cluster.find_unbacked_receipt(buckets));
         for bucket in buckets {
@@ -55,7 +56,7 @@ impl Cluster {
         let mut requests = self.clients.requests.iter().enumerate();
         let (index, request) =
             requests.find(|(_, request)| request.outcome.is_none() && buckets.contains(&request.bucket))?;
-        let kind = if matches!(request.operation, Operation::Read(_)) { "read" } else { "write" };
+        let kind = if matches!(request.operation, Operation::Write(_)) { "write" } else { "read" };
         Some(format!("{kind} {index} of bucket {:.4}", request.bucket))
     }
 

@@ -7,6 +7,7 @@ pub struct Topology {
     pub genesis: Genesis,
     pub network: NetworkId,
     pub provider_keys: Vec<SigningKey>,
+    pub ledger_key: SigningKey,
     /// Owns every bucket.
     pub owner_key: SigningKey,
     /// May write a bucket only while the bucket's policy lists it.
@@ -25,7 +26,8 @@ pub struct BucketLayout {
 impl Topology {
     /// Creates one bucket for each element of `memberships`.
     pub fn new(provider_count: usize, memberships: &[[usize; 3]], window: WindowConfig) -> Self {
-        let node = LedgerNode { key: derive_key("ledger", 0).public_key(), address: "ledger:1".into() };
+        let ledger_key = derive_key("ledger", 0);
+        let node = LedgerNode { key: ledger_key.public_key(), address: "ledger:1".into() };
         let genesis = Genesis { ledger_nodes: vec![node], window, market: MarketConfig::for_test_network() };
         let provider_keys: Vec<_> = (0..provider_count).map(|index| derive_key("provider", index)).collect();
         let owner_key = derive_key("owner", 0);
@@ -36,7 +38,7 @@ impl Topology {
         };
         let buckets = memberships.iter().zip(0..).map(create_layout).collect();
         let guest_key = derive_key("guest", 0);
-        Self { network: genesis.network_id(), genesis, provider_keys, owner_key, guest_key, buckets }
+        Self { network: genesis.network_id(), genesis, provider_keys, ledger_key, owner_key, guest_key, buckets }
     }
 
     pub fn get_provider_id(&self, index: usize) -> ProviderId {

@@ -208,7 +208,8 @@ fn fresh_read_skips_an_adversary_that_claims_a_pending_round_forever() {
     script.run_for(EXCHANGE_US);
     let bucket = script.bucket;
     let request_index = script.start_read(0, bucket, true);
-    script.run_for(EXCHANGE_US);
+    // The device waits 270 ms for the silent adversary as its relay, and the next relay 100 ms for its statement.
+    script.run_for(270_000 + 100_000 + EXCHANGE_US);
     assert_eq!(script.get_outcome(request_index), Some(Outcome::Read { size: 1 }));
 }
 
@@ -232,29 +233,31 @@ fn offers_for_later_rounds_are_held_only_up_to_the_byte_limit() {
 /// checkpoint.
 fn read_with_replayed_answer(has_voted: bool) {
     let mut script = Script::start_honest();
-    script.adversary = Some(Adversary { index: X, censored_client: Some(1), ..Adversary::default() });
+    script.adversary =
+        Some(Adversary { index: X, censored_client: Some(1), claimed_round: Some(1), ..Adversary::default() });
     script.save_entry_at(A);
     let bucket = script.bucket;
-    let old_checkpoint = script.env.transcript.get_traffic(&bucket).checkpoints[0].clone();
 
     script.providers[B].conditions.feed_lag_ms = 600_000;
     script.drop_packets(move |envelope| {
         let is_delivered = match envelope.packet {
             Packet::Peer(Message::Propose(_)) => has_voted,
-            Packet::Read { .. } => true,
+            Packet::Read { .. }
+            | Packet::Ping { .. }
+            | Packet::Peer(Message::Relay(_))
+            | Packet::ProgressReply { .. } => true,
             _ => false,
         };
         (envelope.recipient == Node::Provider(B) && !is_delivered)
             || (envelope.sender, envelope.recipient) == (Node::Provider(A), Node::Client(1))
+            || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(Message::Relay(_))))
     });
     let write_index = script.start_write_at(A, false);
     assert_eq!(script.wait_for_outcome(write_index), Outcome::Saved { sequence: 1 });
     assert_eq!(script.get_decision().is_none(), has_voted);
 
     let read_index = script.start_read(1, bucket, true);
-    let reply = Packet::ReadReply { request_id: read_index as u64, result: Ok(Some(old_checkpoint)) };
-    script.get_forger().send_packet(Node::Client(1), reply);
-    script.run_for(SECOND_US / 2);
+    script.run_for(5 * SECOND_US);
     assert_eq!(script.get_outcome(read_index), None);
     script.heal_network();
     assert_eq!(script.wait_for_outcome(read_index), Outcome::Read { size: 2 });

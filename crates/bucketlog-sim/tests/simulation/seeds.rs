@@ -32,9 +32,3 @@ fn first_migration_seeds_pass_and_both_activate_and_abort() {
     assert!(total.activated_epoch_count > 300 && total.aborted_epoch_count > 50, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
-
-/// A former primary restarts between its retirement and the release of its lost proposal.
-#[test]
-fn retired_primary_queues_no_entry_after_a_restart() {
-    assert!(run_migration_seed(60_608, false).activated_epoch_count > 0);
-}

@@ -4,6 +4,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{Entry, EntryKind, SignedEntry, WriteId};
 use bucketlog_protocol::Message;
 use bucketlog_protocol::api::{AppendReply, MAX_RANGE_BYTES, Refusal};
+use bucketlog_protocol::storage::Role;
 use bucketlog_sim::packet::Node;
 
 use super::*;
@@ -150,6 +151,34 @@ fn receipt_that_loses_its_round_to_the_seal_is_honored_by_the_new_set() {
     script.check_final_state();
     let seal = script.get_history().checkpoints.values().find(|checkpoint| checkpoint.is_sealed).unwrap();
     assert_eq!(script.find_candidate(&candidate), Some(seal.size as usize));
+}
+
+/// A former primary restarts between its retirement and the release of its lost proposal.
+#[test]
+fn retired_primary_keeps_no_entry_after_a_restart() {
+    for delay_us in (0..10_000).step_by(500) {
+        let mut script = Script::start_for_migration();
+        script.run_for(2 * SECOND_US);
+        script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && is_round_traffic(envelope));
+        script.propose_at(A);
+        script.start_migration([C, D, E]);
+        while script.providers[A].disk.0.borrow().current.buckets[&script.bucket].state.info.role != Role::Retired {
+            script.run_for(40);
+        }
+        script.run_for(delay_us);
+        // The journal is durable exactly up to the retirement, unless a sync has gone further.
+        let mut disk = script.providers[A].disk.0.borrow_mut();
+        while disk.durable.buckets[&script.bucket].state.info.role != Role::Retired {
+            let sequence = disk.durable.sequence + 1;
+            disk.complete_sync(sequence);
+        }
+        drop(disk);
+        script.restart_provider(A);
+        script.heal_network();
+        let bucket = script.bucket;
+        script.check_migrations(&[bucket]);
+        script.check_quiescence();
+    }
 }
 
 #[test]

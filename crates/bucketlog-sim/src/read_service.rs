@@ -1,0 +1,94 @@
+//! The part of a provider that answers devices' reads from its shard and its disk.
+
+use std::collections::BTreeMap;
+
+use bucketlog_proof::ProgressQuery;
+use bucketlog_proof::fresh::FreshnessProof;
+use bucketlog_proof::mmr::prove_consistency;
+use bucketlog_protocol::api::{Refusal, read_range};
+use bucketlog_protocol::device::{ReadRequest, ReadResponse};
+use bucketlog_protocol::relay::RelayInput;
+use bucketlog_protocol::{Input, LogReader, RequestToken};
+
+use crate::disk::SharedDisk;
+use crate::packet::{Packet, ReadMode};
+
+const STORAGE_ERROR: &str = "the simulated disk returns no error";
+
+#[derive(Default)]
+pub(crate) struct ReadService {
+    /// The reads that wait for the shard.
+    running: BTreeMap<RequestToken, Box<ReadRequest>>,
+    /// The pushes that wait for an entry.
+    subscribed: BTreeMap<RequestToken, Box<ReadRequest>>,
+}
+
+impl ReadService {
+    /// Returns the input that starts a read, unless it has to wait for an entry.
+    pub fn start_read(&mut self, token: RequestToken, query: Box<ReadRequest>, mode: ReadMode) -> Option<Input> {
+        let ReadRequest { bucket, min_round, .. } = *query;
+        let (reads, input) = match mode {
+            ReadMode::Push => (&mut self.subscribed, None),
+            ReadMode::Plain => (&mut self.running, Some(Input::Settle { token, bucket, min_round, is_fresh: false })),
+            ReadMode::Fresh(nonce) => {
+                let input = RelayInput::Start { token, query: ProgressQuery { nonce, bucket }, min_round };
+                (&mut self.running, Some(Input::Relay(input)))
+            }
+        };
+        reads.insert(token, query);
+        input
+    }
+
+    /// Returns the inputs that start the pushes whose entries `disk` now has.
+    pub fn start_pushes(&mut self, disk: &SharedDisk) -> Vec<Input> {
+        let has_entry = |_: &RequestToken, query: &mut Box<ReadRequest>| query.first_sequence < get_size(disk, query);
+        let due = Vec::from_iter(self.subscribed.extract_if(.., has_entry));
+        due.into_iter().filter_map(|(token, query)| self.start_read(token, query, ReadMode::Plain)).collect()
+    }
+
+    /// Returns the reply to the read `token`, given the shard's result.
+    pub fn finish_read(
+        &mut self,
+        token: RequestToken,
+        result: Result<Option<Box<FreshnessProof>>, Refusal>,
+        disk: &SharedDisk,
+    ) -> Option<Packet> {
+        let query = self.running.remove(&token)?;
+        let result = result.and_then(|proof| {
+            let fetched = read_range(disk, &query.bucket, query.first_sequence, query.max_count).expect(STORAGE_ERROR);
+            let size = fetched.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+            if fetched.range.is_none() && query.max_count > 0 && query.first_sequence < size {
+                return Err(Refusal::CatchingUp);
+            }
+            let consistency_paths = prove_known_sizes(disk, &query, size);
+            Ok((
+                Box::new(ReadResponse {
+                    collapses: Vec::new(),
+                    checkpoint: fetched.checkpoint,
+                    range: fetched.range,
+                    consistency_paths,
+                }),
+                proof,
+            ))
+        });
+        Some(Packet::ReadReply { request_id: token.request_id, result })
+    }
+}
+
+/// Returns the consistency paths that `query` asks for, to the log of `size` entries. They are empty if `disk` lacks it.
+pub(crate) fn prove_known_sizes(
+    disk: &SharedDisk,
+    query: &ReadRequest,
+    size: u64,
+) -> Vec<Vec<bucketlog_proof::Digest>> {
+    let is_stored = size <= get_size(disk, query);
+    let prove_size = |known_size: &u64| match is_stored && (1..=size).contains(known_size) {
+        true => prove_consistency(*known_size, size, |node| disk.get_node(&query.bucket, node)).expect(STORAGE_ERROR),
+        false => Vec::new(),
+    };
+    query.known_sizes.iter().map(prove_size).collect()
+}
+
+fn get_size(disk: &SharedDisk, query: &ReadRequest) -> u64 {
+    disk.get_checkpoint(&query.bucket).expect(STORAGE_ERROR).map_or(0, |signed| signed.checkpoint.size)
+}
