@@ -11,8 +11,6 @@ use crate::health::{Fault, RequestClass};
 use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
 use crate::{Event, Failure, OperationError, Target, Task};
 
-/// The timeout stops doubling after this many late attempts.
-const MAX_LATE_COUNT: u32 = 4;
 /// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
 const MAX_POSTPONING_ATTEMPTS: u32 = 6;
 
@@ -111,15 +109,12 @@ impl ClientCore {
 
     fn start_attempt(&mut self, operation: &mut PendingOperation) {
         let provider_index = self.select_provider(operation);
-        let retries = &mut operation.retries;
-        let is_after_failure = operation.attempts.iter().all(|attempt| attempt.wait.started_at < retries.retry_at);
-        retries.late_count += u32::from(!is_after_failure);
-        retries.attempt_count += 1;
+        operation.retries.attempt_count += 1;
         self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
         let (request_id, now) = (operation.allocate_request_id(), self.now);
         let wait = Wait::new(now);
         // A handshake takes two round trips of unknown length.
-        let timeout = self.get_base_timeout(operation) * 3 / 2;
+        let timeout = self.get_base_timeout(operation, request_id) * 3 / 2;
         let connection = self.open_connection(provider_index);
         connection.request_ids.insert(request_id);
         let is_open = connection.is_open();
@@ -132,9 +127,14 @@ impl ClientCore {
         }
     }
 
-    pub(super) fn get_base_timeout(&self, operation: &PendingOperation) -> Duration {
+    /// Returns the minimum timeout, doubled if another attempt is already late, and again for each stalled transfer.
+    ///
+    /// It does not grow with other retries, or a silent primary would delay those at the others by seconds each.
+    pub(super) fn get_base_timeout(&self, operation: &PendingOperation, request_id: u64) -> Duration {
+        let has_late_attempt = operation.attempts.iter().any(|attempt| attempt.request_id != request_id);
+        let factor = 2u32.saturating_pow(u32::from(has_late_attempt) + operation.retries.stall_count);
         let minimum = self.config.min_failover_timeout;
-        (minimum * (1 << operation.retries.late_count.min(MAX_LATE_COUNT))).min(MAX_ATTEMPT_TIMEOUT).max(minimum)
+        minimum.saturating_mul(factor).min(MAX_ATTEMPT_TIMEOUT).max(minimum)
     }
 
     /// Removes an attempt that has had its last response, or whose connection is closing.

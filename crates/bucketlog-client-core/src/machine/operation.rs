@@ -65,8 +65,8 @@ pub(super) struct Candidates {
 pub(super) struct Retries {
     pub failures: FailureLog,
     pub attempt_count: u32,
-    /// The attempts that started because all others were late. Each doubles the timeout.
-    pub late_count: u32,
+    /// The transfers that were withdrawn because they stalled.
+    pub stall_count: u32,
     pub backoff_count: u32,
     /// No attempt starts before this time.
     pub retry_at: Duration,

@@ -46,6 +46,7 @@ impl ClientCore {
 
     /// Starts the timeout for the next response to an attempt.
     pub(super) fn start_wait(&mut self, operation: &mut PendingOperation, attempt_index: usize) {
+        let request_id = operation.attempts[attempt_index].request_id;
         let expected_bytes = estimate_transfer_bytes(operation);
         let is_chunked = expected_bytes > MAX_WHOLE_MESSAGE_BYTES as u64;
         let amounts = match &operation.request.task {
@@ -59,7 +60,8 @@ impl ClientCore {
             _ => [1, 0, if expected_bytes > 0 { MAX_BLOB_BYTES as u64 } else { 0 }],
         };
         let first_bytes = if is_chunked { expected_bytes.min(TLS_RECORD_BYTES) } else { 0 };
-        let timeout = self.get_base_timeout(operation) + get_transfer_time(first_bytes, SLOW_LINK_BYTES_PER_SECOND);
+        let timeout =
+            self.get_base_timeout(operation, request_id) + get_transfer_time(first_bytes, SLOW_LINK_BYTES_PER_SECOND);
         let (attempt, now) = (&mut operation.attempts[attempt_index], self.now);
         attempt.wait = self.edit_connection(attempt.provider_index).progress.start_wait(amounts, now);
         (attempt.phase, attempt.timeout) = (Phase::Sent, timeout);
@@ -75,6 +77,7 @@ impl ClientCore {
         let candidate_count = operation.list_candidates().len();
         for attempt in operation.attempts.iter().filter(|attempt| attempt.phase == Phase::Sent) {
             if is_transferring(self, attempt) {
+                operation.retries.stall_count += 1;
                 let failure = Failure::Unreachable("its transfer stalled".to_owned());
                 let entry = (self.providers[attempt.provider_index].id, failure);
                 let result = operation.retries.failures.record_failure(entry, candidate_count, self.now);
