@@ -111,19 +111,19 @@ impl Cluster {
 
     /// Starts a node unless it is running, and returns when it is ready.
     ///
-    /// Readiness needs a ledger majority besides the node itself, or the whole ledger. Otherwise it returns when the
+    /// Readiness needs a ready majority of the ledger, or all of its nodes running. Otherwise it returns when the
     /// node answers HTTP, so that a stopped cluster can be started one node at a time in any order.
     pub async fn start_node(&self, name: &str) -> Result<()> {
         let node = self.get_node(name)?;
-        let mut running_count = 0;
+        let mut can_be_ready = true;
         for ledger_node in self.get_nodes(Role::Ledger) {
-            let is_running = ledger_node.id == node.id || find_pid(ledger_node)?.is_some();
-            running_count += usize::from(is_running);
+            can_be_ready &= ledger_node.id == node.id || find_pid(ledger_node)?.is_some();
         }
-        let (node_count, other_count) =
-            (self.genesis.ledger_nodes.len(), running_count - usize::from(node.role == Role::Ledger));
-        let has_majority = 2 * other_count > node_count || running_count == node_count;
-        self.start_and_wait(node, if has_majority { Health::Ready } else { Health::NotReady }).await
+        if !can_be_ready {
+            let healths = join_all(self.get_nodes(Role::Ledger).map(Node::check_health)).await;
+            can_be_ready = 2 * healths.iter().filter(|health| **health == Health::Ready).count() > healths.len();
+        }
+        self.start_and_wait(node, if can_be_ready { Health::Ready } else { Health::NotReady }).await
     }
 
     /// Starts a node unless it is running, without waiting for it.

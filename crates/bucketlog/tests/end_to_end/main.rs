@@ -11,6 +11,7 @@ mod evidence;
 mod faults;
 mod files;
 mod harness;
+mod ledger_runbook;
 mod local_cluster;
 mod malformed;
 mod market;

@@ -1,0 +1,63 @@
+//! The runbook's steps for a ledger that has stopped.
+
+use bucketlog::cluster::{ClusterOptions, Health};
+use serde_json::json;
+
+use crate::harness::{Owner, TestCluster, block_on, wait_until};
+
+fn start_cluster() -> (TestCluster, Owner) {
+    let cluster = TestCluster::start_with(ClusterOptions { provider_count: 3, ..ClusterOptions::default() });
+    let owner = cluster.create_owner();
+    owner.user.append_blob(b"before");
+    (cluster, owner)
+}
+
+/// Kills the nodes, empties the data directories of the first `empty_count`, and starts them again.
+fn restart_nodes(cluster: &TestCluster, names: &[&str], empty_count: usize) {
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in &names[..empty_count] {
+        std::fs::remove_dir_all(cluster.cluster.get_node(name).unwrap().data_directory()).unwrap();
+    }
+    for name in names {
+        cluster.cluster.spawn_node(name).unwrap();
+        let node = cluster.cluster.get_node(name).unwrap();
+        wait_until("the node answers", || (block_on(node.check_health()) != Health::Unreachable).then_some(()));
+    }
+}
+
+/// A new device finds the old bucket, and a new bucket can be created.
+fn check_ledger(cluster: &TestCluster, owner: &Owner) {
+    assert_eq!(cluster.recover_user(&owner.phrase).read_blob(0), b"before");
+    cluster.create_owner().user.append_blob(b"after");
+}
+
+fn get_config_file(cluster: &TestCluster) -> String {
+    cluster.cluster.get_node("ledger-0").unwrap().config_file().display().to_string()
+}
+
+#[test]
+fn one_command_resumes_a_ledger_that_lost_a_node_and_restarted_two() {
+    let (cluster, owner) = start_cluster();
+    cluster.kill_node("ledger-4");
+    restart_nodes(&cluster, &["ledger-2", "ledger-3"], 0);
+    let result = owner.user.get_json(&["ledger", "resume", "--config", &get_config_file(&cluster)]);
+    assert_eq!(result["absent_indexes"], json!([4]));
+    check_ledger(&cluster, &owner);
+}
+
+#[test]
+fn an_empty_replacement_of_the_lost_node_resumes_the_ledger_without_a_command() {
+    let (cluster, owner) = start_cluster();
+    restart_nodes(&cluster, &["ledger-4", "ledger-2", "ledger-3"], 1);
+    check_ledger(&cluster, &owner);
+}
+
+#[test]
+fn a_ledger_that_lost_three_disks_resumes_only_once_the_loss_is_accepted() {
+    let (cluster, owner) = start_cluster();
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2"], 3);
+    let config_file = get_config_file(&cluster);
+    owner.user.assert_failure(&["ledger", "resume", "--config", &config_file], b"", 1, "--accept-data-loss");
+    owner.user.get_stdout(&["ledger", "resume", "--config", &config_file, "--accept-data-loss"], b"");
+    check_ledger(&cluster, &owner);
+}
