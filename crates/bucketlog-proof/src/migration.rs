@@ -22,9 +22,10 @@ pub enum MigrationOperation {
     Report(Vec<MigrationStep>),
 }
 
-/// An owner's request to move its bucket, or to cancel a move.
+/// A request to move a bucket, or to cancel a move.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MigrationRequest {
+    /// The signer: the bucket's owner or its manager.
     pub owner: PublicKey,
     pub bucket: BucketId,
     /// The target epoch. A new migration must name the one after the bucket's latest, which prevents replay.
@@ -98,7 +99,7 @@ pub enum MigrationRecord {
     Confirmed { bucket: BucketId, epoch: u32, provider: ProviderId },
     /// `provider`'s custody of the bucket has ended, for `epoch` and all earlier ones. It may delete its copy.
     Released { bucket: BucketId, epoch: u32, provider: ProviderId },
-    /// The bucket stayed unpaid through its grace period, and has ended for good. Its primaries delete it.
+    /// The owner deleted the bucket, or it stayed unpaid through its grace period. Its primaries delete it.
     Closed { bucket: BucketId },
 }
 

@@ -25,6 +25,7 @@ pub enum Operation {
     Dispute(DisputeOperation),
     Migration(MigrationOperation),
     Audit(crate::audit::AuditOperation),
+    Management(crate::market::ManagementOperation),
 }
 
 impl Canonical for Operation {

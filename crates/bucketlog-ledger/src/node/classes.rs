@@ -2,6 +2,7 @@
 
 use bucketlog_proof::audit::AuditOperation;
 use bucketlog_proof::dispute::DisputeOperation;
+use bucketlog_proof::market::ManagementOperation;
 use bucketlog_proof::{MigrationOperation, Operation};
 
 /// A transaction that names more buckets than this for a client is a bulk transaction.
@@ -48,6 +49,8 @@ impl TransactionClass {
             Operation::SubmitRounds(submissions) => (Self::Rounds, submissions.len()),
             Operation::CreateBuckets(requests) => classify_buckets(requests.len()),
             Operation::Market(operation) => classify_buckets(operation.action.buckets().len()),
+            Operation::Management(ManagementOperation::Delegate { requests, .. }) => classify_buckets(requests.len()),
+            Operation::Management(ManagementOperation::DeleteBucket(_)) => (Self::Client, 1),
             Operation::Migration(MigrationOperation::Request(requests)) => classify_buckets(requests.len()),
             Operation::Migration(MigrationOperation::Report(steps)) => (Self::MigrationSteps, steps.len()),
             Operation::Audit(AuditOperation::OpenChallenges(requests)) => (Self::Client, requests.len()),

@@ -169,6 +169,7 @@ pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
             submissions.iter().map(|submission| BUCKETS.encode_key(&submission.value.bucket)).collect()
         }
         Command::Migration(command) => list_keys_with_agreements(&command.list_buckets()),
+        Command::Management(command) => list_keys_with_agreements(&command.list_buckets()),
         Command::Market { operation, .. } => list_keys_with_agreements(operation.action.buckets()),
         _ => Vec::new(),
     }

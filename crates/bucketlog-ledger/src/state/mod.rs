@@ -12,6 +12,7 @@ mod deadlines;
 mod disputes;
 mod faults;
 mod history;
+mod management;
 mod market;
 mod migration;
 mod outages;
@@ -36,6 +37,7 @@ use self::deadlines::DeadlineQueue;
 pub use self::disputes::{DisputeCommand, DisputeRejection, DisputeRequest, VerifiedAnswer};
 pub use self::faults::{AVOIDANCE_MS, MAX_RECENT_DOWNTIME_MS};
 pub use self::history::{AppendedRecord, Audience};
+pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, Supply};
 use self::migration::CustodyTable;
 pub use self::migration::{
@@ -167,6 +169,7 @@ impl<S: Store> Ledger<S> {
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
             Command::Dispute(command) => Ok(self.execute_dispute_command(command)?),
+            Command::Management(command) => self.execute_management_command(command),
             Command::Market { sender, operation } => self.execute_market_operation(sender, operation),
             Command::Migration(command) => Ok(self.execute_migration_command(command)?),
         }

@@ -98,6 +98,9 @@ pub(crate) enum TableId {
     FaultOperators = 101,
     AvoidedProviders = 102,
     PayerTerms = 103,
+    Managers = 104,
+    Delegations = 105,
+    RetentionPeriods = 106,
     MarketConfig = 200,
     Accounts = 201,
     Supply = 202,
@@ -154,6 +157,22 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         })
     }
 
+    /// Like [`Self::scan`], but also decodes the keys.
+    pub fn scan_entries(
+        &self,
+        store: &impl Store,
+        first_key: &K,
+        last_key: &K,
+        mut visit_entry: impl FnMut(K, V) -> ControlFlow<()>,
+    ) -> Result<(), StoreError>
+    where
+        K: BorshDeserialize,
+    {
+        store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |key, value| {
+            Ok(visit_entry(self.decode_value(&key[1..])?, self.decode_value(value)?))
+        })
+    }
+
     /// Returns the first `max_count` values with keys in `first_key..=last_key`. `max_count` is positive.
     pub fn list_values(
         &self,
@@ -174,7 +193,7 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         encode(&(self.0 as u8, key))
     }
 
-    fn decode_value(&self, bytes: &[u8]) -> Result<V, StoreError> {
+    fn decode_value<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
         decode(bytes).map_err(|error| StoreError::Corrupt(format!("table {:?}: {error}", self.0)))
     }
 }

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::cases::apply_random_case;
 use crate::harness::*;
+use crate::management::{MANAGER, create_delegation};
 use crate::migration::create_seal;
 
 const SEED_COUNT: u64 = 200;
@@ -80,10 +81,22 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
     let [sender, recipient] = [(); 2].map(|()| [PAYER, OWNER, operator, provider][random.random_range(0..4)]);
     let amount = Credits(random.random::<u64>().into()) / (1 << random.random_range(18..50));
     let bucket_index = random.random_range(0..BUCKET_COUNT);
-    let (sender, action) = match random.random_range(0..143) {
+    let (sender, action) = match random.random_range(0..155) {
         0..15 => return harness.advance_days(random.random_range(1..15)),
         100..140 => return advance_migration(harness, random, bucket_index),
         140..143 => return harness.run_heartbeats(4000, &[]),
+        143 => return drop(harness.delete_bucket(OWNER, bucket_index)),
+        144..148 => {
+            let delegation = create_delegation(None).filter(|_| random.random_bool(0.8));
+            return drop(harness.delegate_bucket(bucket_index, random.random_range(0..10), delegation));
+        }
+        148..155 => {
+            let end_day = (harness.time_ms - START_TIME_MS) / DAY_MS + random.random_range(0..60);
+            let mut purchase = create_purchase(0, random.random_range(0..3), end_day);
+            purchase.buckets = (0..BUCKET_COUNT).map(get_bucket_id).collect();
+            let sender = if random.random_bool(0.3) { MANAGER } else { sender };
+            return drop(harness.renew_buckets(sender, purchase, Some(amount).filter(|amount| amount.0 % 2 > 0)));
+        }
         15..30 => {
             let primaries = draw_providers(random);
             return drop(harness.create_buckets(sender, bucket_index..BUCKET_COUNT.min(bucket_index + 2), primaries));
@@ -135,7 +148,8 @@ fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u
         }
         _ => (migration.latest_epoch + 1, Some(get_primaries(draw_providers(random)))),
     };
-    _ = harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch, primaries });
+    let owner = if random.random_bool(0.2) { MANAGER } else { OWNER };
+    _ = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
 }
 
 /// Compares each provider's incrementally maintained totals with a sum over all buckets.

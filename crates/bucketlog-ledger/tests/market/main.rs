@@ -5,6 +5,7 @@ mod agreements;
 mod cases;
 mod conservation;
 mod harness;
+mod management;
 mod migration;
 mod payer;
 mod repair_timeouts;

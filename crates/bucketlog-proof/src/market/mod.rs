@@ -1,6 +1,7 @@
 //! The marketplace's parameters, operations and records.
 
 mod faults;
+mod management;
 mod offer;
 mod query;
 
@@ -10,10 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::faults::{Cause, CauseCount, FaultRecord};
+pub use self::management::{Delegation, DelegationRequest, MAX_DELEGATED_OPERATORS, ManagementOperation};
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
 pub use self::query::{
-    Account, Agreement, ExpiredBuckets, Finances, Ineligibility, Listing, MarketAnswer, MarketQuery, RenewalQuote,
-    TrackRecord,
+    Account, Agreement, BucketFilter, BucketPage, BucketSummaries, BucketSummary, ExpiredBuckets, Finances,
+    Ineligibility, Listing, MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery, RenewalQuote, TrackRecord,
 };
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
@@ -258,7 +260,7 @@ impl MarketAction {
     }
 }
 
-/// Buys more time or a larger plan for buckets of which the sender is the payer or the owner.
+/// Buys more time or a larger plan for buckets of which the sender is the payer, the owner or the manager.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Purchase {
     pub buckets: Vec<BucketId>,
@@ -275,6 +277,6 @@ pub struct Purchase {
 pub struct Renewal {
     pub purchase: Purchase,
     /// The most that the sender pays for one bucket and month. Without it, a payer pays at most for the plan that it
-    /// has chosen itself, at the prices that it has accepted before.
+    /// has chosen itself, at the prices that it has accepted before. A manager that is not the payer must set it.
     pub max_monthly_cost: Option<Credits>,
 }

@@ -3,9 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal};
-use crate::migration::Custody;
-use crate::{BucketId, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
+use super::{Delegation, FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal};
+use crate::migration::{AbortReason, Custody};
+use crate::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
+
+/// The most buckets in one [`MarketQuery::Buckets`].
+pub const MAX_SUMMARIES_PER_QUERY: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MarketQuery {
@@ -23,6 +26,10 @@ pub enum MarketQuery {
     Time,
     /// What this renewal by this account would do to each of its buckets now. Its `max_cost` is ignored.
     Renewal(PublicKey, Renewal),
+    /// One page of the buckets that match the filter, in the order of their IDs, from this ID on.
+    AccountBuckets(BucketFilter, BucketId),
+    /// Buckets beyond the first [`MAX_SUMMARIES_PER_QUERY`] get no answer.
+    Buckets(Vec<BucketId>),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -37,6 +44,55 @@ pub enum MarketAnswer {
     Time(u64),
     /// Each bucket's quote, or the reason for which the ledger would reject it.
     Renewal(Vec<Result<RenewalQuote, String>>),
+    AccountBuckets(BucketPage),
+    Buckets(BucketSummaries),
+}
+
+/// Selects buckets that are not deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketFilter {
+    /// The buckets' payer or manager.
+    pub account: PublicKey,
+    /// One of their primaries.
+    pub provider: Option<ProviderId>,
+    /// A ledger time before which their paid terms end.
+    pub expires_before_ms: Option<u64>,
+}
+
+impl BucketFilter {
+    /// Selects all buckets that `account` pays for or manages.
+    pub fn new(account: PublicKey) -> Self {
+        Self { account, provider: None, expires_before_ms: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketPage {
+    pub buckets: Vec<BucketId>,
+    /// The ID at which the next page starts, if there is one.
+    pub next_bucket: Option<BucketId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketSummaries {
+    /// `None` for a bucket that does not exist. Otherwise also the index of its delegation in `delegations`.
+    pub summaries: Vec<Option<(BucketSummary, Option<u32>)>>,
+    pub delegations: Vec<Delegation>,
+}
+
+/// Where a bucket is, and what it has paid for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketSummary {
+    pub record: BucketRecord,
+    pub agreement: Agreement,
+    /// The version of the owner's latest delegation or revocation, or 0.
+    pub delegation_version: u32,
+    /// The highest epoch that was ever opened.
+    pub latest_epoch: u32,
+    /// The primaries of the open migration.
+    pub target: Option<Primaries>,
+    /// The latest epoch that was aborted.
+    pub last_abort: Option<(u32, AbortReason)>,
 }
 
 /// The effect of a [`Renewal`] on one bucket.
@@ -78,7 +134,7 @@ pub struct Agreement {
     pub escrow: Credits,
     /// The ledger time until which the primaries keep the bucket.
     pub kept_until_ms: u64,
-    /// True once a primary has closed the bucket, after `kept_until_ms`. Its data is then gone.
+    /// True once the owner has deleted the bucket, or a primary has closed it after `kept_until_ms`. Its data is then gone.
     pub is_closed: bool,
     /// The ledger time of this answer.
     pub time_ms: u64,
@@ -89,9 +145,9 @@ impl Agreement {
         self.prices.iter().map(|prices| prices.get_monthly_cost(&self.plan)).sum()
     }
 
-    /// Returns true until the grace period has ended.
+    /// Returns true until the bucket is deleted or its grace period has ended.
     pub fn is_kept(&self) -> bool {
-        self.time_ms < self.kept_until_ms
+        !self.is_closed && self.time_ms < self.kept_until_ms
     }
 
     pub fn is_paid(&self) -> bool {

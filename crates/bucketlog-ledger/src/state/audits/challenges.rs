@@ -289,6 +289,6 @@ impl<S: Store> Ledger<S> {
 
     /// Returns true until the bucket's paid term and its grace period have ended.
     pub(in crate::state) fn is_bucket_kept(&self, bucket: &BucketId) -> Result<bool, StoreError> {
-        Ok(self.view().get_agreement(bucket)?.is_some_and(|agreement| agreement.time_ms < agreement.kept_until_ms))
+        Ok(self.view().get_agreement(bucket)?.is_some_and(|agreement| agreement.is_kept()))
     }
 }

@@ -1,16 +1,40 @@
 //! What each bucket has paid for: its creation, later purchases, and the move of its payments in a migration.
 
+use std::ops::ControlFlow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::market::{Agreement, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices};
+use bucketlog_proof::market::{
+    Agreement, DAY_MS, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices,
+};
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey};
 
 use super::MarketRejection;
 use super::escrow::EscrowBatch;
 use super::listings::Load;
+use super::purchases::{PAYER_TERMS, get_monthly_cost};
 use crate::state::store::{Table, TableId};
-use crate::state::{ApplyError, Ledger, Store, StoreError, Summary, View};
+use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, Summary, View};
 
 pub(super) const AGREEMENTS: Table<BucketId, AgreementRow> = Table::new(TableId::Agreements);
+/// For a bucket whose term was shortened by a migration that its owner did not request: the billing period from which
+/// its grace period counts, as far as its deletion is concerned.
+const RETENTION_PERIODS: Table<BucketId, u64> = Table::new(TableId::RetentionPeriods);
+
+/// The factor by which a migration without the payer's consent may raise a price, unless it is a repair's last choice.
+const MAX_PRICE_FACTOR: u64 = 2;
+/// The primaries of a deleted bucket are paid for this much longer, so that creating and deleting buckets is not free.
+const DELETION_NOTICE_MS: u64 = DAY_MS;
+
+/// What bounds the prices of a migration's target.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::state) enum PriceLimit {
+    None,
+    /// No joining provider may cost over [`MAX_PRICE_FACTOR`] times the most expensive primary.
+    Repair,
+    /// The target may not cost over [`MAX_PRICE_FACTOR`] times what the payer has accepted, unless this manager is the
+    /// payer. A manager could otherwise pay the escrow to providers of its own.
+    Manager(PublicKey),
+}
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct AgreementRow {
@@ -25,6 +49,9 @@ pub(super) struct AgreementRow {
     target: Option<Box<(Primaries, [Prices; 3])>>,
     is_closed: bool,
 }
+
+/// A bucket's payer, and the ledger time at which its paid term ends.
+type PaidTerm = (PublicKey, u64);
 
 /// The agreements of one `CreateBuckets` command.
 pub(in crate::state) struct InitialPurchase {
@@ -55,7 +82,8 @@ impl AgreementRow {
             (provider, self.end_period, Load { rate: prices.get_rate(&self.plan, period_ms), reserved_bytes: 0 })
         });
         let joiners = self.target.iter().flat_map(|target| target.0.0).filter(|member| !primaries.0.contains(member));
-        let capacity = Load { rate: Credits::ZERO, reserved_bytes: self.plan.quota_bytes };
+        let capacity =
+            Load { rate: Credits::ZERO, reserved_bytes: if self.is_closed { 0 } else { self.plan.quota_bytes } };
         payments.chain(primaries.0.into_iter().chain(joiners).map(move |provider| (provider, kept_period, capacity)))
     }
 
@@ -135,30 +163,38 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces
-    /// an earlier target. With `is_price_limited`, no joiner may cost over twice the most expensive primary.
+    /// an earlier target.
     pub(in crate::state) fn reserve_target(
         &mut self,
         source: &BucketRecord,
         target: &Primaries,
-        is_price_limited: bool,
+        price_limit: PriceLimit,
     ) -> Result<(), ApplyError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
         row.check_open(source.bucket)?;
         batch.is_silent = true;
         let get_cost = |prices: &Prices| prices.get_monthly_cost(&row.plan);
-        let max_cost = row.prices.iter().map(get_cost).max().unwrap_or_default() * 2;
+        let max_cost = row.prices.iter().map(get_cost).max().unwrap_or_default() * MAX_PRICE_FACTOR;
         let get_prices = |provider: &ProviderId| {
             if let Ok(index) = source.primaries.get_index(provider) {
                 return Ok(row.prices[index]);
             }
             match self.quote_prices(&mut batch, provider, &row.plan)? {
-                prices if is_price_limited && get_cost(&prices) > max_cost => {
+                prices if price_limit == PriceLimit::Repair && get_cost(&prices) > max_cost => {
                     Err(MarketRejection::Ineligible { provider: *provider, reason: Ineligibility::TooExpensive }.into())
                 }
                 prices => Ok(prices),
             }
         };
-        row.target = Some(Box::new((*target, map_primaries(target, get_prices)?)));
+        let prices = map_primaries(target, get_prices)?;
+        if matches!(price_limit, PriceLimit::Manager(manager) if manager != row.payer) {
+            let accepted_cost = get_monthly_cost(&self.load_payer_terms(&source.bucket, &row)?.prices, &row.plan);
+            let (monthly_cost, limit) = (get_monthly_cost(&prices, &row.plan), accepted_cost * MAX_PRICE_FACTOR);
+            if monthly_cost > limit.max(get_monthly_cost(&row.prices, &row.plan)) {
+                return Err(MarketRejection::TargetTooExpensive { monthly_cost, limit }.into());
+            }
+        }
+        row.target = Some(Box::new((*target, prices)));
         batch.add_agreement(&self.view(), source.bucket, source.primaries, row, escrow)?;
         Ok(self.commit_escrow(batch)?)
     }
@@ -177,7 +213,7 @@ impl<S: Store> Ledger<S> {
         if let Some(target) = row.target.as_ref().filter(|target| target.0 == *primaries) {
             self.reprice_payer_terms(&source.bucket, &row, target.1, requester == Some(row.payer))?;
         }
-        let (view, config) = (self.view(), &self.summary.market.config);
+        let (view, config, old_end_period) = (self.view(), &self.summary.market.config, row.end_period);
         if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
             row.prices = target.1;
             let max_period_count = count_periods(config, MAX_TERM_MS);
@@ -190,15 +226,31 @@ impl<S: Store> Ledger<S> {
         for provider in source.primaries.0.iter().filter(|provider| !primaries.0.contains(provider)) {
             batch.load_listing(&view, provider)?.unbonding_start_ms = view.summary.clock.time_ms;
         }
+        // The bound keeps a long term at free providers from binding others for as long.
+        let retention_period =
+            old_end_period.min(row.end_period + row.count_paid_periods(view.summary) * (MAX_PRICE_FACTOR - 1));
+        let is_shortened = retention_period > row.end_period && requester != Some(source.owner);
         batch.add_agreement(&view, source.bucket, *primaries, row, escrow)?;
+        if is_shortened && self.summary.rules >= RulesVersion::V2 {
+            let stored_period = RETENTION_PERIODS.get(&self.store, &source.bucket)?.unwrap_or(0);
+            RETENTION_PERIODS.put(&mut self.store, &source.bucket, &stored_period.max(retention_period));
+        }
         self.commit_escrow(batch)
     }
 
-    /// The agreement's grace period has ended, so it has no escrow and is part of no provider's totals.
-    pub(in crate::state) fn close_agreement(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
-        let row = AgreementRow { is_closed: true, ..AGREEMENTS.get_required(&self.store, bucket)? };
-        AGREEMENTS.put(&mut self.store, bucket, &row);
-        Ok(())
+    /// Frees the capacity of the bucket of `record`, and returns its escrow to those who paid it.
+    pub(in crate::state) fn close_agreement(&mut self, record: &BucketRecord) -> Result<(), StoreError> {
+        let (mut batch, mut row, escrow) = self.view().reopen_agreement(record)?;
+        let prepaid = self.load_payer_terms(&record.bucket, &row)?.get_prepaid(&self.summary);
+        let notice_count = count_periods(&self.summary.market.config, DELETION_NOTICE_MS);
+        row.end_period = row.end_period.min(self.summary.get_billing_period() + notice_count);
+        (row.is_closed, batch.is_silent) = (true, true);
+        let owner_refund = escrow.saturating_sub(prepaid.max(row.get_escrow(&self.summary)));
+        batch.add_refund(record.owner, owner_refund);
+        batch.add_agreement(&self.view(), record.bucket, record.primaries, row, escrow - owner_refund)?;
+        PAYER_TERMS.delete(&mut self.store, &record.bucket);
+        RETENTION_PERIODS.delete(&mut self.store, &record.bucket);
+        self.commit_escrow(batch)
     }
 
     /// Returns the prices at which `provider` takes a further bucket with `plan`.
@@ -232,6 +284,27 @@ impl<S: Store> View<'_, S> {
 
     pub fn get_payer(&self, bucket: &BucketId) -> Result<Option<PublicKey>, StoreError> {
         Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| row.payer))
+    }
+
+    /// Returns true if `bucket` is open, and its primaries need no longer keep it.
+    pub(in crate::state) fn is_expired(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        let Some(mut row) = AGREEMENTS.get(self.store, bucket)?.filter(|row| !row.is_closed) else { return Ok(false) };
+        row.end_period = row.end_period.max(RETENTION_PERIODS.get(self.store, bucket)?.unwrap_or(0));
+        Ok(self.summary.get_billing_period() >= row.get_kept_period(&self.summary.market.config))
+    }
+
+    /// Returns the first `max_count` buckets from `first_bucket` on. Each that is not closed has its [`PaidTerm`].
+    pub(in crate::state) fn list_paid_terms(
+        &self,
+        first_bucket: &BucketId,
+        max_count: usize,
+    ) -> Result<Vec<(BucketId, Option<PaidTerm>)>, StoreError> {
+        let (mut terms, config) = (Vec::new(), &self.summary.market.config);
+        AGREEMENTS.scan_entries(self.store, first_bucket, &BucketId([u8::MAX; 32]), |bucket, row| {
+            terms.push((bucket, (!row.is_closed).then(|| (row.payer, row.get_limits(config).paid_until_ms))));
+            if terms.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(terms)
     }
 
     /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its

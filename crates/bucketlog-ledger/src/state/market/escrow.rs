@@ -51,11 +51,16 @@ impl EscrowBatch {
         self.change_loads(view, &primaries, &row, Load::add)?;
         let escrow = row.get_escrow(view.summary);
         self.cost += escrow.saturating_sub(old_escrow);
-        if old_escrow > escrow {
-            *self.refunds.entry(row.payer).or_default() += old_escrow - escrow;
-        }
+        self.add_refund(row.payer, old_escrow.saturating_sub(escrow));
         self.agreements.push((bucket, primaries, row));
         Ok(())
+    }
+
+    /// Returns `amount` of escrow to `account`.
+    pub(super) fn add_refund(&mut self, account: PublicKey, amount: Credits) {
+        if amount > Credits::ZERO {
+            *self.refunds.entry(account).or_default() += amount;
+        }
     }
 
     /// Stops the payments of `row` from the current billing period on, and frees its capacity. Returns its escrow.

@@ -20,7 +20,7 @@ use bucketlog_proof::{BucketId, Credits, Digest, ProviderId, PublicKey};
 use humantime::format_duration;
 
 pub use self::accounts::Supply;
-pub(super) use self::agreements::{InitialPurchase, encode_agreement_key};
+pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key};
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
 
@@ -80,10 +80,11 @@ pub enum MarketRejection {
     #[error("the stake is locked for the rest of the unbonding period; repeat this in {}", format_duration(Duration::from_secs(*remaining_seconds)))]
     Unbonding { remaining_seconds: u64 },
     #[error(
-        "bucket {bucket} was deleted after its grace period; create another with `bucketlog import` or a new --profile"
+        "bucket {bucket} was deleted after its grace period or by its owner; create another with `bucketlog import` or \
+         a new --profile"
     )]
     Closed { bucket: BucketId },
-    #[error("only the payer and the owner of bucket {bucket} can pay for it; use the key of one of them")]
+    #[error("only the payer, the owner and the manager of bucket {bucket} can pay for it; use the key of one of them")]
     NotPayer { bucket: BucketId },
     #[error("bucket {bucket} would be paid for more than 120 months; choose a shorter term")]
     TermTooLong { bucket: BucketId },
@@ -94,6 +95,12 @@ pub enum MarketRejection {
          providers, or accept that with --max-monthly-cost"
     )]
     MonthlyCostTooHigh { bucket: BucketId, monthly_cost: Credits, limit: Credits },
+    #[error("another account is the payer of bucket {bucket}, so its manager must pass --max-monthly-cost")]
+    MonthlyLimitRequired { bucket: BucketId },
+    #[error("the delegation has version {actual}, but the owner has since signed version {current}")]
+    OutdatedDelegation { current: u32, actual: u32 },
+    #[error("the target costs {monthly_cost} credits a month, and a manager may raise the cost only to {limit}")]
+    TargetTooExpensive { monthly_cost: Credits, limit: Credits },
     #[error("bucket {bucket} is listed twice")]
     RepeatedBucket { bucket: BucketId },
 }
@@ -171,6 +178,10 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce })
             }
             MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
+            MarketQuery::AccountBuckets(filter, first_bucket) => {
+                MarketAnswer::AccountBuckets(self.list_account_buckets(filter, first_bucket)?)
+            }
+            MarketQuery::Buckets(buckets) => MarketAnswer::Buckets(self.summarize_buckets(buckets)?),
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {

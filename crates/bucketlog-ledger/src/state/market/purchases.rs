@@ -127,6 +127,11 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    pub(super) fn load_payer_terms(&self, bucket: &BucketId, row: &AgreementRow) -> Result<PayerTerms, StoreError> {
+        let terms = PAYER_TERMS.get(&self.store, bucket)?;
+        Ok(terms.unwrap_or_else(|| PayerTerms::from_agreement(row, &self.summary.market.config)))
+    }
+
     fn commit_purchase(&mut self, sender: &PublicKey, batch: PurchaseBatch) -> Result<(), ApplyError> {
         self.debit_account(sender, batch.escrow.cost)?;
         for (bucket, payer_terms) in &batch.buckets {
@@ -198,8 +203,12 @@ impl<S: Store> View<'_, S> {
         let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
         let old_row = AGREEMENTS.get_required(self.store, &bucket)?;
         old_row.check_open(bucket)?;
-        if ![old_row.payer, record.owner].contains(sender) {
+        let is_manager = ![old_row.payer, record.owner].contains(sender);
+        if is_manager && self.get_delegation(&bucket)?.is_none_or(|delegation| delegation.manager != *sender) {
             return Err(MarketRejection::NotPayer { bucket }.into());
+        }
+        if is_manager && max_monthly_cost.is_none() {
+            return Err(MarketRejection::MonthlyLimitRequired { bucket }.into());
         }
         let plan = raise_plan(old_row.plan, purchase.min_plan);
         plan.check_limits()?;
@@ -228,7 +237,9 @@ impl<S: Store> View<'_, S> {
         if *sender == record.owner && *sender != extension.row.payer {
             check_monthly_cost(bucket, get_monthly_cost(&extension.row.prices, &plan), max_monthly_cost)?;
         } else {
-            terms = self.limit_payment(&mut extension, terms, purchase, max_monthly_cost)?;
+            let paid = self.limit_payment(&mut extension, terms, purchase, max_monthly_cost)?;
+            // A manager's choices do not bind the payer.
+            terms = if is_manager { PayerTerms { plan: terms.plan, prices: terms.prices, ..paid } } else { paid };
         }
         let is_needed = stored_terms.is_some() || terms != PayerTerms::from_agreement(&extension.row, config);
         Ok(Extension { payer_terms: is_needed.then_some(terms), ..extension })

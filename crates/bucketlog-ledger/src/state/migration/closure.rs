@@ -1,10 +1,11 @@
-//! Ends a bucket that has stayed unpaid through its grace period, so that its primaries can delete it.
+//! Ends a bucket that its owner deletes, or that has stayed unpaid through its grace period.
 //!
-//! Only an operator's request closes a bucket. A ledger clock that jumps forward therefore deletes nothing.
+//! Only a request closes a bucket. A ledger clock that jumps forward therefore deletes nothing.
 
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::ExpiredBuckets;
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, Record};
 
 use crate::state::history::get_record;
@@ -18,19 +19,45 @@ impl<S: Store> Ledger<S> {
         buckets: &[BucketId],
     ) -> Result<(), ApplyError> {
         check_limit("bucket count", buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
-        for &bucket in buckets {
-            let Some(BucketRecord { primaries, .. }) = self.view().find_closable(provider, &bucket)? else { continue };
-            self.close_agreement(&bucket)?;
-            for primary in primaries.0 {
-                self.custody.update_row(&mut self.store, primary, |row| row.counts.primary_count -= 1);
+        for bucket in buckets {
+            if let Some(record) = self.view().find_closable(provider, bucket)? {
+                self.close_bucket(&record)?;
             }
-            self.append_record(Record::Migration(MigrationRecord::Closed { bucket }), Audience::Primaries(primaries));
         }
+        Ok(())
+    }
+
+    /// Closes `bucket` at its owner's request. An unfinished migration ends, and all its providers are released.
+    pub(in crate::state) fn delete_bucket(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
+        if self.view().is_closed(bucket)? {
+            return Ok(());
+        }
+        let record = self.update_migration(bucket, |ledger, migration| {
+            ledger.abort_migration(migration, AbortReason::Cancelled);
+            (migration.row.is_sealed, migration.row.unconfirmed, migration.row.unproven) = Default::default();
+            Ok(migration.active)
+        })?;
+        record.map_or(Ok(()), |record| self.close_bucket(&record))
+    }
+
+    fn close_bucket(
+        &mut self,
+        record @ &BucketRecord { bucket, primaries, .. }: &BucketRecord,
+    ) -> Result<(), StoreError> {
+        self.close_agreement(record)?;
+        for primary in primaries.0 {
+            self.custody.update_row(&mut self.store, primary, |row| row.counts.primary_count -= 1);
+        }
+        self.append_record(Record::Migration(MigrationRecord::Closed { bucket }), Audience::Primaries(primaries));
         Ok(())
     }
 }
 
 impl<S: Store> View<'_, S> {
+    pub(in crate::state) fn is_closed(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        Ok(self.get_agreement(bucket)?.is_some_and(|agreement| agreement.is_closed))
+    }
+
     /// Examines one page of the epochs that name `provider`, from history index `from_index` on.
     pub(in crate::state) fn list_expired_buckets(
         &self,
@@ -52,7 +79,7 @@ impl<S: Store> View<'_, S> {
     /// Returns the active epoch of `bucket` if its grace period has ended, `provider` is its primary, and no migration
     /// is unfinished.
     fn find_closable(&self, provider: &ProviderId, bucket: &BucketId) -> Result<Option<BucketRecord>, StoreError> {
-        if self.get_agreement(bucket)?.is_none_or(|agreement| agreement.is_closed || agreement.is_kept()) {
+        if !self.is_expired(bucket)? {
             return Ok(None);
         }
         let migration = self.load_migration(bucket)?.filter(|migration| {

@@ -1,6 +1,6 @@
 //! Moves buckets between sets of primaries.
 //!
-//! A bucket has one active epoch and at most one open migration. `requests` opens one for an owner and `repair` for a
+//! A bucket has one active epoch and at most one open migration. `requests` opens one for an owner or manager, and `repair` for a
 //! provider that is leaving. `steps` activates it on the primaries' reports, `timeouts` ends each wait, and
 //! `custody` counts each provider's share.
 
@@ -15,7 +15,7 @@ mod timeouts;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, Record};
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, PublicKey, Record};
 use bucketlog_rpc::ledger::MigrationStatus;
 
 pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
@@ -24,7 +24,7 @@ pub use self::repair::MAX_OPEN_REPAIRS;
 pub use self::requests::MigrationRejection;
 pub use self::timeouts::{MIN_REPAIR_TIMEOUT_MS, SEAL_TIMEOUT_MS};
 use super::store::{Table, TableId};
-use super::{Audience, Ledger, Outcome, Store, StoreError, View};
+use super::{Audience, Ledger, Outcome, RulesVersion, Store, StoreError, View};
 
 /// Only buckets that have had a migration have a row.
 const MIGRATIONS: Table<BucketId, MigrationRow> = Table::new(TableId::Migrations);
@@ -72,6 +72,18 @@ enum Cause {
     Repair(ProviderId),
     /// The epoch is sealed and its migration failed, so the same primaries continue in a later epoch.
     Resumption,
+    Manager(PublicKey),
+}
+
+impl Cause {
+    /// Returns the key that requested the migration of a bucket of `owner`, or `None` if the ledger opened it.
+    fn get_requester(self, owner: PublicKey) -> Option<PublicKey> {
+        match self {
+            Self::Owner => Some(owner),
+            Self::Manager(manager) => Some(manager),
+            Self::Repair(_) | Self::Resumption => None,
+        }
+    }
 }
 
 /// One bucket's state while a command changes it.
@@ -124,10 +136,13 @@ impl<S: Store> Ledger<S> {
         let mut migration = previous.clone();
         let result = update(self, &mut migration)?;
         if let Some(open) = previous.row.open.filter(|_| migration.row.open.is_none()) {
-            let requester = (open.cause == Cause::Owner).then_some(previous.active.owner);
+            let requester = open.cause.get_requester(previous.active.owner);
             self.move_agreement(&previous.active, &migration.active.primaries, requester)?;
         }
-        if migration.row.is_sealed && migration.row.open.is_none() {
+        if migration.row.is_sealed
+            && migration.row.open.is_none()
+            && (self.summary.rules < RulesVersion::V2 || !self.view().is_closed(bucket)?)
+        {
             let primaries = migration.active.primaries;
             self.open_migration(&mut migration, primaries, Cause::Resumption);
         }

@@ -8,6 +8,7 @@ use bucketlog_proof::{Primaries, ProviderId, ProviderStatus, PublicKey, Record};
 
 use super::{Cause, Migration};
 use crate::state::history::get_record;
+use crate::state::market::PriceLimit;
 use crate::state::providers::ProviderRow;
 use crate::state::{Ledger, MarketRejection, Rejection, Store, StoreError, split_error};
 
@@ -94,11 +95,13 @@ impl<S: Store> Ledger<S> {
     pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
         let avoided: Vec<ProviderId> = self.view().list_avoided_providers()?.into_keys().collect();
         let attempt_count = if avoided.is_empty() { 2 } else { 3 };
-        for (excluded, is_price_limited) in
-            [(&avoided[..], true), (&avoided, false), (&[], false)].into_iter().take(attempt_count)
+        for (excluded, price_limit) in
+            [(&avoided[..], PriceLimit::Repair), (&avoided, PriceLimit::None), (&[], PriceLimit::None)]
+                .into_iter()
+                .take(attempt_count)
         {
             if migration.row.open.is_none() {
-                self.try_repair(migration, provider, excluded, is_price_limited)?;
+                self.try_repair(migration, provider, excluded, price_limit)?;
             }
         }
         Ok(())
@@ -109,11 +112,11 @@ impl<S: Store> Ledger<S> {
         migration: &mut Migration,
         provider: ProviderId,
         excluded: &[ProviderId],
-        is_price_limited: bool,
+        price_limit: PriceLimit,
     ) -> Result<(), StoreError> {
         let mut ineligible = [&[provider], excluded].concat();
         while let Some(primaries) = self.plan_repair(migration, provider, &ineligible) {
-            match split_error(self.reserve_target(&migration.active, &primaries, is_price_limited))? {
+            match split_error(self.reserve_target(&migration.active, &primaries, price_limit))? {
                 Ok(()) => {
                     self.open_migration(migration, primaries, Cause::Repair(provider));
                     break;

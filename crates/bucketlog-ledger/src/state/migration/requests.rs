@@ -1,10 +1,11 @@
-//! Opens and cancels migrations at their owners' request.
+//! Opens and cancels migrations at the request of a bucket's owner or manager.
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketRecord, Primaries, ProviderId, ProviderStatus, VerifyError};
+use bucketlog_proof::{BucketId, BucketRecord, Primaries, ProviderId, ProviderStatus, PublicKey, VerifyError};
 
 use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
+use crate::state::market::PriceLimit;
 use crate::state::{ApplyError, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError, split_error};
 
 /// An owner cannot add destinations while this many former primaries await their release.
@@ -18,7 +19,7 @@ pub enum MigrationRejection {
     WrongEpoch { expected: u32, actual: u32 },
     #[error("the migration to epoch {epoch} is still open; wait for it or cancel it")]
     AlreadyOpen { epoch: u32 },
-    #[error("epoch {epoch} is not the target of an open migration that the owner requested")]
+    #[error("epoch {epoch} is not the target of an open migration that the sender may cancel")]
     NotCancellable { epoch: u32 },
     #[error("the bucket already has these primaries")]
     SamePrimaries,
@@ -26,6 +27,8 @@ pub enum MigrationRejection {
     UnavailableProvider { provider: ProviderId, status: ProviderStatus },
     #[error("{count} former primaries await their release; retry after all three primaries have copied the bucket")]
     TooManyRetained { count: usize },
+    #[error("the bucket's delegation does not allow operator {operator}, which runs provider {provider}")]
+    OperatorNotAllowed { provider: ProviderId, operator: PublicKey },
 }
 
 impl<S: Store> Ledger<S> {
@@ -54,22 +57,52 @@ impl<S: Store> Ledger<S> {
         migration: &mut Migration,
         request: &VerifiedMigrationRequest,
     ) -> Result<BucketRecord, ApplyError> {
-        let &VerifiedMigrationRequest { owner, epoch, primaries, .. } = request;
-        check_field("owner", migration.active.owner, owner)?;
-        let Some(primaries) = primaries else { return Ok(self.cancel_migration(migration, epoch)?) };
+        let &VerifiedMigrationRequest { owner: signer, bucket, epoch, primaries } = request;
+        let delegation = self.view().get_delegation(&bucket)?;
+        let delegation =
+            delegation.filter(|delegation| delegation.manager == signer && signer != migration.active.owner);
+        let (cause, price_limit) = match delegation {
+            Some(_) => (Cause::Manager(signer), PriceLimit::Manager(signer)),
+            None => check_field("owner", migration.active.owner, signer).map(|()| (Cause::Owner, PriceLimit::None))?,
+        };
+        let Some(primaries) = primaries else { return Ok(self.cancel_migration(migration, epoch, cause)?) };
         let target = BucketRecord { epoch, primaries, ..migration.active };
         if target == migration.active || Some(target) == migration.get_target() {
             return Ok(target);
         }
-        check_next_epoch(&migration.row, epoch).map_err(Rejection::from)?;
+        check_next_epoch(&migration.row, epoch, cause).map_err(Rejection::from)?;
         self.check_target(&migration.active.primaries, &primaries)?;
-        self.reserve_target(&migration.active, &primaries, false)?;
+        for provider in primaries.0.into_iter().filter(|provider| !migration.active.primaries.0.contains(provider)) {
+            let operator = self.get_provider_row(&provider)?.record.operator;
+            if delegation.as_ref().is_some_and(|delegation| !delegation.allows_operator(&operator)) {
+                return Err(Rejection::from(MigrationRejection::OperatorNotAllowed { provider, operator }).into());
+            }
+        }
+        self.reserve_target(&migration.active, &primaries, price_limit)?;
         self.abort_migration(migration, AbortReason::Cancelled);
-        Ok(self.open_migration(migration, primaries, Cause::Owner))
+        Ok(self.open_migration(migration, primaries, cause))
     }
 
-    fn cancel_migration(&mut self, migration: &mut Migration, epoch: u32) -> Result<BucketRecord, Rejection> {
-        if migration.is_open(epoch) && migration.row.open.is_some_and(|open| open.cause == Cause::Owner) {
+    /// Aborts the open migration of `bucket` if a manager requested it.
+    pub(in crate::state) fn cancel_managed_migration(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
+        self.update_migration(bucket, |ledger, migration| {
+            if migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Manager(_))) {
+                ledger.abort_migration(migration, AbortReason::Cancelled);
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// `cause` is that of the sender's own migrations. The owner may also cancel its manager's.
+    fn cancel_migration(
+        &mut self,
+        migration: &mut Migration,
+        epoch: u32,
+        cause: Cause,
+    ) -> Result<BucketRecord, Rejection> {
+        let may_cancel = |open: Cause| open == cause || (cause == Cause::Owner && matches!(open, Cause::Manager(_)));
+        if migration.is_open(epoch) && migration.row.open.is_some_and(|open| may_cancel(open.cause)) {
             self.abort_migration(migration, AbortReason::Cancelled);
         } else if migration.row.last_abort.is_none_or(|(aborted_epoch, _)| aborted_epoch != epoch) {
             return Err(MigrationRejection::NotCancellable { epoch }.into());
@@ -94,12 +127,13 @@ impl<S: Store> Ledger<S> {
     }
 }
 
-/// Checks that the owner may open `epoch` now. Its migration replaces an open repair.
-fn check_next_epoch(row: &MigrationRow, epoch: u32) -> Result<(), MigrationRejection> {
+/// Checks that `epoch` may be opened now for `cause`. A request replaces an open repair, and the owner's also replaces
+/// its manager's.
+fn check_next_epoch(row: &MigrationRow, epoch: u32, cause: Cause) -> Result<(), MigrationRejection> {
     if epoch != row.latest_epoch + 1 || epoch > MAX_REQUESTED_EPOCH {
         return Err(MigrationRejection::WrongEpoch { expected: row.latest_epoch + 1, actual: epoch });
     }
-    if row.is_sealed || row.open.is_some_and(|open| open.cause == Cause::Owner) {
+    if row.is_sealed || row.open.is_some_and(|open| [Cause::Owner, cause].contains(&open.cause)) {
         return Err(MigrationRejection::AlreadyOpen { epoch: row.latest_epoch });
     }
     if row.retained.len() >= MAX_RETAINED_COUNT {

@@ -1,0 +1,79 @@
+//! An owner's delegation of its bucket to a manager, and the deletion of a bucket. See `docs/company-guide.md`.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::encoding::hash_tagged;
+use crate::error::check_limit;
+use crate::{BucketId, Digest, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError};
+
+/// The most operators that a delegation lists.
+pub const MAX_DELEGATED_OPERATORS: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ManagementOperation {
+    /// Gives the bucket of each request `delegation`. `None` revokes the current one. Anyone may submit it.
+    Delegate { delegation: Option<Delegation>, requests: Vec<DelegationRequest> },
+    /// Ends the sender's own bucket for good. Its primaries delete it.
+    DeleteBucket(BucketId),
+}
+
+/// Lets `manager` move and renew a bucket. It gives no access to the bucket's entries.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Delegation {
+    pub manager: PublicKey,
+    /// The operators to whose providers the manager may move the bucket. `None` allows all, also future ones.
+    pub operators: Option<BTreeSet<PublicKey>>,
+}
+
+impl Delegation {
+    pub fn allows_operator(&self, operator: &PublicKey) -> bool {
+        self.operators.as_ref().is_none_or(|operators| operators.contains(operator))
+    }
+
+    pub fn check_limits(&self) -> Result<(), VerifyError> {
+        check_limit("operator count", self.operators.as_ref().map_or(0, BTreeSet::len), MAX_DELEGATED_OPERATORS)
+    }
+
+    pub fn digest(&self) -> Digest {
+        hash_tagged("bucketlog/delegation/1", self)
+    }
+}
+
+/// An owner's consent to one [`Delegation`] of its bucket, or to a revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DelegationRequest {
+    pub owner: PublicKey,
+    pub bucket: BucketId,
+    /// It must exceed the version of the bucket's previous request, which prevents replay.
+    pub version: u32,
+    pub signature: Signature,
+}
+
+impl DelegationRequest {
+    /// The version of a request that is signed before its bucket exists.
+    pub const FIRST_VERSION: u32 = 1;
+
+    pub fn sign(
+        owner: &SigningKey,
+        network: &NetworkId,
+        bucket: BucketId,
+        version: u32,
+        delegation: Option<&Delegation>,
+    ) -> Self {
+        let signature = owner.sign_digest(&hash_request(network, &bucket, version, delegation.map(Delegation::digest)));
+        Self { owner: owner.public_key(), bucket, version, signature }
+    }
+
+    /// `delegation` is the [`Delegation::digest`].
+    pub fn to_signed_digest(&self, network: &NetworkId, delegation: Option<Digest>) -> SignedDigest {
+        let digest = hash_request(network, &self.bucket, self.version, delegation);
+        SignedDigest { signer: self.owner, digest, signature: self.signature }
+    }
+}
+
+fn hash_request(network: &NetworkId, bucket: &BucketId, version: u32, delegation: Option<Digest>) -> Digest {
+    hash_tagged("bucketlog/delegation-request/1", &(network, bucket, version, delegation))
+}
