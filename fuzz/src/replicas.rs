@@ -37,7 +37,13 @@ impl<S: Storage> Replicas<S> {
     pub fn new(storages: [S; 3], sync_storage: fn(&S)) -> Result<Self, StorageError> {
         let mut keys = PROVIDERS.iter().cloned();
         let shards = storages.map(|storage| {
-            let identity = Identity { key: keys.next().unwrap(), network: NETWORK, incarnation: 1, boot_id: 1, losses: Default::default() };
+            let identity = Identity {
+                key: keys.next().unwrap(),
+                network: NETWORK,
+                incarnation: 1,
+                boot_id: 1,
+                losses: Default::default(),
+            };
             Shard::new(ShardConfig::default(), identity, storage)
         });
         let now = Now { monotonic_us: 0, unix_ms: 0 };
@@ -123,7 +129,11 @@ impl<S: Storage> Replicas<S> {
                     payload: payload.clone(),
                 }));
             }
-            Output::Reply { .. } | Output::Relay(_) | Output::Settled { .. } | Output::Migrate(_) | Output::Committed { .. } => {}
+            Output::Reply { .. }
+            | Output::Relay(_)
+            | Output::Settled { .. }
+            | Output::Migrate(_)
+            | Output::Committed { .. } => {}
         }
         Ok(())
     }

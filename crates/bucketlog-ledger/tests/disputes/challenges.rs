@@ -320,3 +320,18 @@ fn declared_loss_is_not_slashed_without_liability() {
     assert_eq!(audits.list_failures(), [(ChallengeFailure::DeclaredLoss, false); 2]);
     audits.assert_nothing_is_held();
 }
+
+#[test]
+fn allowance_for_a_disk_loss_follows_the_quotas_of_the_providers_buckets() {
+    // Half of these buckets, of 100 GiB each, are on the signer. 840 make 45 TB, which take 125 hours at 100 MB/s.
+    for (bucket_count, expected_hours) in [(1, 48), (840, 125)] {
+        let mut audits = AuditHarness::new();
+        audits.harness.execute_transaction(&audits.harness.parties.sign_creation(0..bucket_count));
+        // Each disk loss uses half an hour.
+        let mut is_excused = || {
+            audits.harness.declare_disk_loss(SIGNER);
+            audits.get_status(SIGNER).recovery.is_some()
+        };
+        assert_eq!((0..).take_while(|_| is_excused()).count(), 2 * expected_hours);
+    }
+}

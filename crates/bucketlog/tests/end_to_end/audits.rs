@@ -5,16 +5,34 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog::cluster::Signal;
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest};
 use bucketlog_proof::market::Cause;
-use bucketlog_proof::{Credits, Operation, SigningKey, Transaction};
+use bucketlog_proof::{Credits, Operation, Record, SigningKey, Transaction};
 use serde_json::{Value, json};
 
 use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, generate_bytes, list_files, wait_until};
 
 fn list_results(summary: &Value, key: &str) -> Vec<Value> {
     summary["providers"].as_array().unwrap().iter().map(|provider| provider[key].clone()).collect()
+}
+
+/// Overwrites a part of the only blob of provider `name`, which has 1 MiB.
+fn damage_large_blob(cluster: &TestCluster, name: &str) {
+    let node = cluster.cluster.get_node(name).unwrap();
+    // The blob is most of the journal, so it contains this offset.
+    let is_long = |path: &_| fs::metadata(path).unwrap().len() > 1 << 20;
+    let segment = wait_until("the blob is on disk", || {
+        list_files(&node.data_directory().join("journal")).into_iter().find(is_long)
+    });
+    assert_ne!(fs::read(&segment).unwrap()[600_000..600_064], [0; 64]);
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], 600_000).unwrap();
+}
+
+fn create_client(cluster: &TestCluster) -> Client {
+    let config = ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
+    Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap()
 }
 
 #[test]
@@ -48,14 +66,7 @@ fn full_audit_makes_a_primary_repair_a_damaged_blob() {
     let plaintext = generate_bytes(1 << 20);
     user.append_blob(&plaintext);
     user.get_json(&["audit"]);
-    let node = cluster.cluster.get_node(&primaries[0]).unwrap();
-    // The blob is most of the journal, so it contains this offset.
-    let is_long = |path: &_| fs::metadata(path).unwrap().len() > 1 << 20;
-    let segment = wait_until("the blob is on disk", || {
-        list_files(&node.data_directory().join("journal")).into_iter().find(is_long)
-    });
-    assert_ne!(fs::read(&segment).unwrap()[600_000..600_064], [0; 64]);
-    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], 600_000).unwrap();
+    damage_large_blob(&cluster, &primaries[0]);
 
     assert_eq!(list_results(&user.get_json(&["audit", "--full"]), "passed"), [true; 3]);
     primaries[1..].iter().for_each(|name| cluster.kill_node(name));
@@ -92,9 +103,7 @@ fn primary_that_crashes_after_each_first_heartbeat_is_not_slashed() {
     let cluster = TestCluster::start_minimal();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(async {
-        let config =
-            ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
-        let client = Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap();
+        let client = create_client(&cluster);
         let owner = SigningKey::generate();
         let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
         for _ in 0..4 {
@@ -127,4 +136,29 @@ fn primary_that_crashes_after_each_first_heartbeat_is_not_slashed() {
         let causes: Vec<_> = listing.faults.causes.iter().map(|item| item.cause).collect();
         assert_eq!(causes, [Cause::Offline], "the challenges outlasted their deadline, and then passed");
     });
+}
+
+#[test]
+fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
+    let cluster = TestCluster::start_minimal();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (client, owner) = (runtime.block_on(async { create_client(&cluster) }), SigningKey::generate());
+    runtime.block_on(async {
+        let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+        bucket.append(generate_bytes(1 << 20)).await.unwrap();
+        let checkpoint = bucket.head().await.unwrap().signed.unwrap();
+        let signers = checkpoint.signatures.each_ref().map(|signature| signature.signer);
+        let provider = bucket.record().primaries.0.into_iter().find(|primary| !signers.contains(primary)).unwrap();
+        bucket.pin_provider(provider).unwrap().read(0).await.unwrap();
+        cluster.pause_node(&provider.to_string());
+        damage_large_blob(&cluster, &provider.to_string());
+        let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 1, nonce: 0, vote: None };
+        let operation = Operation::Audit(AuditOperation::OpenChallenges(vec![request]));
+        client.ledger().submit(&Transaction::sign(operation, &owner, client.network_id())).await.unwrap();
+        cluster.cluster.signal_node(&provider.to_string(), Signal::CONT).unwrap();
+    });
+    let item = wait_until("there is a verdict", || runtime.block_on(client.ledger().list_verdicts(0)).unwrap().pop());
+    let Record::Verdict(verdict) = item.record else { panic!("unexpected record {item:?}") };
+    assert_eq!((verdict.get_cause(), verdict.is_penalty()), (Some(Cause::DeclaredLoss), false));
 }

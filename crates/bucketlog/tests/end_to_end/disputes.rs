@@ -281,7 +281,7 @@ fn late_save_yields_evidence_although_its_signer_was_wiped_or_the_bucket_migrate
         let listings = fixture.runtime.block_on(fixture.client.list_listings()).unwrap();
         assert!(listings.iter().all(|listing| listing.track_record.verdict_count == 0));
     };
-    std::thread::scope(|scope| _ = [true].map(|is_wiped| scope.spawn(move || check_late_save(is_wiped))));
+    std::thread::scope(|scope| _ = [true, false].map(|is_wiped| scope.spawn(move || check_late_save(is_wiped))));
 }
 
 #[test]

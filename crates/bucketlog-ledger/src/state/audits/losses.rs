@@ -33,8 +33,11 @@ const MAX_LOSS_FEE_DIVISOR: u64 = 20;
 const MAX_LAG_PERIOD_MS: u64 = HOUR_MS;
 /// A declared lag is taken to have begun this long before its declaration.
 const LAG_BACKDATE_MS: u64 = MINUTE_MS;
-/// The allowance for recovery from disk losses. It refills at one [`ALLOWANCE_REFILL_DIVISOR`]th of uptime.
-const DISK_LOSS_ALLOWANCE_MS: u64 = 48 * HOUR_MS;
+/// The allowance for recovery from disk losses is the time to copy the quotas of the provider's buckets at this rate,
+/// within the two bounds. It refills at one [`ALLOWANCE_REFILL_DIVISOR`]th of uptime.
+const RECOVERY_BYTES_PER_MS: u64 = 100_000;
+const MIN_ALLOWANCE_MS: u64 = 48 * HOUR_MS;
+const MAX_ALLOWANCE_MS: u64 = 20 * 24 * HOUR_MS;
 const ALLOWANCE_REFILL_DIVISOR: u64 = 10;
 /// What one disk loss takes from the allowance at least.
 const MIN_DISK_LOSS_CHARGE_MS: u64 = HOUR_MS / 2;
@@ -124,10 +127,11 @@ impl Declarations {
     }
 
     /// Takes the whole allowance, of which [`Self::finish_recovery`] returns the unused part.
-    fn take_allowance_ms(&mut self, clock: &Clock) -> Option<u64> {
+    fn take_allowance_ms(&mut self, full_allowance_ms: u64, clock: &Clock) -> Option<u64> {
         let used_ms = self.refilled_uptime_ms.saturating_sub(clock.uptime_ms).div_ceil(ALLOWANCE_REFILL_DIVISOR);
-        let allowance_ms = Some(DISK_LOSS_ALLOWANCE_MS - used_ms).filter(|rest| *rest >= MIN_DISK_LOSS_CHARGE_MS)?;
-        self.refilled_uptime_ms = clock.uptime_ms + DISK_LOSS_ALLOWANCE_MS * ALLOWANCE_REFILL_DIVISOR;
+        let allowance_ms =
+            Some(full_allowance_ms.saturating_sub(used_ms)).filter(|rest| *rest >= MIN_DISK_LOSS_CHARGE_MS)?;
+        self.refilled_uptime_ms = clock.uptime_ms + full_allowance_ms * ALLOWANCE_REFILL_DIVISOR;
         Some(allowance_ms)
     }
 }
@@ -265,12 +269,15 @@ impl<S: Store> Ledger<S> {
 
     /// Treats a new incarnation as the declared loss of everything, for as long as the provider's allowance lasts.
     fn record_disk_loss(&mut self, provider: &ProviderId, incarnation: u32) -> Result<(), StoreError> {
+        let max_allowance_ms = if self.summary.rules < RulesVersion::V2 { MIN_ALLOWANCE_MS } else { MAX_ALLOWANCE_MS };
+        let copy_time_ms = self.view().get_reserved_bytes(provider)? / RECOVERY_BYTES_PER_MS;
+        let full_allowance_ms = copy_time_ms.clamp(MIN_ALLOWANCE_MS, max_allowance_ms);
         self.update_audits(provider, |ledger, audits| {
             let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
             if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
                 declarations.finish_recovery(period.record_index, &clock);
             }
-            let allowance_ms = declarations.take_allowance_ms(&clock);
+            let allowance_ms = declarations.take_allowance_ms(full_allowance_ms, &clock);
             // Peers that withhold one bucket from a recovery use up the whole allowance.
             if allowance_ms.is_none() && clock.uptime_ms < declarations.next_excuse_uptime_ms {
                 return Ok(());

@@ -124,9 +124,8 @@ impl<S: Store> Ledger<S> {
             // The disputer could have known that the receipt was honored.
             Some(anchor_time_ms) if anchor_time_ms < row.open_time_ms => Credits::ZERO,
             Some(_) => DISPUTE_DEPOSIT - DISPUTE_FEE,
-            None if self.has_migrated(&row)?
-                || (self.summary.rules < RulesVersion::V2
-                    && self.has_lost_disk_since(&row.provider, row.start_time_ms)) =>
+            None if self.summary.rules < RulesVersion::V2
+                && (self.has_migrated(&row)? || self.has_lost_disk_since(&row.provider, row.start_time_ms)) =>
             {
                 DISPUTE_DEPOSIT - DISPUTE_FEE
             }

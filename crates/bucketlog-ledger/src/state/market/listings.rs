@@ -233,6 +233,11 @@ impl<S: Store> View<'_, S> {
         Ok(LISTINGS.get(self.store, provider)?.unwrap_or_default().finances.stake)
     }
 
+    /// Returns the sum of the quotas of the provider's buckets.
+    pub(in crate::state) fn get_reserved_bytes(&self, provider: &ProviderId) -> Result<u64, StoreError> {
+        Ok(self.settle_listing(provider)?.row.load.reserved_bytes)
+    }
+
     pub fn get_finances(&self, provider: &ProviderId) -> Result<Finances, StoreError> {
         let mut finances = self.settle_listing(provider)?.row.finances;
         pay_fees(&mut finances);
