@@ -12,7 +12,7 @@ from typing import Any
 
 from cryptography.exceptions import InvalidSignature
 from file_encoding import ENUMERATIONS
-from verify_file import MAX_FILE_BYTES, Verifier
+from verify_file import MAX_FILE_BYTES, Verifier, verify_signature
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 DATA_DIRECTORY = REPOSITORY / "crates/bucketlog-proof/tests/data"
@@ -91,7 +91,23 @@ def run_verify_command(network_file: Path, text: str) -> int:
     return subprocess.run(command, input=text.encode(), capture_output=True, timeout=120).returncode
 
 
+def is_valid_signature(key: str, signature: str) -> bool:
+    try:
+        verify_signature(key, bytes([7] * 32), signature)
+    except (ValueError, InvalidSignature):
+        return False
+    return True
+
+
 class AgreementTest(unittest.TestCase):
+    def test_verifiers_agree_on_specially_constructed_signatures(self) -> None:
+        """A test of bucketlog-proof checks that the file has the Rust verifier's results."""
+        cases = [line.split() for line in (DATA_DIRECTORY / "signatures.txt").read_text().splitlines()]
+        self.assertEqual(len(cases), 138)
+        for key, signature, expected in cases:
+            with self.subTest(key=key, signature=signature):
+                self.assertEqual(is_valid_signature(key, signature), expected == "true")
+
     def test_verifiers_agree_on_valid_and_altered_files(self) -> None:
         paths = sorted(path for path in DATA_DIRECTORY.glob("*.json") if path.name != "network.json")
         self.assertGreaterEqual(len(paths), 7)

@@ -1,9 +1,6 @@
 """Verifies proof, receipt, continuity and evidence files as docs/formats.md specifies, with no code of the product.
 
 Usage: verify_file.py NETWORK_FILE FILE...
-
-Unlike `bucketlog verify`, it uses OpenSSL's Ed25519, which differs from the specified rules on keys and signatures that
-honest signers never create.
 """
 
 import hashlib
@@ -13,12 +10,14 @@ from pathlib import Path
 from typing import Any
 
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from ed25519_zebra import ed_verify  # type: ignore[import-untyped]
 from file_encoding import encode_value, require
 
 Json = dict[str, Any]
 
 MAX_FILE_BYTES = 1 << 20
+# R is the identity and s is 0. ZIP-215 accepts that for exactly the keys of small order.
+IDENTITY_SIGNATURE = b"\1" + bytes(63)
 VOTE_TAG = b"\0"
 CHECKPOINT_TAG = b"\2"
 LOCKED_CHECKPOINT_TAG = b"\3"
@@ -92,7 +91,11 @@ def verify_consistency(old_size: int, old_root: bytes, new_size: int, new_root: 
 
 
 def verify_signature(key: str, digest: bytes, signature: str) -> None:
-    Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(bytes.fromhex(signature), b"\x09bucketlog" + digest)
+    """Applies ZIP-215 and rejects keys of small order, as docs/formats.md specifies. OpenSSL has other rules."""
+    message, key_bytes = b"\x09bucketlog" + digest, bytes.fromhex(key)
+    is_small_order = ed_verify(IDENTITY_SIGNATURE, message, key_bytes)
+    if is_small_order or not ed_verify(bytes.fromhex(signature), message, key_bytes):
+        raise InvalidSignature
 
 
 def verify_checkpoint_conflict(conflict: Json) -> None:
