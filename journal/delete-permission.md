@@ -32,6 +32,11 @@ then, so this was left open. Closing it takes a scan from that policy entry on.
 Rotating the key inside the policy entry would make revocation and rotation atomic. But `Bucket::revoke_key` has no file keys, and old
 logs have key entries, so both mechanisms would have to exist. Appended blobs use the files' key entries instead.
 
+Rotating after every policy entry, as files do, broke the stored-format test: the first `append` in a bucket with one old grant took two
+sequence numbers. It would also have broken programs that decrypt with `BlobCipher`. So the data key stays until a key is removed, and the
+policy version in a fresh checkpoint shows that no policy entry is hidden. Applications delete ranges of their log, key entries included, so
+each later blob seals its key to the owner and the writer, at about 300 bytes.
+
 The first version failed without a fresh checkpoint. That would end receipts in the very case that disputes exist for: two primaries
 stop, and the third acknowledges a write. A key that only the owner can derive fails too, because later guests need it, and an offline
 device cannot know that one has come and gone. So such a blob has its own key, sealed to the owner and the writer.

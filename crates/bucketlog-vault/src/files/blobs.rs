@@ -5,7 +5,7 @@ use std::time::Duration;
 use bucketlog_client::ErrorKind;
 use bytes::Bytes;
 
-use super::Vault;
+use super::{LogHead, Vault};
 use super::envelope::{BodyKind, is_file_entry};
 use super::error::{FileError, Result};
 use super::writer::KeyConfirmation;
@@ -28,22 +28,14 @@ pub struct EncryptedBlob {
 impl Vault {
     /// Encrypts `plaintext` for the members of the current policy. The caller appends the blob.
     ///
-    /// In a bucket that never had a grant, the blob is that of [`crate::BlobCipher`].
+    /// In a bucket that is known to have had no revocation, the blob is that of [`crate::BlobCipher`].
     pub async fn encrypt_blob(&self, plaintext: &[u8]) -> Result<EncryptedBlob> {
         if plaintext.len() > MAX_PLAINTEXT_BYTES {
             return Err(CipherError::PlaintextTooLarge.into());
         }
         let confirmation = KeyConfirmation::start();
         let blob = match tokio::time::timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
-            Ok(Ok(head)) if head.has_initial_policy() => self.0.data_cipher.encrypt_blob(plaintext)?.into(),
-            Ok(Ok(head)) => {
-                self.confirm_head(confirmation, head).await?;
-                let has_policy_entry = self.0.state.read().keyring.has_policy_entry();
-                match has_policy_entry {
-                    true => self.encrypt_entry(BodyKind::Blob { recipients: Vec::new() }, plaintext).await?,
-                    false => self.0.data_cipher.encrypt_blob(plaintext)?.into(),
-                }
-            }
+            Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
                 let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_private_blob(link, plaintext));
@@ -59,7 +51,7 @@ impl Vault {
             return Ok(());
         }
         self.refresh().await?;
-        if self.0.state.read().keyring.has_policy_entry() { self.confirm_key().await } else { Ok(()) }
+        self.confirm_key().await
     }
 
     /// Decrypts the `blob` of entry `sequence`, which [`Self::encrypt_blob`] or [`crate::BlobCipher`] returned.
@@ -77,5 +69,19 @@ impl Vault {
             Err(FileError::MissingKey { .. }) => self.refresh().await.and_then(|_| decrypt()),
             result => result,
         }
+    }
+
+    async fn encrypt_for_members(&self, confirmation: KeyConfirmation, head: LogHead, plaintext: &[u8]) -> Result<Bytes> {
+        // A bucket that was never shared needs no replay.
+        if !(head.has_initial_policy() && self.0.state.read().keyring.list_key_entries().is_empty()) {
+            self.confirm_head(confirmation, head).await?;
+            while !self.0.state.read().excludes_revocation(head.policy_hash) {
+                self.confirm_key().await?;
+                if let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_blob(link, plaintext)) {
+                    return Ok(blob);
+                }
+            }
+        }
+        Ok(self.0.data_cipher.encrypt_blob(plaintext)?.into())
     }
 }

@@ -91,8 +91,9 @@ pub enum BodyKind {
     Keys,
     /// Compressed rows of a snapshot.
     Page,
-    /// An application's plaintext. If there are `recipients`, its key is new and is sealed to them.
-    Blob { recipients: Vec<Recipient> },
+    /// An application's plaintext. Its key is sealed to `recipients`, who thus need no other entry. The key of a private
+    /// blob is new, and that of any other is the file key.
+    Blob { recipients: Vec<Recipient>, is_private: bool },
 }
 
 impl BodyKind {
@@ -100,7 +101,7 @@ impl BodyKind {
     pub fn is_metadata(&self) -> bool {
         match self {
             Self::Record { .. } | Self::Keys => true,
-            Self::Blob { recipients } => !recipients.is_empty(),
+            Self::Blob { is_private, .. } => *is_private,
             Self::Pack | Self::Part | Self::Page => false,
         }
     }

@@ -43,8 +43,8 @@ pub enum FileError {
     Cipher(#[from] crate::CipherError),
     /// The operation would destroy history, and this key's grant does not allow that.
     #[error(
-        "only the bucket's owner and keys granted with `bucketlog grant --delete` may delete permanently; `bucketlog rm \
-         --keep-history` removes a file and keeps its versions"
+        "this key is not authorized to delete permanently, which takes the owner or `bucketlog grant --delete`; \
+         `bucketlog rm --keep-history` removes a file and keeps its versions"
     )]
     DeletionNotGranted,
     /// The owner has imported an archive, and the files continue in its bucket `bucket_index`.

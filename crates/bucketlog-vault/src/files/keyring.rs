@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{EntryKind, Policy, PublicKey, decode, encode};
+use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
 use super::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
@@ -52,6 +53,8 @@ pub struct Keyring {
     is_shared: bool,
     policy: Arc<Policy>,
     policy_entry: Option<u64>,
+    /// The number of applied policy entries, or `None` if one of them has removed a key.
+    grant_count: Option<u64>,
     /// The key shares since the last one that carried every key.
     share_entries: Vec<u64>,
 }
@@ -72,6 +75,7 @@ impl Keyring {
             is_shared: true,
             policy: Arc::default(),
             policy_entry: None,
+grant_count: Some(0),
             share_entries: Vec::new(),
         }
     }
@@ -84,8 +88,11 @@ impl Keyring {
         self.is_shared
     }
 
-    pub fn has_policy_entry(&self) -> bool {
-        self.policy_entry.is_some()
+    /// Returns true if no key was ever revoked, given a fresh `policy_hash` and a keyring that started at entry 0.
+    ///
+    /// Policy versions count from 1, so the hash also shows that no link has hidden a policy entry.
+    pub fn excludes_revocation(&self, policy_hash: Option<Digest>) -> bool {
+        self.grant_count.is_some_and(|version| policy_hash == Some(hash_policy(&self.policy, version)))
     }
 
     pub fn has_rotated(&self) -> bool {
@@ -125,7 +132,7 @@ impl Keyring {
         let opened = open_header(&self.header_cipher, blob);
         let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
         let key = self.keys.get(&header.key).cloned().or_else(|| match &header.body_kind {
-            BodyKind::Blob { recipients } => self.unseal_key(recipients),
+            BodyKind::Blob { recipients, .. } => self.unseal_key(recipients),
             _ => None,
         });
         let plaintext = self.create_cipher(key.ok_or(FileError::MissingKey { sequence })?).decrypt_blob(body);
@@ -134,15 +141,17 @@ impl Keyring {
 
     /// Encrypts `body` under the current key. Returns `None` if [`Self::encrypt_share`] has to replace that first.
     pub fn encrypt_entry(&self, link: Link, body_kind: BodyKind, body: &[u8]) -> Option<Bytes> {
-        let key = self.keys.get(&self.current_key).filter(|_| self.is_shared)?;
-        Some(self.encrypt_with_key(key, link, body_kind, body))
+        Some(self.encrypt_with_key(self.get_shared_key()?, link, body_kind, body))
     }
 
     /// Encrypts `plaintext` under a new key that only the owner and this device get, so the policy need not be known.
     pub fn encrypt_private_blob(&self, link: Link, plaintext: &[u8]) -> Bytes {
-        let key = DataKey(generate_bytes());
-        let recipients = seal_key(&key, [self.access.owner, self.secret.public_key()].into());
-        self.encrypt_with_key(&key, link, BodyKind::Blob { recipients }, plaintext)
+        self.seal_blob(&DataKey(generate_bytes()), link, true, plaintext)
+    }
+
+    /// Like [`Self::encrypt_entry`]. The owner can decrypt the blob even if an application deletes all other entries.
+    pub fn encrypt_blob(&self, link: Link, plaintext: &[u8]) -> Option<Bytes> {
+        Some(self.seal_blob(self.get_shared_key()?, link, false, plaintext))
     }
 
     /// Returns an entry with a new key for the policy's members, unless exactly they hold the current one.
@@ -167,7 +176,9 @@ impl Keyring {
     /// Applies a policy, a key share or a private blob, and ignores any other entry.
     pub fn apply_entry(&mut self, entry: &StoredEntry) {
         if entry.kind == EntryKind::Policy {
+            let members = self.list_members();
             self.policy = Arc::new(Policy::from_blob(&entry.blob).unwrap_or_default());
+            self.grant_count = self.grant_count.filter(|_| members.is_subset(&self.list_members())).map(|count| count + 1);
             (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
             return;
         }
@@ -179,7 +190,7 @@ impl Keyring {
                 }
             }
             // Its recipients can decrypt the blob anyway, and the rest of the limit is left for rotations.
-            Some(BodyKind::Blob { recipients }) if self.keys.len() < MAX_KEY_COUNT / 2 => {
+            Some(BodyKind::Blob { recipients, is_private: true }) if self.keys.len() < MAX_KEY_COUNT / 2 => {
                 if let Some(key) = self.unseal_key(&recipients) {
                     self.is_shared &= Arc::make_mut(&mut self.keys).insert(derive_key_id(&key), key).is_some();
                 }
@@ -209,6 +220,15 @@ impl Keyring {
         self.share_entries.push(sequence);
         self.current_key = share.key;
         Arc::make_mut(&mut self.keys).extend(shared_keys);
+    }
+
+    fn get_shared_key(&self) -> Option<&DataKey> {
+        self.keys.get(&self.current_key).filter(|_| self.is_shared)
+    }
+
+    fn seal_blob(&self, key: &DataKey, link: Link, is_private: bool, plaintext: &[u8]) -> Bytes {
+        let recipients = seal_key(key, [self.access.owner, self.secret.public_key()].into());
+        self.encrypt_with_key(key, link, BodyKind::Blob { recipients, is_private }, plaintext)
     }
 
     fn unseal_key(&self, recipients: &[Recipient]) -> Option<DataKey> {
