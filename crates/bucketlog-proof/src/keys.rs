@@ -3,13 +3,13 @@
 //! Verification follows ZIP-215, under which batch and single verification accept the same signatures. It also
 //! rejects small-order public keys, for which anyone can sign. `journal/signatures.md` compares the libraries.
 
+mod signer;
 #[cfg(feature = "simd-verifier")]
 mod simd;
 
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use hex_literal::hex;
 use quick_cache::sync::Cache;
@@ -48,14 +48,13 @@ impl PublicKey {
 /// A secret key. Clones share it.
 #[derive(Clone)]
 pub struct SigningKey {
-    pair: Arc<Ed25519KeyPair>,
+    pair: Arc<signer::KeyPair>,
     public_key: PublicKey,
 }
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("every 32-byte seed is valid");
-        let public_key = PublicKey(pair.public_key().as_ref().try_into().expect("a public key has 32 bytes"));
+        let (pair, public_key) = signer::derive_key_pair(seed);
         Self { pair: Arc::new(pair), public_key }
     }
 
@@ -68,7 +67,7 @@ impl SigningKey {
     }
 
     pub fn sign_digest(&self, digest: &Digest) -> Signature {
-        Signature(self.pair.sign(&encode_message(digest)).as_ref().try_into().expect("a signature has 64 bytes"))
+        signer::sign_message(&self.pair, &encode_message(digest))
     }
 }
 
