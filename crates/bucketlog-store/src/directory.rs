@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_fs::{create_directory, sync_directory};
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, NetworkId, ProviderId, decode, encode};
 use bucketlog_protocol::StorageError;
@@ -208,18 +209,6 @@ impl Directory {
             Marker::RebuildIndex => "rebuild-index".to_owned(),
         })
     }
-}
-
-pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-/// Creates `path` and its missing ancestors durably.
-pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_directory(parent)?;
-    fs::create_dir_all(path)?;
-    sync_directory(parent)
 }
 
 pub(crate) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {

@@ -3,13 +3,14 @@
 //! Each extra directory holds a random ID, and the data directory lists the IDs in use. So a start notices a disk that
 //! was replaced or removed, and refuses one whose segments belong to an abandoned history.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use bucketlog_fs::{create_directory, replace_locked_file};
 use bucketlog_proof::random::generate_bytes;
 
-use crate::directory::{Directory, Marker, create_directory, sync_directory};
+use crate::directory::{Directory, Marker};
 use crate::{OpenError, StoreConfig};
 
 const MAX_EXTRA_DIRECTORIES: usize = 63;
@@ -80,10 +81,5 @@ fn read_text(path: &Path) -> io::Result<Option<String>> {
 
 /// Replaces the file at `path` atomically and durably.
 fn write_text(path: &Path, text: &str) -> io::Result<()> {
-    let temporary_path = path.with_extension("temporary");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    path.parent().map_or(Ok(()), sync_directory)
+    replace_locked_file(path, |mut file| file.write_all(text.as_bytes())).map(drop)
 }

@@ -3,7 +3,6 @@
 //!
 //! Nothing in this crate is sent to a provider except ciphertext. `docs/encryption.md` specifies the formats.
 
-pub mod atomic_file;
 mod cipher;
 pub mod files;
 mod invitation;
@@ -12,6 +11,7 @@ mod phrase;
 mod profile;
 mod sealed;
 
+pub use bucketlog_fs as atomic_file;
 pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
 pub use invitation::{Invitation, InvitationError};
 pub use keys::{BucketAccess, DataKey, Keys};

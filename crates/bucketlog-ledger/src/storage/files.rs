@@ -1,6 +1,6 @@
 //! File operations that the log and the state share.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::Path;
 
@@ -29,26 +29,6 @@ pub fn read_frame<T: BorshDeserialize>(bytes: &[u8]) -> Option<(T, usize)> {
         return None;
     }
     Some((decode(payload).ok()?, LENGTH_BYTES + CHECKSUM_BYTES + payload.len()))
-}
-
-/// Makes the creation, renaming and removal of the files in `directory` durable.
-pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
-/// Creates or replaces the file `name` in `directory`, atomically and durably, with what `write_contents` writes.
-pub fn replace_file(
-    directory: &Path,
-    name: &str,
-    write_contents: impl FnOnce(&File) -> io::Result<()>,
-) -> io::Result<File> {
-    let temporary_path = directory.join("temporary");
-    let file = File::create(&temporary_path)?;
-    write_contents(&file)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, directory.join(name))?;
-    sync_directory(directory)?;
-    Ok(file)
 }
 
 /// Lists, in order, the names in `directory` that are decimal numbers.

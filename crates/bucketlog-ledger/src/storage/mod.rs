@@ -22,11 +22,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bucketlog_fs::sync_directory;
 use bucketlog_proof::NetworkId;
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
-use self::files::{allow_missing, sync_directory};
+use self::files::allow_missing;
 use self::log::Log;
 use self::prefetch::PrefetchingStore;
 use self::tree::TreeDirectory;

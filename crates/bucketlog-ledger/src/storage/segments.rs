@@ -10,10 +10,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_fs::{replace_locked_file, sync_directory};
 use bucketlog_proof::NetworkId;
 
 use super::OpenError;
-use super::files::{append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
+use super::files::{append_frame, list_numbered_files, read_frame};
 use crate::raft::types::{Entry, LogId, Vote};
 use crate::state::StoreError;
 
@@ -134,7 +135,7 @@ impl SegmentWriter {
     }
 
     pub fn create_marker(&self) -> io::Result<()> {
-        replace_file(&self.directory, MARKER_NAME, |_| Ok(())).map(drop)
+        replace_locked_file(&self.directory.join(MARKER_NAME), |_| Ok(())).map(drop)
     }
 
     pub fn add_record(&mut self, record: &LogRecord) {
@@ -221,7 +222,7 @@ fn read_segment(
 
 fn create_segment(directory: &Path, number: u64, network: NetworkId, bounds: LogBounds) -> io::Result<(File, Header)> {
     let mut header = Header { version: FORMAT_VERSION, network, synced_length: 0, is_sealed: false, reserved: None };
-    let file = replace_file(directory, &number.to_string(), |file| {
+    let file = replace_locked_file(&directory.join(number.to_string()), |file| {
         header.synced_length = write_frame(file, &LogRecord::Start(bounds), HEADER_BYTES)?;
         write_frame(file, &header, 0).map(drop)
     })?;

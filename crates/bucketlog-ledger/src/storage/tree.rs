@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
+use bucketlog_fs::{replace_locked_file, sync_directory};
 use bucketlog_proof::encode;
 use bucketlog_proof::random::generate_u64;
 use lsm_tree::compaction::Leveled;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 
 use self::throttle::{CompactionThrottle, ThrottleGuard};
 use super::Monitor;
-use super::files::{allow_missing, append_frame, list_numbered_files, read_frame, replace_file, sync_directory};
+use super::files::{allow_missing, append_frame, list_numbered_files, read_frame};
 use super::tree_verification::verify_tree;
 use crate::raft::types::LogId;
 use crate::state::{RowVisitor, Store, StoreError};
@@ -202,7 +203,7 @@ impl TreeStore {
         is_current.store(true, Ordering::Relaxed);
         let mut frame = Vec::new();
         append_frame(&mut frame, number);
-        replace_file(&directory.path, CURRENT_NAME, |mut file| file.write_all(&frame)).map(drop)
+        replace_locked_file(&directory.path.join(CURRENT_NAME), |mut file| file.write_all(&frame)).map(drop)
     }
 
     /// Deletes the trees that an earlier process left beside this one.

@@ -7,10 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 #[cfg(target_os = "linux")]
+use bucketlog_fs::sync_directory;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use super::batch::BLOCK_BYTES;
-use crate::directory::sync_directory;
 
 pub trait FileLayer: Debug + Send + Sync {
     /// Creates an empty file at `path`, replacing any other, and makes its directory entry durable.

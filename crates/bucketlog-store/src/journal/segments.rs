@@ -8,13 +8,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bucketlog_fs::sync_directory;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use super::compacted::ExtentTable;
 use super::file::{disable_read_ahead, prefetch_bytes};
 use super::frame::Location;
-use crate::directory::{ignore_missing, sync_directory};
+use crate::directory::ignore_missing;
 
 const MAX_OPEN_FILES: usize = 128;
 const ORIGINAL_EXTENSION: &str = "segment";

@@ -5,10 +5,10 @@ use std::time::Duration;
 use bucketlog_client::ErrorKind;
 use bytes::Bytes;
 
-use super::{LogHead, Vault};
 use super::envelope::{BodyKind, is_file_entry};
 use super::error::{FileError, Result};
 use super::writer::KeyConfirmation;
+use super::{LogHead, Vault};
 use crate::{CipherError, MAX_PLAINTEXT_BYTES};
 
 /// How long a blob waits for a fresh checkpoint. It must not fail instead, because a primary whose peers have just
@@ -71,7 +71,12 @@ impl Vault {
         }
     }
 
-    async fn encrypt_for_members(&self, confirmation: KeyConfirmation, head: LogHead, plaintext: &[u8]) -> Result<Bytes> {
+    async fn encrypt_for_members(
+        &self,
+        confirmation: KeyConfirmation,
+        head: LogHead,
+        plaintext: &[u8],
+    ) -> Result<Bytes> {
         // A bucket that was never shared needs no replay.
         if !(head.has_initial_policy() && self.0.state.read().keyring.list_key_entries().is_empty()) {
             self.confirm_head(confirmation, head).await?;

@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
@@ -75,7 +75,7 @@ impl Keyring {
             is_shared: true,
             policy: Arc::default(),
             policy_entry: None,
-grant_count: Some(0),
+            grant_count: Some(0),
             share_entries: Vec::new(),
         }
     }
@@ -178,7 +178,8 @@ grant_count: Some(0),
         if entry.kind == EntryKind::Policy {
             let members = self.list_members();
             self.policy = Arc::new(Policy::from_blob(&entry.blob).unwrap_or_default());
-            self.grant_count = self.grant_count.filter(|_| members.is_subset(&self.list_members())).map(|count| count + 1);
+            self.grant_count =
+                self.grant_count.filter(|_| members.is_subset(&self.list_members())).map(|count| count + 1);
             (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
             return;
         }

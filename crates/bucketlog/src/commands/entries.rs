@@ -30,7 +30,8 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
         Some(write) => (write, true, true),
         None => {
             let encrypt = async { vault.encrypt_blob(&plaintext).await.map_err(convert_error) };
-            let EncryptedBlob { blob, is_private } = signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
+            let EncryptedBlob { blob, is_private } =
+                signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
             (UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() }, false, is_private)
         }
     };
