@@ -66,8 +66,8 @@ impl Default for ShardConfig {
     fn default() -> Self {
         Self {
             window: WindowConfig::default(),
-            vote_timeout: Duration::from_millis(100),
-            retry_interval: Duration::from_millis(400),
+            vote_timeout: Duration::from_micros(crate::timing::MIN_VOTE_TIMEOUT_US),
+            retry_interval: Duration::from_micros(crate::timing::MIN_RETRY_INTERVAL_US),
             cached_bucket_count: 4096,
             max_queued_entries: 8192,
             max_queued_bytes: 64 << 20,

@@ -13,11 +13,8 @@ use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::receipt_clock::ReceiptClock;
 use crate::storage::JournalSequence;
-use crate::vote_latency::VoteLatency;
+use crate::timing::{OUT_OF_SPACE_US, Timeouts};
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
-
-/// Storage that lacks capacity for this long is full, and not merely busy.
-const OUT_OF_SPACE_US: u64 = 5_000_000;
 
 /// Why a handler stopped.
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +59,8 @@ pub(crate) struct Context<S> {
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
+    /// When the link to the ledger last came up.
+    pub ledger_connected_us: u64,
     pub now: Now,
     pub receipt_clock: ReceiptClock,
     pub outputs: Vec<Output>,
@@ -77,12 +76,13 @@ pub(crate) struct Context<S> {
     pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
     pub statistics: ShardStatistics,
-    vote_latency: VoteLatency,
+    pub timeouts: Timeouts,
 }
 
 impl<S: Storage> Context<S> {
     pub fn new(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
         Self {
+            timeouts: Timeouts::new(&config),
             config,
             identity,
             storage,
@@ -90,6 +90,7 @@ impl<S: Storage> Context<S> {
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
+            ledger_connected_us: 0,
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),
             outputs: Vec::new(),
@@ -101,7 +102,6 @@ impl<S: Storage> Context<S> {
             unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
             statistics: ShardStatistics::default(),
-            vote_latency: VoteLatency::default(),
         }
     }
 
@@ -110,6 +110,7 @@ impl<S: Storage> Context<S> {
             self.capacity_us = now.monotonic_us;
         }
         self.now = now;
+        self.timeouts.expire_samples(now.monotonic_us);
     }
 
     pub fn is_out_of_space(&self) -> bool {
@@ -139,16 +140,12 @@ impl<S: Storage> Context<S> {
         self.is_ledger_connected && !self.is_ledger_late
     }
 
-    pub fn record_vote_latency(&mut self, latency_us: u64) {
-        self.vote_latency.record_sample(latency_us, self.now_us());
-    }
-
     pub fn get_vote_timeout_us(&self) -> u64 {
-        self.vote_latency.get_timeout_us(self.now_us()).max(self.config.vote_timeout.as_micros() as u64)
+        self.timeouts.get_vote_us()
     }
 
     pub fn get_retry_interval_us(&self) -> u64 {
-        (self.config.retry_interval.as_micros() as u64).max(3 * self.get_vote_timeout_us())
+        self.timeouts.get_retry_us()
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {

@@ -1,17 +1,26 @@
 //! What a shard knows about other providers. Health is tracked per peer, not per bucket.
 
-use bucketlog_proof::{Primaries, ProviderId, ProviderRecord};
+use bucketlog_proof::{Digest, Primaries, ProviderId, ProviderRecord};
 use foldhash::HashMap;
+
+use crate::timing::{PeerDelay, Timeouts};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Peer {
     /// The latest incarnation in the ledger's feed, or 0.
     pub incarnation: u32,
     pub is_connected: bool,
+    /// When the current link came up. Earlier messages may have been lost.
+    pub connected_us: u64,
     /// True if the ledger lists the provider as active.
     pub is_active: bool,
-    /// True from a late vote until a timely one. Rounds do not wait for a slow peer.
-    pub is_slow: bool,
+    /// True from a vote timeout during which the peer sent no timely vote in any bucket, until its next timely vote.
+    /// Rounds do not wait for a slow peer.
+    is_slow: bool,
+    timely_vote_us: u64,
+    pub delay: PeerDelay,
+    /// One proposal whose round did not wait for the peer, and when it was sent. Its vote still measures `delay`.
+    probe: Option<(Digest, u64)>,
     /// When the peer last voted or yielded in one of this shard's rounds.
     pub last_support_us: u64,
     /// Until this time, the peer is taken to accept no proposal, as with a full disk or a paused process.
@@ -20,7 +29,34 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub fn record_support(&mut self, now_us: u64) {
-        (self.is_slow, self.last_support_us, self.silent_until_us) = (false, now_us, 0);
+        (self.last_support_us, self.silent_until_us) = (now_us, 0);
+    }
+
+    /// Records a vote for a proposal that was sent once, at `sent_us`.
+    pub fn record_vote(&mut self, sent_us: u64, now_us: u64, timeouts: &Timeouts) {
+        self.delay.record_sample(now_us - sent_us);
+        if now_us - sent_us < self.delay.get_timeout_us().max(timeouts.get_vote_us()) {
+            (self.is_slow, self.timely_vote_us) = (false, now_us);
+        }
+    }
+
+    /// Records a vote for `proposal`, whose round has ended.
+    pub fn record_late_vote(&mut self, proposal: &Digest, now_us: u64, timeouts: &Timeouts) {
+        if let Some((_, sent_us)) = self.probe.take_if(|(probe, _)| probe == proposal) {
+            self.record_vote(sent_us, now_us, timeouts);
+        }
+    }
+
+    /// Records that a wait for the peer, which began at `start_us`, has timed out.
+    pub fn record_timeout(&mut self, start_us: u64) {
+        self.is_slow |= self.timely_vote_us <= start_us;
+    }
+
+    /// Makes `proposal` the probe, unless the vote for the previous one can still be timely.
+    pub fn set_probe(&mut self, proposal: Digest, sent_us: u64, timeouts: &Timeouts) {
+        if self.probe.is_none_or(|(_, probe_us)| probe_us + timeouts.get_retry_us() <= sent_us) {
+            self.probe = Some((proposal, sent_us));
+        }
     }
 
     pub fn is_responsive(&self) -> bool {

@@ -25,6 +25,8 @@ struct Slot {
 pub(crate) struct BucketTable {
     slots: HashMap<BucketId, Box<Slot>>,
     timers: BTreeSet<(u64, BucketId)>,
+    /// True if a link has changed, on which the deadlines depend.
+    are_timers_invalid: bool,
     /// Buckets in the order in which they became idle.
     eviction_order: VecDeque<BucketId>,
     /// Buckets whose queues are examined at the end of the step.
@@ -92,8 +94,14 @@ impl BucketTable {
         }
     }
 
+    /// Makes the next `fire_timers` visit every bucket that has a timer.
+    pub fn invalidate_timers(&mut self) {
+        self.are_timers_invalid = true;
+    }
+
     pub fn fire_timers(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        let due_timers = self.timers.iter().take_while(|(timer_us, _)| *timer_us <= context.now_us());
+        let end_us = if std::mem::take(&mut self.are_timers_invalid) { u64::MAX } else { context.now_us() };
+        let due_timers = self.timers.iter().take_while(|(timer_us, _)| *timer_us <= end_us);
         for (timer_us, id) in due_timers.copied().collect::<Vec<_>>() {
             self.timers.remove(&(timer_us, id));
             if let Some(slot) = self.slots.get_mut(&id) {

@@ -9,16 +9,11 @@ use crate::context::{Context, HandlerError};
 use crate::fetch_window::{Fetch, FetchWindow, MissingRange};
 use crate::message::Report;
 use crate::storage::{NewEntries, Role};
+use crate::timing::{FETCH_INTERVAL_COUNT, SIZE_PROOF_INTERVAL_US, SYNC_WAIT_US};
 use crate::{Message, Output, Storage, StorageError};
 
-/// A fetch is given up for the next source after this many retry intervals.
-const FETCH_INTERVAL_COUNT: u64 = 4;
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 24;
-/// How long a copy pauses when the disk or the index is behind.
-const SYNC_WAIT_US: u64 = 2_000;
-/// The interval at which a migration's copy proves the log's size to the ledger, whose timeout depends on it.
-const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {

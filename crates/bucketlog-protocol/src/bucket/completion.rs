@@ -5,24 +5,28 @@ use bucketlog_proof::{Submission, Support};
 use super::Bucket;
 use crate::context::Context;
 use crate::round::Round;
+use crate::timing::MAX_BACKOFF_FACTOR;
 use crate::{Output, Storage};
-
-/// Retries of a stalled round or migration slow down to this multiple of the retry interval.
-pub(super) const MAX_BACKOFF_FACTOR: u64 = 4;
 
 impl Bucket {
     pub(super) fn advance_completion(&mut self, context: &mut Context<impl Storage>) {
         let Some(round) = &self.round else { return };
         let late_peer = self.get_vote_deadline(context, round).filter(|(_, time_us)| *time_us <= context.now_us());
         let is_retry_due = self.get_retry_deadline_us(context, round) <= context.now_us();
-        if let Some((peer_index, _)) = late_peer {
-            context.peers.get_mut(self.get_primary(peer_index)).is_slow = true;
+        if let Some(((peer_index, _), sent_us)) = late_peer.zip(round.proposal_sent_us)
+            && let Some(own) = round.get_own_proposal()
+        {
+            let peer = context.peers.get_mut(self.get_primary(peer_index));
+            peer.record_timeout(sent_us);
+            peer.set_probe(own.value.proposal, sent_us, &context.timeouts);
         }
+        // If neither follower has voted, the delay is probably this primary's own, and both votes are about to arrive.
+        let awaits_votes = round.proposal_sent_us.is_some() && round.decided_index.is_none() && round.retry_count == 0;
         if is_retry_due {
             self.mark_silent_peers(context, round);
         }
         let Some(round) = &mut self.round else { return };
-        round.needs_ledger |= late_peer.is_some() || is_retry_due;
+        round.needs_ledger |= late_peer.is_some() || (is_retry_due && !awaits_votes);
         if is_retry_due {
             round.is_submitted = false;
             round.attempt_us = context.now_us();
@@ -59,20 +63,32 @@ impl Bucket {
         let (voter_index, vote_us) =
             round.first_vote.filter(|_| !round.needs_ledger && round.decided_index.is_none())?;
         let peer_index = crate::ballot::get_third_index(self.own_index, voter_index);
-        let is_responsive = self.get_peer(context, peer_index).is_responsive();
-        Some((peer_index, if is_responsive { vote_us + context.get_vote_timeout_us() } else { vote_us }))
+        let peer = self.get_peer(context, peer_index);
+        let expected_us = round.proposal_sent_us.unwrap_or(vote_us) + peer.delay.get_timeout_us();
+        let deadline_us = expected_us.max(vote_us + context.get_vote_timeout_us());
+        Some((peer_index, if peer.is_responsive() { deadline_us } else { vote_us }))
     }
 
     fn get_retry_deadline_us(&self, context: &Context<impl Storage>, round: &Round) -> u64 {
-        let interval_us = context.get_retry_interval_us();
+        let peers = self.list_peer_indexes().map(|index| self.get_peer(context, index));
+        let connected_us = peers.iter().map(|peer| peer.connected_us).fold(context.ledger_connected_us, u64::max);
         let awaited = round.candidates.first().filter(|candidate| {
             round.retry_count == 0 && round.decided_index.is_none() && candidate.sender_index != self.own_index
         });
-        // A follower steps in sooner if it holds up other work.
-        let timeout_us = match awaited.filter(|_| !self.queue.is_empty() || !self.read_waiters.is_empty()) {
-            Some(candidate) if !self.get_peer(context, candidate.sender_index).is_connected => 0,
-            Some(_) => interval_us / 2,
-            None => interval_us * (u64::from(round.retry_count) + 1).min(MAX_BACKOFF_FACTOR),
+        let timeout_us = match awaited {
+            // What was sent while a link was down is lost.
+            _ if connected_us > round.attempt_us && round.retry_count > 0 => 0,
+            // A follower completes the round of a proposer that is merely slow only if it delays other work.
+            Some(candidate) => {
+                let is_connected = self.get_peer(context, candidate.sender_index).is_connected;
+                match (!self.queue.is_empty() || !self.read_waiters.is_empty(), is_connected) {
+                    (true, false) => 0,
+                    (true, true) => self.get_takeover_timeout_us(context),
+                    (false, true) if !round.needs_ledger => context.timeouts.get_backoff_us(MAX_BACKOFF_FACTOR),
+                    (false, _) => context.get_retry_interval_us(),
+                }
+            }
+            None => context.timeouts.get_backoff_us(u64::from(round.retry_count) + 1),
         };
         round.attempt_us + timeout_us
     }

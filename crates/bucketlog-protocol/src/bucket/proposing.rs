@@ -1,6 +1,6 @@
 //! Moves queued entries into rounds: proposes them, or forwards them to the leader.
 
-use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES, RECEIPT_DEADLINE_MS};
+use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES};
 use bucketlog_proof::{Canonical, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
@@ -11,14 +11,8 @@ use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
 use crate::leader::rank_primaries;
 use crate::round::Round;
+use crate::timing::{LEADER_MEMORY_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US};
 use crate::{Message, Storage, StorageError};
-
-/// How long the winner of a contested round stays leader, and a recent proposer counts as active.
-const LEADER_MEMORY_US: u64 = 1_000_000;
-/// An entry is overdue after this many retry intervals, if two rounds have passed it over.
-const OVERDUE_INTERVAL_COUNT: u64 = 3;
-/// An entry without a receipt leaves the queue after this time.
-const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_MS * 1000 / 2;
 
 /// Recent history that keeps two primaries from proposing at once.
 #[derive(Default)]
@@ -85,9 +79,14 @@ impl Bucket {
 
     pub(super) fn get_queue_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let interval_us = context.get_retry_interval_us();
-        let takeover_us = self.get_waiting_start_us()? + interval_us;
+        let takeover_us = self.get_waiting_start_us()? + self.get_takeover_timeout_us(context);
         let last_visit_us = self.leadership.last_visit_us;
         Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
+    }
+
+    pub(super) fn get_takeover_timeout_us(&self, context: &Context<impl Storage>) -> u64 {
+        let peers = self.list_peer_indexes().map(|index| self.get_peer(context, index));
+        context.timeouts.get_takeover_us(peers.each_ref().map(|peer| &peer.delay))
     }
 
     /// Returns true if rounds keep omitting the seal or the oldest queued entry.
@@ -173,7 +172,7 @@ impl Bucket {
     fn should_take_over(&self, context: &Context<impl Storage>, leader_index: usize) -> bool {
         let is_leader_silent = self
             .get_waiting_start_us()
-            .is_some_and(|start_us| context.now_us() >= start_us + context.get_retry_interval_us());
+            .is_some_and(|start_us| context.now_us() >= start_us + self.get_takeover_timeout_us(context));
         let is_leader_active = get_recent_index(self.leadership.last_round, context.now_us()) == Some(leader_index);
         is_leader_silent || (!is_leader_active && self.queue.iter().any(|(_, queued)| queued.is_takeover))
     }

@@ -11,10 +11,8 @@ use super::Bucket;
 use super::persistence::Change;
 use crate::candidate::EntryList;
 use crate::context::Context;
+use crate::timing::PROPOSAL_GRACE_MS;
 use crate::{Storage, StorageError};
-
-/// Entries that were admitted before the paid term ended may be proposed for this long, which honors their receipts.
-const PROPOSAL_GRACE_MS: u64 = 600_000;
 
 /// Adds up entries that would extend the latest checkpoint, and checks each against the limits.
 #[derive(Clone, Copy)]

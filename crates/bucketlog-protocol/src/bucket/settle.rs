@@ -3,11 +3,10 @@
 use super::Bucket;
 use crate::api::Refusal;
 use crate::context::Context;
+use crate::timing::READ_INTERVAL_COUNT;
 use crate::{Output, RequestToken, Storage};
 
 const MAX_READ_WAITERS: usize = 1024;
-/// A read waits for this many retry intervals, which allows for one stalled round to be completed.
-const WAIT_INTERVAL_COUNT: u64 = 5;
 
 pub(super) struct ReadWaiter {
     pub min_round: u64,
@@ -25,7 +24,7 @@ impl Bucket {
         min_round: u64,
         is_fresh: bool,
     ) {
-        let expiry_us = context.now_us() + WAIT_INTERVAL_COUNT * context.get_retry_interval_us();
+        let expiry_us = context.now_us() + READ_INTERVAL_COUNT * context.get_retry_interval_us();
         self.read_waiters.push(ReadWaiter { min_round, expiry_us, token, needs_fresh_round: is_fresh });
         // Anyone can wait for a round that never comes, so the most distant one is refused, and not the newest.
         if self.read_waiters.len() > MAX_READ_WAITERS

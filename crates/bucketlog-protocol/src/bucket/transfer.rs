@@ -7,7 +7,6 @@ use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_proof::{BucketRecord, Digest, ProviderId};
 
 use super::Bucket;
-use super::completion::MAX_BACKOFF_FACTOR;
 use crate::context::Context;
 use crate::{Message, Output, Storage};
 
@@ -46,8 +45,7 @@ impl Bucket {
             self.transfer = None;
         } else if transfer.retry_us <= context.now_us() {
             transfer.attempt_count += 1;
-            transfer.retry_us =
-                context.now_us() + context.get_retry_interval_us() * transfer.attempt_count.min(MAX_BACKOFF_FACTOR);
+            transfer.retry_us = context.now_us() + context.timeouts.get_backoff_us(transfer.attempt_count);
             context.outputs.push(Output::Locate(self.id()));
         }
     }

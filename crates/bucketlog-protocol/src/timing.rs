@@ -1,0 +1,174 @@
+//! The timeouts of rounds, queues, catch-up and migration, and the delays that they follow. None affects safety.
+//!
+//! A shard's timeouts follow the time until its proposals get their first vote, which shows the general load and ignores
+//! one slow peer. A wait for one peer also follows that peer's own delay, which shows its distance.
+//! `journal/round-timeouts.md` has the measurements.
+
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+
+use crate::ShardConfig;
+
+const RECEIPT_DEADLINE_US: u64 = RECEIPT_DEADLINE_MS * 1000;
+
+/// The defaults of [`ShardConfig::vote_timeout`] and [`ShardConfig::retry_interval`].
+pub(crate) const MIN_VOTE_TIMEOUT_US: u64 = 100_000;
+pub(crate) const MIN_RETRY_INTERVAL_US: u64 = 400_000;
+/// The vote timeout is this multiple of the first vote's delay, up to `MAX_VOTE_TIMEOUT_US`.
+const LOAD_FACTOR: u64 = 4;
+const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
+/// The retry interval is at least this many vote timeouts.
+const RETRY_FACTOR: u64 = 3;
+/// The most that a peer's own delay extends a wait for it, since a Byzantine peer chooses its delay.
+const MAX_PEER_TIMEOUT_US: u64 = 400_000;
+/// The timeout of a peer whose delay has not been measured.
+const INITIAL_PEER_TIMEOUT_US: u64 = 300_000;
+/// The age at which a sample no longer shows the current load.
+const SAMPLE_LIFETIME_US: u64 = 5_000_000;
+/// Without a recent sample, only this much delay is attributed to the network, and any more to a load that has passed.
+const MAX_IDLE_DELAY_US: u64 = 100_000;
+
+/// A primary with waiting work gives the leader this many vote timeouts.
+const TAKEOVER_FACTOR: u64 = 2;
+/// Repeated attempts slow down to this many retry intervals.
+pub(crate) const MAX_BACKOFF_FACTOR: u64 = 4;
+/// An entry is overdue after this many retry intervals, if two rounds have omitted it.
+pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
+/// A primary with an overdue entry ignores competing proposals for this many retries of its own.
+pub(crate) const PRECEDENCE_RETRY_COUNT: u32 = 4;
+/// A fetch moves to the next source after this many retry intervals.
+pub(crate) const FETCH_INTERVAL_COUNT: u64 = 4;
+/// A read waits for this many retry intervals.
+pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
+/// How long the winner of a contested round stays leader, and a recent proposer counts as active.
+pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
+/// An entry without a receipt leaves the queue after this time.
+pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
+/// Entries that were admitted before the paid term ended may be proposed for this long, which honors their receipts.
+pub(crate) const PROPOSAL_GRACE_MS: u64 = 600_000;
+
+/// How long a copy pauses when the disk or the index is behind.
+pub(crate) const SYNC_WAIT_US: u64 = 2_000;
+/// The interval at which a migration's copy proves the log's size to the ledger, whose timeout depends on it.
+pub(crate) const SIZE_PROOF_INTERVAL_US: u64 = 10_000_000;
+/// The pause between a complete copy's comparisons with its sources doubles up to this many times while nothing changes.
+pub(crate) const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
+/// Storage that lacks capacity for this long is full, and not merely busy.
+pub(crate) const OUT_OF_SPACE_US: u64 = 5_000_000;
+
+const _: () = {
+    assert!(INITIAL_PEER_TIMEOUT_US <= MAX_PEER_TIMEOUT_US && MAX_PEER_TIMEOUT_US <= MAX_VOTE_TIMEOUT_US);
+    // A proposer does not repeat a proposal while it still waits for a distant follower.
+    assert!(MAX_PEER_TIMEOUT_US <= MIN_RETRY_INTERVAL_US);
+    // A leader has time to wait for its last vote and to ask the ledger before a follower takes over.
+    assert!(TAKEOVER_FACTOR > 1 && TAKEOVER_FACTOR < RETRY_FACTOR);
+    // Clients rely on a takeover within 4 s.
+    assert!(TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US <= 4_000_000);
+    // A forwarded entry stays queued through two takeovers.
+    assert!(2 * TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US < QUEUE_EXPIRY_US);
+    // A read outlasts the takeover of a stalled round, and one retry.
+    assert!(TAKEOVER_FACTOR + 2 < READ_INTERVAL_COUNT);
+    // Under any load, a round whose messages were lost is repeated and decided before its receipts lapse.
+    assert!((MAX_BACKOFF_FACTOR * RETRY_FACTOR + 1) * MAX_VOTE_TIMEOUT_US < RECEIPT_DEADLINE_US);
+    // Precedence outlasts a peer's fetch from a silent adversary.
+    assert!(PRECEDENCE_RETRY_COUNT as u64 >= FETCH_INTERVAL_COUNT);
+    assert!(RECEIPT_DEADLINE_MS < PROPOSAL_GRACE_MS);
+};
+
+/// One peer's smoothed time from a proposal to its vote, estimated as in RFC 6298.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PeerDelay {
+    /// `None` before the first sample.
+    mean_us: Option<u64>,
+    deviation_us: u64,
+}
+
+impl PeerDelay {
+    pub fn record_sample(&mut self, delay_us: u64) {
+        let delay_us = delay_us.min(MAX_PEER_TIMEOUT_US);
+        let mean_us = self.mean_us.unwrap_or(delay_us);
+        self.deviation_us = (3 * self.deviation_us + mean_us.abs_diff(delay_us)) / 4;
+        self.mean_us = Some((7 * mean_us + delay_us) / 8);
+    }
+
+    /// Returns the time after a proposal within which the peer's vote is expected.
+    pub fn get_timeout_us(&self) -> u64 {
+        let get_timeout_us = |mean_us: u64| (2 * mean_us + 4 * self.deviation_us).min(MAX_PEER_TIMEOUT_US);
+        self.mean_us.map_or(INITIAL_PEER_TIMEOUT_US, get_timeout_us)
+    }
+}
+
+/// A shard's current timeouts.
+pub(crate) struct Timeouts {
+    min_vote_us: u64,
+    min_retry_us: u64,
+    /// The smoothed time from a proposal to its first vote.
+    first_vote_us: u64,
+    sample_time_us: u64,
+}
+
+impl Timeouts {
+    pub fn new(config: &ShardConfig) -> Self {
+        let [min_vote_us, min_retry_us] =
+            [config.vote_timeout, config.retry_interval].map(|time| time.as_micros() as u64);
+        Self { min_vote_us, min_retry_us, first_vote_us: 0, sample_time_us: 0 }
+    }
+
+    pub fn record_first_vote(&mut self, delay_us: u64, now_us: u64) {
+        self.first_vote_us = (7 * self.first_vote_us + delay_us.min(MAX_VOTE_TIMEOUT_US)) / 8;
+        self.sample_time_us = now_us;
+    }
+
+    /// A lagging primary hardly proposes, so it would otherwise catch up with the timeouts of its highest load.
+    pub fn expire_samples(&mut self, now_us: u64) {
+        if now_us >= self.sample_time_us + SAMPLE_LIFETIME_US {
+            self.first_vote_us = self.first_vote_us.min(MAX_IDLE_DELAY_US);
+        }
+    }
+
+    /// Returns the wait for a last vote after the first. It grows with the load, so overload does not flood the ledger.
+    pub fn get_vote_us(&self) -> u64 {
+        (LOAD_FACTOR * self.first_vote_us).min(MAX_VOTE_TIMEOUT_US).max(self.min_vote_us)
+    }
+
+    pub fn get_retry_us(&self) -> u64 {
+        (RETRY_FACTOR * self.get_vote_us()).max(self.min_retry_us)
+    }
+
+    /// Returns the pause after `attempt_count` attempts.
+    pub fn get_backoff_us(&self, attempt_count: u64) -> u64 {
+        self.get_retry_us() * attempt_count.min(MAX_BACKOFF_FACTOR)
+    }
+
+    /// Returns how long a write or read waits for a round that peers with `delays` should finish.
+    pub fn get_takeover_us(&self, delays: [&PeerDelay; 2]) -> u64 {
+        let measured = delays.into_iter().filter(|delay| delay.mean_us.is_some());
+        TAKEOVER_FACTOR * measured.map(PeerDelay::get_timeout_us).fold(self.get_vote_us(), u64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_of_an_overload_expires_and_that_of_a_network_stays() {
+        for (delay_us, expected_us) in [(3_000_000, [2_000_000, 400_000]), (80_000, [320_000, 320_000])] {
+            let mut timeouts = Timeouts { first_vote_us: delay_us, ..Timeouts::new(&ShardConfig::default()) };
+            timeouts.record_first_vote(delay_us, 1);
+            let get_timeout_us = |now_us| {
+                timeouts.expire_samples(now_us);
+                timeouts.get_vote_us()
+            };
+            assert_eq!([1, 1 + SAMPLE_LIFETIME_US].map(get_timeout_us), expected_us);
+        }
+    }
+
+    #[test]
+    fn peer_timeout_follows_the_peer_up_to_its_limit() {
+        for (delay_us, expected_us) in [(1_000, 2_000), (140_000, 280_000), (9_000_000, MAX_PEER_TIMEOUT_US)] {
+            let mut delay = PeerDelay::default();
+            (0..20).for_each(|_| delay.record_sample(delay_us));
+            assert_eq!(delay.get_timeout_us(), expected_us);
+        }
+    }
+}
