@@ -73,6 +73,7 @@ pub(crate) struct Context<S> {
     pub unsent_steps: Vec<(JournalSequence, MigrationStep)>,
     /// The latest time at which storage had capacity.
     capacity_us: u64,
+    last_nonce: u64,
     pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
     pub statistics: ShardStatistics,
@@ -99,6 +100,7 @@ impl<S: Storage> Context<S> {
             unsigned_pairs: Vec::new(),
             unsent_steps: Vec::new(),
             capacity_us: 0,
+            last_nonce: 0,
             unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
             statistics: ShardStatistics::default(),
@@ -111,6 +113,12 @@ impl<S: Storage> Context<S> {
         }
         self.now = now;
         self.timeouts.expire_samples(now.monotonic_us);
+    }
+
+    /// Returns a value that this shard has not returned before.
+    pub fn create_nonce(&mut self) -> u64 {
+        self.last_nonce = self.now_us().max(self.last_nonce + 1);
+        self.last_nonce
     }
 
     pub fn is_out_of_space(&self) -> bool {

@@ -118,7 +118,7 @@ impl Bucket {
         }
         if !self.is_authorized(&entry.entry.header) {
             // The unfinished round or a missed one may be the one that authorizes the writer.
-            let candidates = self.round.iter().flat_map(|round| &round.candidates);
+            let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);
             let is_policy_pending =
                 candidates.into_iter().any(|candidate| super::commit::find_policy(&candidate.list).is_some());
             return Err(if is_policy_pending || self.is_lagging(context) {

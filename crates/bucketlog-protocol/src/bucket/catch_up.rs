@@ -33,14 +33,14 @@ pub(super) struct CatchUp {
     reached_sources: Vec<ProviderId>,
     /// The sources that have sent a valid response.
     answered_sources: Vec<ProviderId>,
-    milestone: Option<Milestone>,
+    previous_target: Option<PreviousTarget>,
 }
 
 /// An earlier target, which is stored when the log passes it.
 ///
 /// While entries arrive faster than one response carries them, no response reaches its own checkpoint.
-struct Milestone {
-    signed: Box<SignedCheckpoint>,
+struct PreviousTarget {
+    signed: SignedCheckpoint,
     /// When it was the target, if two sources had answered by then.
     current_us: Option<u64>,
 }
@@ -83,8 +83,8 @@ impl Bucket {
                 context.send_message(peer, message, true);
             }
             // A peer may hold the data of this checkpoint and lack only its signatures.
-            if let Some(target) = &self.target {
-                context.send_message(peer, Message::Checkpoint((**target).clone()), true);
+            if let Some(target) = self.phase.target() {
+                context.send_message(peer, Message::Checkpoint(target.clone()), true);
             }
             // If a peer withholds its co-signature, no checkpoint exists until this primary has the entries.
             if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
@@ -106,7 +106,7 @@ impl Bucket {
             window: FetchWindow::new(sources),
             reached_sources: Vec::new(),
             answered_sources: Vec::new(),
-            milestone: None,
+            previous_target: None,
         }));
         self.report_custody(context)
     }
@@ -120,7 +120,7 @@ impl Bucket {
         if value.round < self.get_next_round() {
             return self.send_checkpoint(context, sender_index);
         }
-        if let Some(index) = self.round.as_ref().and_then(|round| round.find_candidate(&value)) {
+        if let Some(index) = self.phase.round().and_then(|round| round.find_candidate(&value)) {
             self.send_offer(context, index, sender_index);
         }
         Ok(())
@@ -146,7 +146,8 @@ impl Bucket {
             return Ok(());
         }
         // The shard starts the attempts of other buckets, a few at a time.
-        if self.catch_up.is_none() && (self.has_waiting_work() || self.round.is_some() || self.is_seal_known()) {
+        if self.catch_up.is_none() && (self.has_waiting_work() || self.phase.round().is_some() || self.is_seal_known())
+        {
             let is_limited = (needs_entries || self.is_recovering(context)) && !self.is_seal_known();
             if is_limited && !context.may_start_attempt(AttemptClass::Urgent) {
                 // Their senders repeat them, and only the end of an attempt would free them.
@@ -155,12 +156,12 @@ impl Bucket {
                 self.start_catch_up(context, AttemptClass::Urgent)?;
             }
         }
-        let copy_target = self.target.as_ref().filter(|_| self.is_copying());
+        let copy_target = self.phase.target().filter(|_| self.is_copying());
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.resume_us = None;
             if let Some(target) = copy_target.filter(|_| catch_up.next_size_proof_us <= context.now_us()) {
                 catch_up.next_size_proof_us = context.now_us() + SIZE_PROOF_INTERVAL_US;
-                context.outputs.push(Output::Migrate(MigrationStep::ProveSize(target.clone())));
+                context.outputs.push(Output::Migrate(MigrationStep::ProveSize(Box::new(target.clone()))));
             }
         }
         if needs_entries {
@@ -209,7 +210,7 @@ impl Bucket {
         let is_valid = matches!(result, Some(Ok(())));
         context.discard_invalid(result.unwrap_or(Ok(())))?;
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
-        let is_reached = is_valid && self.target.is_none() && self.is_copying();
+        let is_reached = is_valid && self.phase.target().is_none() && self.is_copying();
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
         if !is_valid || !(is_progress || is_outdated) {
             catch_up.window.remove_source(&fetch.peer);
@@ -224,26 +225,27 @@ impl Bucket {
             }
         }
         if is_valid {
-            self.advance_milestone(context, fetch.peer);
+            self.advance_previous_target(context, fetch.peer);
         }
         Ok(())
     }
 
-    /// Replaces a milestone that the log has passed, after a valid response of `source`.
-    fn advance_milestone(&mut self, context: &mut Context<impl Storage>, source: ProviderId) {
+    /// Replaces a previous target that the log has passed, after a valid response of `source`.
+    fn advance_previous_target(&mut self, context: &mut Context<impl Storage>, source: ProviderId) {
         let Some(catch_up) = &mut self.catch_up else { return };
         if !catch_up.answered_sources.contains(&source) {
             catch_up.answered_sources.push(source);
         }
-        let passed =
-            catch_up.milestone.take_if(|milestone| milestone.signed.checkpoint.size <= self.end.frontier.size());
-        if catch_up.milestone.is_none() {
+        let passed = catch_up
+            .previous_target
+            .take_if(|previous_target| previous_target.signed.checkpoint.size <= self.end.frontier.size());
+        if catch_up.previous_target.is_none() {
             let current_us = (catch_up.answered_sources.len() >= 2).then_some(context.now_us());
-            catch_up.milestone = self.target.clone().map(|signed| Milestone { signed, current_us });
+            catch_up.previous_target = self.phase.target().cloned().map(|signed| PreviousTarget { signed, current_us });
         }
         // The rest of the log arrived within one interval, so it takes less than that to copy after a seal.
         let oldest_us = context.now_us().saturating_sub(context.get_retry_interval_us());
-        if passed.is_some_and(|milestone| milestone.current_us >= Some(oldest_us)) && self.is_copying() {
+        if passed.is_some_and(|previous_target| previous_target.current_us >= Some(oldest_us)) && self.is_copying() {
             self.send_ready(context);
         }
     }
@@ -251,14 +253,14 @@ impl Bucket {
     /// Returns true if a peer probably has a later checkpoint. Offers and readers are unverified hints.
     fn needs_entries(&self) -> bool {
         let next_round = self.get_next_round();
-        let round = self.round.as_ref();
+        let round = self.phase.round();
         let is_finishing = round.is_some_and(|round| round.decided_index.is_some());
         let is_joined = round.is_some_and(|round| round.is_joined());
         // A primary that abstains after a recovery may get no message about the round's outcome.
         let is_excluded = round.is_some_and(|round| {
             round.retry_count > 0 && round.candidates.iter().all(|candidate| candidate.own_kind.is_none())
         });
-        self.target.is_some()
+        self.phase.target().is_some()
             || self.is_copying()
             || is_excluded
             || self.decision.is_some_and(|value| value.round > next_round || !is_finishing)
@@ -272,7 +274,7 @@ impl Bucket {
     fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
         let (bucket, first_sequence) = (self.id(), self.end.frontier.size());
         let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_free_space()) else { return };
-        let target = self.target.as_ref().map_or(&self.checkpoint, |target| &target.checkpoint);
+        let target = self.phase.target().map_or(&self.checkpoint, |target| &target.checkpoint);
         let missing = MissingRange {
             bucket,
             first_sequence,
@@ -319,27 +321,31 @@ impl Bucket {
             bucketlog_proof::error::check_field("start of range", &self.end, &range.start)?;
             let is_complete = end.frontier.size() == verified.checkpoint().size;
             let deleted_by = range.list_deleting_sequences();
-            let count = if is_complete { 0 } else { self.commit_milestone(context, &range.entries, &deleted_by)? };
+            let count =
+                if is_complete { 0 } else { self.commit_previous_target(context, &range.entries, &deleted_by)? };
             if count < range.entries.len() {
                 let entries = NewEntries::Copied { entries: &range.entries[count..], deleted_by: &deleted_by[count..] };
                 self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
             }
         }
         // A seal adds no entry, so a source that has not learned of it still supplies the whole log.
-        if let Some(target) = self.target.clone().filter(|target| target.checkpoint.size == self.end.frontier.size()) {
-            self.apply_checkpoint(context, *target)?;
+        if let Some(target) =
+            self.phase.target().cloned().filter(|target| target.checkpoint.size == self.end.frontier.size())
+        {
+            self.apply_checkpoint(context, target)?;
         }
         Ok(())
     }
 
-    /// Stores the verified `entries` up to the milestone, if it lies within them. Returns their number.
-    fn commit_milestone(
+    /// Stores the verified `entries` up to the previous target, if it lies within them. Returns their number.
+    fn commit_previous_target(
         &mut self,
         context: &mut Context<impl Storage>,
         entries: &[Entry],
         deleted_by: &[Option<u64>],
     ) -> Result<usize, StorageError> {
-        let Some(Milestone { signed, .. }) = self.catch_up.as_ref().and_then(|catch_up| catch_up.milestone.as_ref())
+        let Some(PreviousTarget { signed, .. }) =
+            self.catch_up.as_ref().and_then(|catch_up| catch_up.previous_target.as_ref())
         else {
             return Ok(0);
         };

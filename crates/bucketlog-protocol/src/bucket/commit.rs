@@ -11,6 +11,7 @@ use bucketlog_proof::{
 
 use super::Bucket;
 use super::persistence::Change;
+use super::phase::Phase;
 use crate::api::{AppendReply, Refusal};
 use crate::candidate::{Candidate, EntryList};
 use crate::context::{Context, HandlerError};
@@ -51,7 +52,7 @@ impl Bucket {
         &self,
         context: &Context<impl Storage>,
     ) -> Result<Option<SignedCheckpoint>, StorageError> {
-        match &self.target {
+        match self.phase.target() {
             Some(target) => Ok(Some(SignedCheckpoint::clone(target))),
             None => context.storage.get_checkpoint(&self.id()),
         }
@@ -79,12 +80,12 @@ impl Bucket {
         if !self.is_plausible(&signed.checkpoint) {
             return Ok(());
         }
-        let cosigned = self.round.as_ref().and_then(|round| Some(round.candidates[round.decided_index?].checkpoint));
+        let cosigned = self.phase.round().and_then(|round| Some(round.candidates[round.decided_index?].checkpoint));
         if let Some(cosigned) = cosigned.filter(|cosigned| *cosigned != signed.checkpoint) {
             self.abandoned_checkpoint = Some(Box::new(cosigned));
         }
         self.keep_lost_proposal(Some(&signed.checkpoint));
-        if let Some(round) = self.round.take()
+        if let Some(round) = self.phase.end_round()
             && let Some(candidate) = round.candidates.iter().find(|candidate| candidate.checkpoint == signed.checkpoint)
         {
             self.leadership.record_round(candidate.proposer_index, round.candidates.len() > 1, context.now_us());
@@ -93,8 +94,8 @@ impl Bucket {
         if self.end.is_end_of(&signed.checkpoint) && self.unproven_deletion_count == 0 {
             return self.commit_copied_entries(context, NewEntries::None, self.end.clone(), Some(&signed));
         }
-        if self.target.as_ref().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
-            self.target = Some(Box::new(signed));
+        if self.phase.target().is_none_or(|target| target.checkpoint.round < signed.checkpoint.round) {
+            self.phase = Phase::Behind(Box::new(signed));
             self.write_change(context, Change::PENDING_ONLY)?;
         }
         Ok(())
@@ -161,7 +162,7 @@ impl Bucket {
             }
         }
         self.queue.retain(|id, _| !saved_ids.contains(id));
-        if self.target.is_none() {
+        if self.phase.target().is_none() {
             self.refuse_unauthorized_entries(context);
         }
         Ok(())
@@ -182,7 +183,9 @@ impl Bucket {
         }
         let checkpoint = signed.map_or(self.checkpoint, |signed| signed.checkpoint);
         self.decision.take_if(|value| value.round <= checkpoint.round);
-        self.target.take_if(|target| target.checkpoint.round <= checkpoint.round);
+        if self.phase.target().is_some_and(|target| target.checkpoint.round <= checkpoint.round) {
+            self.phase = Phase::Idle;
+        }
         // No sync is needed: the votes, the ledger and the peers can reproduce this record.
         let sequence = self.write_change(context, Change { is_info_changed, entries, checkpoint: signed })?;
         if matches!(entries, NewEntries::Copied { .. }) {

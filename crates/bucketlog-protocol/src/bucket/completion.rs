@@ -10,7 +10,7 @@ use crate::{Output, Storage};
 
 impl Bucket {
     pub(super) fn advance_completion(&mut self, context: &mut Context<impl Storage>) {
-        let Some(round) = &self.round else { return };
+        let Some(round) = self.phase.round() else { return };
         let late_peer = self.get_vote_deadline(context, round).filter(|(_, time_us)| *time_us <= context.now_us());
         let is_retry_due = self.get_retry_deadline_us(context, round) <= context.now_us();
         if let Some(((peer_index, _), sent_us)) = late_peer.zip(round.proposal_sent_us)
@@ -25,7 +25,7 @@ impl Bucket {
         if is_retry_due {
             self.mark_silent_peers(context, round);
         }
-        let Some(round) = &mut self.round else { return };
+        let Some(round) = self.phase.round_mut() else { return };
         round.needs_ledger |= late_peer.is_some() || (is_retry_due && !awaits_votes);
         if is_retry_due {
             round.is_submitted = false;
@@ -53,7 +53,7 @@ impl Bucket {
     }
 
     pub(super) fn get_round_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
-        let round = self.round.as_ref().filter(|_| self.can_join_round(context))?;
+        let round = self.phase.round().filter(|_| self.can_join_round(context))?;
         let vote_deadline_us = self.get_vote_deadline(context, round).map_or(u64::MAX, |(_, time_us)| time_us);
         Some(vote_deadline_us.min(self.get_retry_deadline_us(context, round)))
     }
@@ -96,7 +96,7 @@ impl Bucket {
     /// Offers each supported candidate to the peers that may lack it. Any of these messages makes a peer that has
     /// finished the round answer with its checkpoint.
     fn repeat_messages(&self, context: &mut Context<impl Storage>) {
-        let Some(round) = &self.round else { return };
+        let Some(round) = self.phase.round() else { return };
         for (index, candidate) in round.candidates.iter().enumerate() {
             if self.decision.is_some_and(|value| value != candidate.value) {
                 continue;
@@ -115,13 +115,12 @@ impl Bucket {
     }
 
     fn submit_round(&mut self, context: &mut Context<impl Storage>) {
-        if self.decision.is_some()
-            || !self.round.as_ref().is_some_and(|round| round.needs_ledger && !round.is_submitted)
+        if self.decision.is_some() || !self.phase.round().is_some_and(|round| round.needs_ledger && !round.is_submitted)
         {
             return;
         }
         let (incarnations, peer_indexes) = (self.get_incarnations(context), self.list_peer_indexes());
-        let Some(round) = &self.round else { return };
+        let Some(round) = self.phase.round() else { return };
         let mut is_submitted = false;
         for candidate in &round.candidates {
             let Some(own_support) = candidate.supports.get_support(self.own_index) else { continue };
@@ -135,7 +134,7 @@ impl Bucket {
                 is_submitted = true;
             }
         }
-        if let Some(round) = &mut self.round {
+        if let Some(round) = self.phase.round_mut() {
             round.is_submitted = is_submitted;
         }
     }

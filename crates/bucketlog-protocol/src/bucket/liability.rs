@@ -15,7 +15,7 @@ const MAX_ROUND: u64 = 1 << 63;
 impl Bucket {
     /// Returns false for a checkpoint that no round could have led to from the highest known one.
     pub(super) fn is_plausible(&self, checkpoint: &Checkpoint) -> bool {
-        let target = self.target.as_ref().map(|target| &target.checkpoint);
+        let target = self.phase.target().map(|target| &target.checkpoint);
         let known = target.filter(|target| target.round < checkpoint.round).unwrap_or(&self.checkpoint);
         (known.round + 1..MAX_ROUND).contains(&checkpoint.round)
             && checkpoint.live_byte_count <= checkpoint.byte_count
@@ -52,7 +52,9 @@ impl Bucket {
                 && (unproven_count == 0 || (!checkpoint.is_sealed && self.has_later_deletion(checkpoint)))
         });
         let is_deleting = unproven_count > 0 || entries.iter().any(|entry| Deletion::from_entry(entry).is_some());
-        if !has_checkpoint && (self.target.is_none() || (is_deleting && !self.has_later_deletion(&self.checkpoint))) {
+        if !has_checkpoint
+            && (self.phase.target().is_none() || (is_deleting && !self.has_later_deletion(&self.checkpoint)))
+        {
             return Ok(None);
         }
         self.unproven_deletion_count = unproven_count;
@@ -61,7 +63,7 @@ impl Bucket {
 
     /// Returns true if the target has more dead bytes than `checkpoint`.
     fn has_later_deletion(&self, checkpoint: &Checkpoint) -> bool {
-        self.target.as_ref().is_some_and(|target| {
+        self.phase.target().is_some_and(|target| {
             target.checkpoint.round > checkpoint.round
                 && target.checkpoint.count_dead_bytes() > checkpoint.count_dead_bytes()
         })

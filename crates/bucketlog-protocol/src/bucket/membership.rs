@@ -7,6 +7,7 @@ use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Po
 
 use super::Bucket;
 use super::persistence::Change;
+use super::phase::Phase;
 use crate::api::Refusal;
 use crate::context::Context;
 use crate::storage::Role;
@@ -102,7 +103,7 @@ impl Bucket {
         let is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
         self.enter_epoch(context, record, Role::Active { successor: None, may_seal: false, is_confirmed });
         // The role and its target are one update, so that a restart never votes on the previous epoch's log.
-        self.target = Some(Box::new(first_checkpoint.clone()));
+        self.phase = Phase::Behind(Box::new(first_checkpoint.clone()));
         self.write_change(context, Change::INFO_AND_PENDING)?;
         self.apply_checkpoint(context, first_checkpoint)
     }
@@ -140,8 +141,8 @@ impl Bucket {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
-        (self.reservation, self.abandoned_checkpoint, self.is_released) = (None, None, false);
-        (self.round, self.decision, self.target, self.catch_up, self.handover) = (None, None, None, None, None);
+        (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);
+        (self.catch_up, self.handover, self.is_released) = (None, None, false);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);
     }

@@ -5,6 +5,7 @@ use bucketlog_proof::{
 };
 
 use super::Bucket;
+use super::phase::Phase;
 use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
@@ -47,15 +48,15 @@ impl Bucket {
             end: state.end,
             checkpoint: state.checkpoint,
             decision: pending.decision,
-            target: pending.target.take(),
+            phase: pending.target.take().map_or(Phase::Idle, Phase::Behind),
             unproven_deletion_count: pending.unproven_deletion_count,
             abandoned_checkpoint: None,
-            round: None,
+
             ballot_sequence: 0,
             queue: Default::default(),
             lost_proposal: None,
             leadership: Default::default(),
-            reservation: None,
+
             early_offers: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
@@ -105,7 +106,7 @@ impl Bucket {
                 self.queue.insert(*id, entry.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
             }
         }
-        self.round = Some(round);
+        self.phase = Phase::Voting(round);
         Ok(())
     }
 
@@ -146,11 +147,11 @@ impl Bucket {
         let mut pending = Pending {
             is_migrating,
             decision: self.decision,
-            target: self.target.clone(),
+            target: self.phase.target().cloned().map(Box::new),
             unproven_deletion_count: self.unproven_deletion_count,
             ..Pending::default()
         };
-        if let Some(round) = &self.round {
+        if let Some(round) = self.phase.round() {
             pending.ballot = round.ballot.clone();
             pending.candidates.reserve_exact(round.candidates.len());
             for candidate in &round.candidates {

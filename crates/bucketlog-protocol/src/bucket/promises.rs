@@ -14,7 +14,7 @@ impl Bucket {
     ///
     /// A proposal repeats the entries of an earlier lost one, and so replaces it. A seal does not, because it has none.
     pub(super) fn keep_lost_proposal(&mut self, checkpoint: Option<&Checkpoint>) {
-        let own_proposal = self.round.as_ref().and_then(|round| round.get_own_proposal());
+        let own_proposal = self.phase.round().and_then(|round| round.get_own_proposal());
         if let Some(lost) = own_proposal.filter(|own| Some(&own.checkpoint) != checkpoint && !own.proposal.is_seal()) {
             self.lost_proposal = Some(lost.staged);
         }

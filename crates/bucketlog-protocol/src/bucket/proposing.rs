@@ -10,7 +10,6 @@ use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
 use crate::leader::rank_primaries;
-use crate::round::Round;
 use crate::timing::{LEADER_MEMORY_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US};
 use crate::{Message, Storage, StorageError};
 
@@ -58,7 +57,7 @@ impl Bucket {
         if is_overdue {
             self.spread_overdue_entries(context);
         }
-        if self.round.as_ref().is_some_and(|round| round.get_own_proposal().is_some()) {
+        if self.phase.round().is_some_and(|round| round.get_own_proposal().is_some()) {
             return Ok(());
         }
         let leader_index = self.select_leader(context);
@@ -105,7 +104,7 @@ impl Bucket {
     fn is_round_open(&self, context: &Context<impl Storage>) -> bool {
         self.can_join_round(context)
             && self.decision.is_none()
-            && self.round.as_ref().is_none_or(|round| round.ballot == Ballot::Open)
+            && self.phase.round().is_none_or(|round| round.ballot == Ballot::Open)
             && self.has_quorum(context)
             && context.storage.has_reserve()
     }
@@ -147,7 +146,7 @@ impl Bucket {
             Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
         candidate.own_kind = Some(SupportKind::Vote);
         let value = candidate.value;
-        let round = self.round.get_or_insert_with(|| Round::new(context.now_us()));
+        let round = self.phase.join_round(context.now_us());
         assert!(round.ballot.propose(value.proposal), "propose_entries requires an open ballot");
         // A candidate from before a recovery may be identical.
         round.candidates.retain(|other| other.value != value);

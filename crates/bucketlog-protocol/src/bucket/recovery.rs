@@ -7,6 +7,7 @@ use bucketlog_proof::RoundValue;
 
 use super::Bucket;
 use super::persistence::Change;
+use super::phase::Phase;
 use crate::ballot::Ballot;
 use crate::context::{Context, HandlerError};
 use crate::message::Report;
@@ -26,7 +27,7 @@ impl Bucket {
         }
         let (bucket, epoch, round) = (self.id(), self.info.record.epoch, self.get_next_round());
         // The ballot on an old disk is void. Reporting it could leave two recovering primaries unable to yield.
-        let ballot = self.round.as_ref().filter(|_| !self.is_recovering(context)).map(|round| &round.ballot);
+        let ballot = self.phase.round().filter(|_| !self.is_recovering(context)).map(|round| &round.ballot);
         let report = Report {
             bucket,
             epoch,
@@ -65,7 +66,7 @@ impl Bucket {
         let reports = catch_up.reports.iter().flatten();
         if reports.clone().count() < 2
             || reports.clone().all(|report| report.is_recovering)
-            || self.target.is_some()
+            || self.phase.target().is_some()
             || context.get_feed_incarnation() < context.identity.incarnation
         {
             return Ok(());
@@ -74,10 +75,10 @@ impl Bucket {
             report.as_ref()?.vote.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal)
         }));
         // The ledger may have decided a candidate that survived on this disk, so those are kept.
-        let mut candidates = self.round.take().map_or_else(Vec::new, |round| round.candidates);
+        let mut candidates = self.phase.end_round().map_or_else(Vec::new, |round| round.candidates);
         candidates.retain(|candidate| ballot != Ballot::Open || self.decision == Some(candidate.value));
         if ballot != Ballot::Open || !candidates.is_empty() {
-            self.round = Some(Box::new(Round { ballot, candidates, ..*Round::new(context.now_us()) }));
+            self.phase = Phase::Voting(Box::new(Round { ballot, candidates, ..*Round::new(context.now_us()) }));
         }
         self.info.incarnation = context.identity.incarnation;
         self.ballot_sequence = self.write_change(context, Change::INFO_AND_PENDING)?;

@@ -63,9 +63,9 @@ impl Bucket {
 
     /// Returns the latest round that this primary knows to be decided or may have helped to decide.
     pub(super) fn get_fresh_round(&self) -> u64 {
-        let is_joined = self.round.as_ref().is_some_and(|round| round.is_joined());
+        let is_joined = self.phase.round().is_some_and(|round| round.is_joined());
         (self.checkpoint.round + u64::from(is_joined))
             .max(self.decision.map_or(0, |value| value.round))
-            .max(self.target.as_ref().map_or(0, |target| target.checkpoint.round))
+            .max(self.phase.target().map_or(0, |target| target.checkpoint.round))
     }
 }
