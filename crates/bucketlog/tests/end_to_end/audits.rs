@@ -150,6 +150,8 @@ fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
         let signers = checkpoint.signatures.each_ref().map(|signature| signature.signer);
         let provider = bucket.record().primaries.0.into_iter().find(|primary| !signers.contains(primary)).unwrap();
         bucket.pin_provider(provider).unwrap().read(0).await.unwrap();
+        // Peers supply an entry of the last 10 s without a declaration.
+        tokio::time::sleep(Duration::from_secs(16)).await;
         cluster.pause_node(&provider.to_string());
         damage_large_blob(&cluster, &provider.to_string());
         let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
