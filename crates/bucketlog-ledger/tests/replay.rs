@@ -3,13 +3,14 @@
 //! `data/rules-1.zst` holds the commands of that release's state machine tests: registrations, purchases, billing,
 //! exits, migrations, repairs, challenges, disputes and each kind of verdict. It must never be regenerated.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
 use std::ops::ControlFlow;
 
 use borsh::BorshDeserialize;
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RulesVersion, Store};
-use bucketlog_proof::{Digest, decode};
+use bucketlog_proof::mmr::verify_inclusion;
+use bucketlog_proof::{Digest, Record, decode};
 
 /// The first keys of the tables of accounts and of the supply, and of the table after them.
 const BALANCE_KEYS: [[u8; 1]; 2] = [[201], [203]];
@@ -48,6 +49,7 @@ fn hash_balances(store: &MemoryStore) -> [u8; 32] {
 #[test]
 fn released_logs_give_their_released_histories_and_continue_under_the_latest_rules() {
     let (mut command_kinds, mut record_kinds) = (HashSet::new(), HashSet::new());
+    let mut pruned_count = 0;
     for Log { name, steps, root, balances_hash } in load_logs() {
         let mut ledger = Ledger::open_replicated(MemoryStore::default()).unwrap();
         for (index, step) in steps.iter().enumerate() {
@@ -70,8 +72,50 @@ fn released_logs_give_their_released_histories_and_continue_under_the_latest_rul
         let mut ledger = Ledger::open_replicated(ledger.view().store.clone()).unwrap();
         assert_eq!(ledger.view().summary.rules, RulesVersion::LATEST);
         // Deadlines that were set under version 1 pass under the latest one.
-        (1..=600).for_each(|second| _ = ledger.apply(&Command::Tick, time_ms + 1000 * second).unwrap());
+        let mut pruned = ledger.clone();
+        ledger.apply(&Command::Tick, time_ms).unwrap();
+        pruned.apply(&Command::SetRetention { retention_ms: 2000 }, time_ms).unwrap();
+        for time_ms in (1..=600).map(|second| time_ms + 1000 * second) {
+            assert_eq!(ledger.apply(&Command::Tick, time_ms).unwrap(), pruned.apply(&Command::Tick, time_ms).unwrap());
+        }
+        pruned_count += check_pruning(&ledger, &Ledger::open_replicated(pruned.view().store.clone()).unwrap());
         assert_eq!(ledger.view().count_credits().unwrap(), ledger.view().get_supply().unwrap().issued, "{name}");
     }
     assert_eq!((command_kinds.len(), record_kinds.len()), (11, 10));
+    assert!(pruned_count > 1000, "{pruned_count}");
+}
+
+/// Checks what `pruned` has kept of the history of `complete`, and returns the number of pruned records.
+fn check_pruning(complete: &Ledger<MemoryStore>, pruned: &Ledger<MemoryStore>) -> usize {
+    let (complete, pruned) = (complete.view(), pruned.view());
+    let (head, mut pruned_indexes) = (complete.summary.get_head(), HashSet::new());
+    assert_eq!(pruned.summary.get_head(), head);
+    for item in complete.list_records(0..head.size).unwrap() {
+        if let Some((kept, path)) = pruned.prove_record(item.index).unwrap() {
+            verify_inclusion(kept.record.hash_leaf(kept.time_ms), item.index, head.size, &path, &head.root).unwrap();
+        } else {
+            assert!(!matches!(item.record, Record::Bucket(_) | Record::Migration(_) | Record::Verdict(_)));
+            pruned_indexes.insert(item.index);
+        }
+    }
+    for provider in complete.list_providers().unwrap() {
+        let mut feed = complete.read_feed(&provider.provider, 0, usize::MAX).unwrap().records;
+        let latest_indexes: HashMap<_, _> = feed
+            .iter()
+            .filter_map(|item| match &item.record {
+                Record::Provider(record) => Some((("provider", record.provider.0), item.index)),
+                Record::Agreement(record) => Some((("agreement", record.bucket.0), item.index)),
+                Record::Decision(value)
+                    if complete.get_bucket(&value.bucket).unwrap().unwrap().decision == Some(*value) =>
+                {
+                    Some((("decision", value.bucket.0), item.index))
+                }
+                _ => None,
+            })
+            .collect();
+        assert!(latest_indexes.values().all(|index| !pruned_indexes.contains(index)));
+        feed.retain(|item| !pruned_indexes.contains(&item.index));
+        assert_eq!(pruned.read_feed(&provider.provider, 0, usize::MAX).unwrap().records, feed);
+    }
+    pruned_indexes.len()
 }

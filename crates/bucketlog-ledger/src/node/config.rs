@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bucketlog_rpc::AdmissionConfig;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,9 @@ pub struct LedgerConfig {
     /// The most older log that the node keeps on disk while another node lacks it.
     #[serde(default = "get_default_archive_bytes")]
     pub archive_bytes: u64,
+    /// The ledger uptime for which every record is kept. The leader's value applies to all nodes.
+    #[serde(default = "get_default_history_retention", with = "humantime_serde")]
+    pub history_retention: Duration,
     #[serde(default)]
     pub admission: AdmissionConfig,
 }
@@ -46,6 +50,7 @@ impl LedgerConfig {
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
+            history_retention: get_default_history_retention(),
             admission: AdmissionConfig::default(),
         }
     }
@@ -69,4 +74,8 @@ fn get_default_snapshot_interval_bytes() -> u64 {
 
 fn get_default_archive_bytes() -> u64 {
     DEFAULT_ARCHIVE_BYTES
+}
+
+fn get_default_history_retention() -> Duration {
+    Duration::from_millis(crate::state::DEFAULT_RETENTION_MS)
 }

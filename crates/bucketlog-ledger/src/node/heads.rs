@@ -110,5 +110,6 @@ pub async fn compute_root(replica: &Replica, applied_index: u64, size: u64) -> i
     if state.summary.frontier.size() <= size {
         return Ok((state.summary.frontier.size() == size).then(|| state.summary.frontier.root()));
     }
-    replica.monitor.run_blocking(move || state.view().compute_root(size)).await.map(Some)
+    let root = replica.monitor.run_blocking(move || state.view().compute_root(size)).await?;
+    root.map(Some).ok_or_else(|| io::Error::other(format!("the root of the first {size} records is pruned")))
 }

@@ -45,11 +45,13 @@ use crate::raft::clock::ClusterClock;
 use crate::raft::network::Peer;
 use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
 use crate::raft::types::NodeIndex;
-use crate::state::StoreError;
+use crate::state::{MIN_RETENTION_MS, StoreError};
 use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage, is_media_failure};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Longer than the interval between two confirmed heads.
+const MIN_TEST_RETENTION: Duration = Duration::from_secs(2);
 
 /// A reason that a node cannot run. A node recovers from storage failures by itself, if it has other nodes.
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +64,8 @@ pub enum NodeError {
     UnknownKey { key: PublicKey },
     #[error("snapshot_interval_bytes is {actual}, which exceeds the limit of {MAX_SNAPSHOT_INTERVAL_BYTES}")]
     InvalidSnapshotInterval { actual: u64 },
+    #[error("history_retention is {actual:?}, below this network's minimum of {minimum:?}")]
+    InvalidRetention { actual: Duration, minimum: Duration },
     #[error("cannot use data directory {directory}: {reason}")]
     DataDirectory { directory: String, reason: String },
     #[error(
@@ -132,6 +136,11 @@ impl Node {
         let index = index.ok_or(NodeError::UnknownKey { key: key.public_key() })? as NodeIndex;
         if config.snapshot_interval_bytes > MAX_SNAPSHOT_INTERVAL_BYTES {
             return Err(NodeError::InvalidSnapshotInterval { actual: config.snapshot_interval_bytes });
+        }
+        let minimum =
+            if genesis.market.is_test_network() { MIN_TEST_RETENTION } else { Duration::from_millis(MIN_RETENTION_MS) };
+        if config.history_retention < minimum {
+            return Err(NodeError::InvalidRetention { actual: config.history_retention, minimum });
         }
         let clock = Arc::new(ClusterClock::new(keys.len()));
         Ok(Self {

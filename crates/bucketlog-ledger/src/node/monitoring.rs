@@ -61,6 +61,11 @@ impl Monitor for Node {
         metrics.add_gauge("ledger_time_ms", "Ledger time", state.summary.clock.time_ms);
         metrics.add_counter("ledger_records", "Records in the history", state.summary.frontier.size());
         metrics.add_counter("ledger_history_bytes", "The size of the history", state.summary.history_bytes);
+        metrics.add_gauge(
+            "ledger_pruned_index",
+            "No record from this index on is pruned",
+            state.summary.pruning.next_index,
+        );
         metrics.add_counter("ledger_decisions", "Decided rounds", state.summary.decision_count);
     }
 }

@@ -49,14 +49,18 @@ impl Node {
         if is_eligible(&replica) { Ok(replica) } else { Err(replica.create_redirect()) }
     }
 
-    /// Commits this release's rules and the genesis file's market parameters, unless the ledger has them. Only the
-    /// leader can.
+    /// Commits this release's rules, the genesis file's market parameters and this node's retention period, unless the
+    /// ledger has them. Only the leader can.
     async fn configure_ledger(&self) -> Result<(), LedgerError> {
         let state = self.select_replica(|_| true)?.publisher.get_state();
         let rules = (state.summary.rules < RulesVersion::LATEST).then_some(Command::AdoptRules(RulesVersion::LATEST));
         let market =
             (!state.summary.market.is_configured).then(|| Command::ConfigureMarket(self.genesis.market.clone().into()));
-        for command in rules.into_iter().chain(market) {
+        let retention_ms = self.config.history_retention.as_millis().try_into().unwrap_or(u64::MAX);
+        let is_retention_new = state.summary.pruning.retention_ms != retention_ms && self.get_leader_replica().is_ok();
+        for command in
+            rules.into_iter().chain(market).chain(is_retention_new.then_some(Command::SetRetention { retention_ms }))
+        {
             self.get_leader_replica()?.propose_command(command).await?.1?;
         }
         Ok(())
@@ -116,9 +120,7 @@ impl LedgerService for Service {
     }
 
     async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        let find_index = move |view: View<'_, TreeStore>| {
-            Ok(view.list_records(index..index.saturating_add(1))?.pop().map(|record| record.index))
-        };
+        let find_index = move |view: View<'_, TreeStore>| Ok(view.find_record(index)?.map(|record| record.index));
         self.0.prove_immutable_record(Report, find_index).await
     }
 

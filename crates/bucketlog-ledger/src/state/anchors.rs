@@ -3,6 +3,7 @@
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{AnchorRecord, BucketId, Checkpoint, Digest, ProviderId, Record};
 
+use super::allowances::Allowance;
 use super::store::{OrderedIndex, Table, TableId};
 use super::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, View};
 
@@ -17,8 +18,19 @@ impl<S: Store> Ledger<S> {
         if has_checkpoints && self.view().find_anchor(&anchor.provider, &anchor.root)?.is_some() {
             return Ok(Outcome::Applied);
         }
+        let unit = if has_checkpoints {
+            let allowance = if self.view().has_stake_or_custody(&anchor.provider)? {
+                Allowance::Anchors
+            } else {
+                Allowance::UnstakedAnchors
+            };
+            Some(self.check_allowance(allowance, anchor.provider.0)??)
+        } else {
+            None
+        };
         self.record_heartbeat(&anchor.provider, anchor.position)?;
-        if has_checkpoints {
+        if let Some(unit) = unit {
+            self.spend_allowance(unit);
             self.record_activity(&anchor.provider, anchor.checkpoint_count);
             let record_index = self.append_record(Record::Anchor(*anchor), Audience::Nobody);
             ANCHORS.put(&mut self.store, &(anchor.provider, anchor.root), &record_index);
@@ -36,15 +48,28 @@ impl<S: Store> Ledger<S> {
         let record = self.view().find_epoch(&bucket, checkpoint.epoch)?.map_or(active, |(record, _)| record);
         check_field("epoch", record.epoch, checkpoint.epoch)?;
         record.primaries.check_majority(signers.each_ref())?;
-        let key = (bucket, (!checkpoint.round).to_be_bytes(), checkpoint.epoch);
+        let key = to_checkpoint_key(checkpoint);
         if let Some((posted, _)) = CHECKPOINTS.get(&self.store, &key)? {
             check_field("checkpoint of this round", &posted, checkpoint)?;
             return Ok(Outcome::Applied);
         }
+        self.spend_allowance(self.check_allowance(Allowance::PostedCheckpoints, bucket.0)??);
         self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
         CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, self.summary.clock.time_ms));
         Ok(Outcome::Applied)
     }
+
+    pub(super) fn delete_anchor(&mut self, anchor: &AnchorRecord) {
+        ANCHORS.delete(&mut self.store, &(anchor.provider, anchor.root));
+    }
+
+    pub(super) fn delete_posted_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        CHECKPOINTS.delete(&mut self.store, &to_checkpoint_key(checkpoint));
+    }
+}
+
+fn to_checkpoint_key(checkpoint: &Checkpoint) -> (BucketId, OrderedIndex, u32) {
+    (checkpoint.bucket, (!checkpoint.round).to_be_bytes(), checkpoint.epoch)
 }
 
 impl<S: Store> View<'_, S> {

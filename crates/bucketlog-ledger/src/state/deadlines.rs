@@ -33,6 +33,8 @@ pub(super) enum Deadline {
     AuditSweep(ProviderId),
     /// The provider lacks entries of the bucket's epoch through no proven fault.
     Replacement(BucketId, u32, ProviderId),
+    /// The row with this encoded key has expired.
+    RowDeletion(Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -87,6 +89,7 @@ impl<S: Store> Ledger<S> {
             Deadline::AuditSweep(provider) => self.sweep_audits(&provider)?,
             Deadline::DemotionEnd(provider, demotion) => self.end_demotion(&provider, demotion),
             Deadline::Replacement(bucket, epoch, provider) => self.replace_primary(&bucket, epoch, provider)?,
+            Deadline::RowDeletion(key) => self.store.delete(&key),
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }
         Ok(())

@@ -1,13 +1,13 @@
-//! The record history: a Merkle Mountain Range over records, and an index of each provider's feed.
+//! The record history: a Merkle Mountain Range over records, in which pruned subtrees keep only their roots.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use bucketlog_proof::mmr::{hash_node, prove_inclusion};
-use bucketlog_proof::{Digest, Frontier, NodeId, Primaries, ProviderId, Record};
+use bucketlog_proof::{Digest, Frontier, NodeId, Record};
 
 use super::store::{OrderedIndex, Table, TableId};
-use super::{FeedBatch, FeedRecord, Ledger, Store, StoreError, View};
+use super::{Audience, FeedRecord, Ledger, Store, StoreError, View};
 
 /// Lower tree nodes are recomputed from their 8 or fewer records, which saves 15 of every 16 stored hashes.
 const LOWEST_STORED_LEVEL: u8 = 4;
@@ -15,36 +15,8 @@ const LOWEST_STORED_LEVEL: u8 = 4;
 /// Each record with its ledger time.
 const HISTORY: Table<OrderedIndex, (u64, Record)> = Table::new(TableId::History);
 const NODES: Table<(u8, OrderedIndex), Digest> = Table::new(TableId::HistoryNodes);
-/// The record indexes that one command added to a feed, keyed by the last of them. `None` is every provider's feed.
-const FEEDS: Table<(Option<ProviderId>, OrderedIndex), Vec<u64>> = Table::new(TableId::Feeds);
-
-/// The providers whose feeds include a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Audience {
-    Nobody,
-    Primaries(Primaries),
-    /// The primaries of a migration's source and target.
-    Handover([Primaries; 2]),
-    Provider(ProviderId),
-    AllProviders,
-}
-
-impl Audience {
-    pub fn contains(&self, provider: &ProviderId) -> bool {
-        *self == Self::AllProviders || self.list_named().any(|named| named == provider)
-    }
-
-    /// Lists, once each, the providers that the audience names. `AllProviders` names none.
-    pub fn list_named(&self) -> impl Iterator<Item = &ProviderId> {
-        let (first, second): (&[ProviderId], &[ProviderId]) = match self {
-            Self::Nobody | Self::AllProviders => (&[], &[]),
-            Self::Primaries(primaries) => (&primaries.0, &[]),
-            Self::Handover([source, target]) => (&source.0, &target.0),
-            Self::Provider(provider) => (std::slice::from_ref(provider), &[]),
-        };
-        first.iter().chain(second.iter().filter(|provider| !first.contains(provider)))
-    }
-}
+/// The root of each largest subtree whose records are all pruned. Nothing below it is stored.
+const PRUNED_NODES: Table<(u8, OrderedIndex), Digest> = Table::new(TableId::PrunedNodes);
 
 /// A record that a command appended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,72 +40,82 @@ impl<S: Store> Ledger<S> {
         index
     }
 
-    /// Adds the current command's records to the feeds, with one row for each feed.
-    pub(super) fn index_feeds(&mut self) {
-        let mut feeds: BTreeMap<Option<ProviderId>, Vec<u64>> = BTreeMap::new();
-        for AppendedRecord { record, audience } in &self.appended {
-            let shared_feed = (*audience == Audience::AllProviders).then_some(None);
-            for feed in audience.list_named().copied().map(Some).chain(shared_feed) {
-                feeds.entry(feed).or_default().push(record.index);
+    /// Deletes `records`, and every hash that the proofs of the remaining records do not need.
+    pub(super) fn remove_records(&mut self, records: &[FeedRecord]) -> Result<(), StoreError> {
+        records.iter().for_each(|item| HISTORY.delete(&mut self.store, &item.index.to_be_bytes()));
+        let mut nodes: BTreeMap<(u8, u64), Digest> =
+            records.iter().map(|item| ((0, item.index), item.record.hash_leaf(item.time_ms))).collect();
+        while let Some(((level, index), hash)) = nodes.pop_first() {
+            if level >= LOWEST_STORED_LEVEL {
+                NODES.delete(&mut self.store, &(level, index.to_be_bytes()));
+            }
+            let sibling_key = (level, (index ^ 1).to_be_bytes());
+            let sibling = match nodes.remove(&(level, index ^ 1)) {
+                None => PRUNED_NODES
+                    .get(&self.store, &sibling_key)?
+                    .inspect(|_| PRUNED_NODES.delete(&mut self.store, &sibling_key)),
+                sibling => sibling,
+            };
+            match sibling {
+                Some(sibling) if index % 2 == 0 => _ = nodes.insert((level + 1, index / 2), hash_node(&hash, &sibling)),
+                Some(sibling) => _ = nodes.insert((level + 1, index / 2), hash_node(&sibling, &hash)),
+                None => _ = PRUNED_NODES.put(&mut self.store, &(level, index.to_be_bytes()), &hash),
             }
         }
-        for (feed, indexes) in feeds {
-            FEEDS.put(&mut self.store, &(feed, indexes[indexes.len() - 1].to_be_bytes()), &indexes);
-        }
+        Ok(())
     }
 }
 
 impl<S: Store> View<'_, S> {
-    /// Returns the root of the first `size` records. Requires that they exist.
-    pub fn compute_root(&self, size: u64) -> Result<Digest, StoreError> {
-        Ok(load_frontier(self.store, size)?.root())
+    /// Returns the root of the first `size` records, unless there are fewer, or pruning has passed `size`.
+    pub fn compute_root(&self, size: u64) -> Result<Option<Digest>, StoreError> {
+        self.has_prefix(size).then(|| Ok(load_frontier(self.store, size)?.root())).transpose()
     }
 
-    /// Returns record `index` and its path to [`super::Summary::get_head`], or `None` if it does not exist yet.
+    /// Returns record `index` and its path to [`super::Summary::get_head`], unless it is pruned or does not exist yet.
     pub fn prove_record(&self, index: u64) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
         self.prove_record_in_prefix(index, self.summary.frontier.size())
     }
 
-    /// Like [`Self::prove_record`], for the head of the first `size` records. Requires that they exist.
+    /// Like [`Self::prove_record`], for the root of [`Self::compute_root`].
     pub fn prove_record_in_prefix(
         &self,
         index: u64,
         size: u64,
     ) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
-        if index >= size {
+        let Some(record) = self.find_record(index)?.filter(|_| index < size && self.has_prefix(size)) else {
             return Ok(None);
-        }
-        let path = prove_inclusion(index, size, |node| get_node(self.store, node))?;
-        Ok(Some((get_record(self.store, index)?, path)))
+        };
+        Ok(Some((record, prove_inclusion(index, size, |node| get_node(self.store, node))?)))
     }
 
-    /// Returns the records that exist at `indexes`.
+    pub fn find_record(&self, index: u64) -> Result<Option<FeedRecord>, StoreError> {
+        Ok(HISTORY.get(self.store, &index.to_be_bytes())?.map(|(time_ms, record)| FeedRecord {
+            index,
+            time_ms,
+            record,
+        }))
+    }
+
+    /// Returns the unpruned records at `indexes`.
     pub fn list_records(&self, indexes: Range<u64>) -> Result<Vec<FeedRecord>, StoreError> {
-        let (mut records, end) = (Vec::new(), indexes.end.min(self.summary.frontier.size()));
-        if indexes.start < end {
-            HISTORY.scan(self.store, &indexes.start.to_be_bytes(), &(end - 1).to_be_bytes(), |(time_ms, record)| {
-                records.push(FeedRecord { index: indexes.start + records.len() as u64, time_ms, record });
-                ControlFlow::Continue(())
-            })?;
+        let mut records = Vec::new();
+        if !indexes.is_empty() {
+            HISTORY.scan_rows(
+                self.store,
+                &indexes.start.to_be_bytes(),
+                &(indexes.end - 1).to_be_bytes(),
+                |key, (time_ms, record)| {
+                    records.push(FeedRecord { index: u64::from_be_bytes(key), time_ms, record });
+                    ControlFlow::Continue(())
+                },
+            )?;
         }
         Ok(records)
     }
 
-    /// Returns the first `max_count` records of `provider`'s feed whose index is at least `from_index`.
-    pub fn read_feed(&self, provider: &ProviderId, from_index: u64, max_count: usize) -> Result<FeedBatch, StoreError> {
-        let mut indexes = Vec::new();
-        for feed in [None, Some(*provider)] {
-            let stop_length = indexes.len().saturating_add(max_count);
-            FEEDS.scan(self.store, &(feed, from_index.to_be_bytes()), &(feed, u64::MAX.to_be_bytes()), |row| {
-                indexes.extend(row.into_iter().filter(|index| *index >= from_index));
-                if indexes.len() > stop_length { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            })?;
-        }
-        let size = self.summary.frontier.size();
-        indexes.sort_unstable();
-        let next_index = indexes.get(max_count).copied().unwrap_or(size.max(from_index));
-        let records = indexes.into_iter().take(max_count).map(|index| get_record(self.store, index));
-        Ok(FeedBatch { records: records.collect::<Result<_, _>>()?, next_index, is_current: next_index >= size })
+    fn has_prefix(&self, size: u64) -> bool {
+        (self.summary.pruning.next_index..=self.summary.frontier.size()).contains(&size)
     }
 }
 
@@ -143,14 +125,16 @@ pub(super) fn get_record(store: &impl Store, index: u64) -> Result<FeedRecord, S
 }
 
 fn get_node(store: &impl Store, NodeId { level, index }: NodeId) -> Result<Digest, StoreError> {
-    match level {
-        0 => get_record(store, index).map(|row| row.record.hash_leaf(row.time_ms)),
-        LOWEST_STORED_LEVEL.. => NODES.get_required(store, &(level, index.to_be_bytes())),
+    let key = (level, index.to_be_bytes());
+    let stored = match level {
+        0 => HISTORY.get(store, &key.1)?.map(|(time_ms, record)| record.hash_leaf(time_ms)),
+        LOWEST_STORED_LEVEL.. => NODES.get(store, &key)?,
         _ => {
             let get_child = |offset| get_node(store, NodeId { level: level - 1, index: 2 * index + offset });
-            Ok(hash_node(&get_child(0)?, &get_child(1)?))
+            return PRUNED_NODES.get(store, &key)?.map_or_else(|| Ok(hash_node(&get_child(0)?, &get_child(1)?)), Ok);
         }
-    }
+    };
+    stored.map_or_else(|| PRUNED_NODES.get_required(store, &key), Ok)
 }
 
 pub(super) fn load_frontier(store: &impl Store, size: u64) -> Result<Frontier, StoreError> {

@@ -3,6 +3,7 @@
 //! [`Command::verify`] checks a transaction's signatures, [`Ledger::apply`] executes the command, and [`View`] answers
 //! queries. Each concern has one module, which owns its tables, its commands' rules and its queries.
 
+mod allowances;
 mod anchors;
 mod audits;
 mod buckets;
@@ -11,12 +12,14 @@ mod command;
 mod deadlines;
 mod disputes;
 mod faults;
+mod feeds;
 mod history;
 mod management;
 mod market;
 mod migration;
 mod outages;
 mod providers;
+mod pruning;
 mod rejection;
 mod rules;
 mod standing;
@@ -36,9 +39,10 @@ pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRe
 use self::deadlines::DeadlineQueue;
 pub use self::disputes::{DisputeCommand, DisputeRejection, DisputeRequest, VerifiedAnswer};
 pub use self::faults::{AVOIDANCE_MS, MAX_RECENT_DOWNTIME_MS};
-pub use self::history::{AppendedRecord, Audience};
+pub use self::feeds::Audience;
+pub use self::history::AppendedRecord;
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
-pub use self::market::{MarketRejection, MarketSummary, Supply};
+pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply};
 use self::migration::CustodyTable;
 pub use self::migration::{
     MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
@@ -46,6 +50,7 @@ pub use self::migration::{
 };
 use self::providers::ProviderRow;
 pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
+pub use self::pruning::{DEFAULT_RETENTION_MS, MIN_RETENTION_MS, Pruning};
 pub use self::rejection::Rejection;
 pub use self::rules::RulesVersion;
 pub use self::standing::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
@@ -78,6 +83,7 @@ pub struct Summary {
     pub history_bytes: u64,
     pub decision_count: u64,
     pub market: MarketSummary,
+    pub pruning: Pruning,
 }
 
 /// The effects of one command.
@@ -125,7 +131,8 @@ impl<S: Store> Ledger<S> {
         let rules = RulesVersion::load(&store)?;
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
-        let summary = Summary { rules, frontier, clock, history_bytes, decision_count, market };
+        let summary =
+            Summary { rules, frontier, clock, history_bytes, decision_count, market, pruning: Pruning::load(&store)? };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self { providers, deadlines, custody: CustodyTable::load(&store)?, summary, store, appended: Vec::new() })
     }
@@ -143,6 +150,7 @@ impl<S: Store> Ledger<S> {
         self.index_memberships();
         self.advance_repairs()?;
         self.index_feeds();
+        self.prune_history()?;
         self.save_summary();
         Ok(Applied { result, records: std::mem::take(&mut self.appended) })
     }
@@ -161,6 +169,7 @@ impl<S: Store> Ledger<S> {
         match command {
             Command::Tick => Ok(Outcome::Applied),
             Command::AdoptRules(version) => Ok(self.adopt_rules(*version)?),
+            Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),
             Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),

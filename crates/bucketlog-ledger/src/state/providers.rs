@@ -5,9 +5,10 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
+use bucketlog_proof::{BatchPosition, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
 use bucketlog_rpc::ledger::Custody;
 
+use super::allowances::Allowance;
 use super::standing::{Demotion, Standing};
 use super::store::{Table, TableId};
 use super::{
@@ -108,12 +109,13 @@ impl<S: Store> Ledger<S> {
         if !(current.max(1)..=current.saturating_add(1)).contains(&incarnation) {
             return Err(Rejection::WrongIncarnation { current, actual: incarnation }.into());
         }
-        let previous = previous.cloned();
+        let (previous, unit) = (previous.cloned(), self.check_allowance(Allowance::Registrations, provider.0)??);
         if previous.is_none() && self.providers.len() >= FREE_PROVIDER_COUNT {
             let fee = self.summary.market.config.min_stake / REGISTRATION_FEE_DIVISOR;
             self.hold_credits(&operator, fee)?;
             self.burn_credits(fee)?;
         }
+        self.spend_allowance(unit);
         let address = registration.address.clone();
         let record = ProviderRecord { provider, operator, address, incarnation, status: ProviderStatus::Active };
         let mut row = match previous {
@@ -192,6 +194,11 @@ impl<S: Store> View<'_, S> {
     pub fn get_provider(&self, provider: &ProviderId) -> Result<Option<ProviderEntry>, StoreError> {
         let custody = self.get_custody(provider)?;
         Ok(PROVIDERS.get(self.store, provider)?.map(|row| row.into_entry(custody)))
+    }
+
+    /// Returns false for a key that has only registered, which may have cost nothing.
+    pub fn has_stake_or_custody(&self, provider: &ProviderId) -> Result<bool, StoreError> {
+        Ok(self.get_custody(provider)? != Custody::default() || self.get_stake(provider)? > Credits::ZERO)
     }
 
     /// Returns the uptime since the provider's last heartbeat, or 0 if it is not registered.

@@ -16,6 +16,8 @@ pub enum Rejection {
     Dispute(#[from] DisputeRejection),
     #[error(transparent)]
     Migration(#[from] MigrationRejection),
+    #[error("there have been too many {name}; retry in {retry_after_seconds} s")]
+    RateLimited { name: &'static str, retry_after_seconds: u64 },
     #[error("address {address:?} is not of the form host:port")]
     InvalidAddress { address: String },
     #[error("provider {provider} is not registered")]

@@ -73,6 +73,10 @@ pub(crate) enum TableId {
     HistoryNodes = 7,
     History = 8,
     Rules = 9,
+    Pruning = 10,
+    PrunedNodes = 11,
+    LatestRecords = 12,
+    Allowances = 13,
     Migrations = 40,
     PastEpochs = 41,
     Custody = 42,
@@ -170,6 +174,22 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     {
         store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |key, value| {
             Ok(visit_entry(self.decode_value(&key[1..])?, self.decode_value(value)?))
+        })
+    }
+
+    /// Like [`Self::scan`], with each row's key.
+    pub fn scan_rows(
+        &self,
+        store: &impl Store,
+        first_key: &K,
+        last_key: &K,
+        mut visit_row: impl FnMut(K, V) -> ControlFlow<()>,
+    ) -> Result<(), StoreError>
+    where
+        K: BorshDeserialize,
+    {
+        store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |key, value| {
+            Ok(visit_row(self.decode_value::<(u8, K)>(key)?.1, self.decode_value(value)?))
         })
     }
 

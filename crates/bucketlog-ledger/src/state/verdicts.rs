@@ -64,6 +64,14 @@ impl<S: Store> Ledger<S> {
         record_index
     }
 
+    /// Forgets `case`, unless it has a later record than `record_index`.
+    pub(super) fn delete_case(&mut self, case: &Digest, record_index: u64) -> Result<(), StoreError> {
+        if CASES.get(&self.store, case)? == Some(record_index) {
+            CASES.delete(&mut self.store, case);
+        }
+        Ok(())
+    }
+
     /// Pays up to `payment`'s amount out of `held_amount`, and burns the rest.
     pub(super) fn settle_credits(
         &mut self,

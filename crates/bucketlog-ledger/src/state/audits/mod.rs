@@ -88,6 +88,15 @@ impl<S: Store> Ledger<S> {
         Ok(if challenges.is_empty() { Outcome::Applied } else { Outcome::Challenges(challenges) })
     }
 
+    /// Deletes the rows of challenge `case`, unless it is still running.
+    pub(super) fn delete_closed_challenge(&mut self, provider: &ProviderId, case: &Digest) -> Result<(), StoreError> {
+        if AUDITS.get(&self.store, provider)?.unwrap_or_default().running.iter().all(|running| running.case != *case) {
+            STARTED.delete(&mut self.store, case);
+            queue::CASES.delete(&mut self.store, case);
+        }
+        Ok(())
+    }
+
     /// Handles [`super::deadlines::Deadline::AuditSweep`].
     pub(super) fn sweep_audits(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
         self.update_audits(provider, |ledger, audits| {

@@ -24,8 +24,8 @@ const FORGERY_FEE: Credits = Credits::from_millis(100);
 
 /// The challenges in each of a provider's queues, numbered in the order of their arrival.
 const QUEUES: Table<(ProviderId, usize, u64), QueuedChallenge> = Table::new(TableId::ChallengeQueues);
-/// Every challenge that was ever accepted, so that a retry or replay has no effect.
-const CASES: Table<Digest, ()> = Table::new(TableId::ChallengeCases);
+/// Every challenge that was accepted and is not pruned, so that a retry has no effect.
+pub(super) const CASES: Table<Digest, ()> = Table::new(TableId::ChallengeCases);
 
 const _: () = assert!(MAX_SAMPLE_COUNT as u64 <= SAMPLES_PER_SECOND);
 
@@ -140,10 +140,8 @@ impl<S: Store> Ledger<S> {
             if audits.row.running.iter().filter(is_counted).count() >= MAX_RUNNING_CHALLENGES {
                 break;
             }
-            let queued = QUEUES.get_required(
-                &self.store,
-                &(audits.provider, queue_index, audits.row.queues[queue_index].first_index),
-            )?;
+            let key = (audits.provider, queue_index, audits.row.queues[queue_index].first_index);
+            let queued = QUEUES.get_required(&self.store, &key)?;
             let running = RunningChallenge::new(&queued, audits.row.declarations.min_binding_incarnation, &clock);
             if !self.has_custody(&audits.provider, &running.bucket, running.epoch)? {
                 self.cancel_challenge(&audits.provider, &running)?;
@@ -152,6 +150,7 @@ impl<S: Store> Ledger<S> {
             } else {
                 break;
             }
+            QUEUES.delete(&mut self.store, &key);
             audits.row.queues[queue_index].first_index += 1;
         }
         Ok(())

@@ -4,6 +4,7 @@ use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::{Fault, Sanction};
 use bucketlog_proof::{Credits, ProviderId, ProviderStatus};
 
+use crate::state::allowances::Allowance;
 use crate::state::faults::FaultContext;
 use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
@@ -27,6 +28,8 @@ impl<S: Store> Ledger<S> {
             None => (self.slash_stake(&provider, self.view().get_stake(&provider)?)?, Sanction::Eviction),
             Some(boot_ids) if ROLLBACKS.get(&self.store, &(provider, boot_ids))?.is_some() => return Ok(()),
             Some(boot_ids) => {
+                let Ok(unit) = self.check_allowance(Allowance::RollbackVerdicts, provider.0)? else { return Ok(()) };
+                self.spend_allowance(unit);
                 ROLLBACKS.put(&mut self.store, &(provider, boot_ids), &());
                 // A leader that votes twice delays its rounds, whatever the cause.
                 self.demote_provider(&provider, Demotion::Deprioritization);

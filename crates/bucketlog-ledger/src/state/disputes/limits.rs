@@ -22,6 +22,10 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    pub(in crate::state) fn delete_former_limits(&mut self, bucket: &BucketId, time_ms: u64) {
+        FORMER_LIMITS.delete(&mut self.store, &(*bucket, time_ms.to_be_bytes()));
+    }
+
     pub(super) fn find_limits_at(&self, bucket: &BucketId, time_ms: u64) -> Result<Option<Limits>, StoreError> {
         let mut former_limits = None;
         let [first_key, last_key] = [time_ms, u64::MAX].map(|time_ms| (*bucket, time_ms.to_be_bytes()));

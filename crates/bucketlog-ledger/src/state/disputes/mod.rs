@@ -82,18 +82,21 @@ impl<S: Store> Ledger<S> {
         if let Some(result) = REQUESTS.get(&self.store, &request.id)? {
             return Ok(result);
         }
+        let record_count = self.appended.len();
         let result = match &request.item {
             Ok(item) => split_error(execute(self, &request.sender, item))?,
             Err(reason) => Err(DisputeRejection::Unverified(reason.clone()).into()),
         };
         let is_final = match &result {
-            Ok(()) => true,
+            // A report that changes nothing is free, so it must leave no row.
+            Ok(()) => self.appended.len() > record_count || self.summary.rules < super::RulesVersion::V2,
             Err(Rejection::Dispute(DisputeRejection::QueueFull { .. }) | Rejection::Market(_)) => false,
             Err(_) => self.charge_fee(&request.sender)?,
         };
         let result = result.map_err(|rejection| rejection.to_string());
         if is_final {
             REQUESTS.put(&mut self.store, &request.id, &result);
+            self.schedule_row_deletion(REQUESTS.encode_key(&request.id));
         }
         Ok(result)
     }

@@ -151,10 +151,7 @@ impl<S: Store> Ledger<S> {
 
     /// Ends the time to answer `case`.
     pub(in crate::state) fn uphold_dispute(&mut self, case: &Digest) -> Result<(), StoreError> {
-        let mut row = DISPUTES.get_required(&self.store, case)?;
-        if row.is_closed {
-            return Ok(());
-        }
+        let Some(mut row) = DISPUTES.get(&self.store, case)?.filter(|row| !row.is_closed) else { return Ok(()) };
         if self.is_awaiting_response(&row) {
             row.postponement_count += 1;
             DISPUTES.put(&mut self.store, case, &row);
@@ -190,6 +187,18 @@ impl<S: Store> Ledger<S> {
             context: Some(FaultContext { primaries: row.primaries, counts_toward_avoidance }),
         })?;
         Ok(())
+    }
+
+    /// Returns true if the dispute of `promise` was dismissed. Its row then goes, once the receipt is too old to dispute.
+    pub(in crate::state) fn delete_dismissed_dispute(&mut self, promise: &Promise) -> Result<bool, StoreError> {
+        let case = promise.id();
+        let latest = self.view().find_case(&case)?.map(|index| get_record(&self.store, index)).transpose()?;
+        let is_dismissed =
+            latest.is_some_and(|item| matches!(item.record, Record::Dispute(DisputeRecord::Dismissed { .. })));
+        if is_dismissed && self.summary.clock.time_ms.saturating_sub(promise.proposal.time_ms) > DISPUTE_WINDOW_MS {
+            DISPUTES.delete(&mut self.store, &case);
+        }
+        Ok(is_dismissed)
     }
 
     /// Includes the primaries of the receipt's epoch, which keep their anchor proofs after their release.

@@ -6,7 +6,7 @@ use bucketlog_proof::{Credits, PublicKey};
 
 use super::MarketRejection;
 use crate::state::store::{Table, TableId};
-use crate::state::{ApplyError, Ledger, Store, StoreError, View};
+use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, View};
 
 pub(super) const ACCOUNTS: Table<PublicKey, AccountRow> = Table::new(TableId::Accounts);
 const SUPPLY: Table<(), Supply> = Table::new(TableId::Supply);
@@ -87,7 +87,9 @@ impl<S: Store> Ledger<S> {
         key: &PublicKey,
         update: impl FnOnce(&mut AccountRow),
     ) -> Result<(), StoreError> {
-        let mut row = match ACCOUNTS.get(&self.store, key)? {
+        let stored = ACCOUNTS.get(&self.store, key)?;
+        let is_required = stored.is_some() || self.summary.rules < RulesVersion::V2;
+        let mut row = match stored {
             Some(row) => row,
             None => {
                 let row = AccountRow::new(&self.summary.market.config, key);
@@ -95,8 +97,12 @@ impl<S: Store> Ledger<S> {
                 row
             }
         };
+        let initial_balance = row.balance;
         update(&mut row);
-        ACCOUNTS.put(&mut self.store, key, &row);
+        // An update of nothing, such as a debit of 0, is free, so it must leave no row.
+        if is_required || row.balance > Credits::ZERO || row.nonce > 0 || row.balance != initial_balance {
+            ACCOUNTS.put(&mut self.store, key, &row);
+        }
         Ok(())
     }
 

@@ -21,8 +21,12 @@ use humantime::format_duration;
 
 pub use self::accounts::Supply;
 pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key};
+use super::allowances::Allowance;
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
+
+/// What an operation burns once its account's allowance, or the network's allowance of new accounts, is used up.
+pub const OPERATION_FEE: Credits = Credits(100_000);
 
 const CONFIG: Table<(), MarketConfig> = Table::new(TableId::MarketConfig);
 /// The digest of each completed operation, by account and nonce.
@@ -144,8 +148,48 @@ impl<S: Store> Ledger<S> {
         if let Some(provider) = operation.action.provider() {
             self.check_operator(sender, provider)?;
         }
+        let mut units = vec![self.check_allowance(Allowance::MarketOperations, sender.0)?];
+        if let MarketAction::Transfer { recipient, .. } = &operation.action
+            && accounts::ACCOUNTS.get(&self.store, recipient)?.is_none()
+        {
+            units.push(self.check_allowance(Allowance::NewAccounts, [0; 32])?);
+        }
+        let is_free = units.iter().all(Result::is_ok) && self.has_allowance(sender, &operation.action)?;
+        if !is_free {
+            self.hold_credits(sender, OPERATION_FEE)?;
+        }
+        let result = split_error(self.execute_market_action(sender, &operation.action))?;
+        if !is_free {
+            self.settle_credits(OPERATION_FEE, result.is_err().then_some((*sender, OPERATION_FEE)))?;
+        }
+        let outcome = result?;
+        units.into_iter().flatten().for_each(|unit| self.spend_allowance(unit));
+        self.update_account(sender, |account| account.nonce += 1)?;
+        OPERATIONS.put(&mut self.store, &(*sender, operation.nonce), &digest);
+        self.schedule_row_deletion(OPERATIONS.encode_key(&(*sender, operation.nonce)));
+        Ok(outcome)
+    }
+
+    /// A key costs nothing, so it has an allowance only through its credits, its provider or its bucket.
+    fn has_allowance(&self, sender: &PublicKey, action: &MarketAction) -> Result<bool, StoreError> {
+        let view = self.view();
+        if self.summary.rules < super::RulesVersion::V2
+            || action.provider().is_some()
+            || view.get_balance(sender)? > Credits::ZERO
+        {
+            return Ok(true);
+        }
+        let Some(bucket) = action.buckets().first() else {
+            // A transfer of a positive amount fails by itself, with an error that names the amount.
+            return Ok(matches!(action, MarketAction::Transfer { amount, .. } if *amount > Credits::ZERO));
+        };
+        Ok(view.find_active_epoch(bucket)?.is_some_and(|(record, _)| record.owner == *sender)
+            || view.get_payer(bucket)? == Some(*sender))
+    }
+
+    fn execute_market_action(&mut self, sender: &PublicKey, action: &MarketAction) -> Result<Outcome, ApplyError> {
         let mut outcome = Outcome::Applied;
-        match &operation.action {
+        match action {
             MarketAction::Transfer { recipient, amount } => self.transfer_credits(sender, recipient, *amount)?,
             MarketAction::Stake { provider, amount } => self.add_stake(sender, provider, *amount)?,
             MarketAction::Exit { provider } => self.start_exit(provider)?,
@@ -156,8 +200,6 @@ impl<S: Store> Ledger<S> {
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
             MarketAction::Renew(renewal) => outcome = self.execute_renewal(sender, renewal)?,
         }
-        self.update_account(sender, |account| account.nonce += 1)?;
-        OPERATIONS.put(&mut self.store, &(*sender, operation.nonce), &digest);
         Ok(outcome)
     }
 

@@ -5,6 +5,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, Primaries, ProviderId, ProviderStatus, PublicKey, VerifyError};
 
 use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
+use crate::state::allowances::Allowance;
 use crate::state::market::PriceLimit;
 use crate::state::{ApplyError, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError, split_error};
 
@@ -78,7 +79,9 @@ impl<S: Store> Ledger<S> {
                 return Err(Rejection::from(MigrationRejection::OperatorNotAllowed { provider, operator }).into());
             }
         }
+        let unit = self.check_allowance(Allowance::Migrations, bucket.0)??;
         self.reserve_target(&migration.active, &primaries, price_limit)?;
+        self.spend_allowance(unit);
         self.abort_migration(migration, AbortReason::Cancelled);
         Ok(self.open_migration(migration, primaries, cause))
     }

@@ -1,0 +1,73 @@
+//! Rate limits on the operations that add to the ledger without costing credits.
+
+use super::store::{Table, TableId};
+use super::{Ledger, Rejection, RulesVersion, Store, StoreError};
+
+/// The uptime at which each allowance is full again.
+const ALLOWANCES: Table<(u8, [u8; 32]), u64> = Table::new(TableId::Allowances);
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// The values are part of the stored format.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Allowance {
+    /// Per bucket.
+    Migrations = 0,
+    PostedCheckpoints = 1,
+    /// Per provider.
+    Registrations = 2,
+    RollbackVerdicts = 3,
+    Anchors = 4,
+    /// Per provider that has neither a stake nor a bucket.
+    UnstakedAnchors = 5,
+    /// Per account.
+    MarketOperations = 6,
+    /// For the whole network.
+    NewAccounts = 7,
+}
+
+/// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
+#[must_use]
+pub(super) struct AllowanceUnit {
+    key: (u8, [u8; 32]),
+    full_uptime_ms: u64,
+}
+
+impl Allowance {
+    /// Returns the name of the operations, the most at once, and the uptime in which one is refilled.
+    fn get_limit(self) -> (&'static str, u64, u64) {
+        match self {
+            Self::Migrations => ("migrations of this bucket", 256, 6 * HOUR_MS),
+            Self::PostedCheckpoints => ("posted checkpoints of this bucket", 256, HOUR_MS / 60),
+            Self::Registrations => ("registrations of this provider", 1024, HOUR_MS / 60),
+            Self::RollbackVerdicts => ("rollback verdicts on this provider", 64, HOUR_MS),
+            Self::Anchors => ("anchors of this provider", 4096, 500),
+            Self::UnstakedAnchors => ("anchors of a provider without a stake or a bucket", 256, HOUR_MS),
+            Self::MarketOperations => ("operations of this account", 256, HOUR_MS),
+            Self::NewAccounts => ("new accounts", 4096, 10_000),
+        }
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Returns a unit of the allowance of `holder`, an ID or a key, without taking it.
+    pub(super) fn check_allowance(
+        &self,
+        allowance: Allowance,
+        holder: [u8; 32],
+    ) -> Result<Result<AllowanceUnit, Rejection>, StoreError> {
+        let ((name, max_count, interval_ms), uptime_ms) = (allowance.get_limit(), self.summary.clock.uptime_ms);
+        let key = (allowance as u8, holder);
+        let full_uptime_ms = ALLOWANCES.get(&self.store, &key)?.unwrap_or(0).max(uptime_ms) + interval_ms;
+        Ok(match full_uptime_ms.saturating_sub(uptime_ms + max_count * interval_ms) {
+            0 => Ok(AllowanceUnit { key, full_uptime_ms }),
+            delay_ms => Err(Rejection::RateLimited { name, retry_after_seconds: delay_ms.div_ceil(1000) }),
+        })
+    }
+
+    pub(super) fn spend_allowance(&mut self, unit: AllowanceUnit) {
+        if self.summary.rules >= RulesVersion::V2 {
+            ALLOWANCES.put(&mut self.store, &unit.key, &unit.full_uptime_ms);
+        }
+    }
+}
