@@ -108,9 +108,10 @@ impl Failure {
     fn get_grace_period(&self) -> Option<Duration> {
         match self {
             Self::Refused(Refusal::UnknownBucket) => Some(UNKNOWN_BUCKET_GRACE_PERIOD),
-            Self::Refused(Refusal::Unauthorized | Refusal::Invalid(_) | Refusal::Limit(_)) | Self::Invalid(_) => {
-                Some(REFUSAL_GRACE_PERIOD)
-            }
+            Self::Refused(
+                Refusal::Unauthorized | Refusal::Invalid(_) | Refusal::Limit(_) | Refusal::Expired { .. },
+            )
+            | Self::Invalid(_) => Some(REFUSAL_GRACE_PERIOD),
             _ => None,
         }
     }

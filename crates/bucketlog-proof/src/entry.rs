@@ -26,6 +26,13 @@ pub enum EntryKind {
     Collapse,
 }
 
+impl EntryKind {
+    /// Returns true if the entry changes which entries may follow, and so must be the last of its round.
+    pub fn ends_round(self) -> bool {
+        matches!(self, Self::Policy | Self::Collapse)
+    }
+}
+
 /// Describes one write. It names no epoch, leader or position, so it can be retried at any primary.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -92,6 +92,12 @@ impl LogRange {
         self.verify_end(checkpoint, first_sequence, &end).map(|()| end)
     }
 
+    /// Returns true if the range starts with entry `sequence`, or with a run that contains it.
+    pub fn starts_at(&self, sequence: u64) -> bool {
+        let first_run = self.runs.first().map(|run| &run.bounds.sequences).filter(|run| run.contains(&sequence));
+        first_run.map_or(sequence, |run| run.start) == self.start.frontier.size()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.runs.is_empty()
     }
@@ -224,8 +230,9 @@ impl LogRange {
         first_sequence: u64,
         end: &LogPosition,
     ) -> Result<(), VerifyError> {
-        let first_run = self.runs.first().map(|run| &run.bounds.sequences).filter(|run| run.contains(&first_sequence));
-        check_field("first sequence", first_run.map_or(first_sequence, |run| run.start), self.start.frontier.size())?;
+        if !self.starts_at(first_sequence) {
+            check_field("first sequence", first_sequence, self.start.frontier.size())?;
+        }
         let available_count = checkpoint.checkpoint().size.saturating_sub(first_sequence);
         check_limit("entry count", self.entries.len(), available_count.try_into().unwrap_or(usize::MAX))?;
         // Leaves and collapse entries authenticate `start.byte_count`. Without them, only the checkpoint can.

@@ -8,7 +8,8 @@ pub use bucketlog_proof::limits::MAX_RANGE_ENTRIES;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
 use bucketlog_proof::{
-    BucketId, DeletionProof, Entry, EntryHeader, EntryProof, Frontier, LogPosition, LogRange, Receipt, SignedCheckpoint,
+    BucketId, CollapsedRun, DeletionProof, Digest, Entry, EntryHeader, EntryKind, EntryProof, Frontier, LogPosition,
+    LogRange, Receipt, SignedCheckpoint,
 };
 
 use crate::storage::StoredEntry;
@@ -46,6 +47,11 @@ pub enum Refusal {
     Copying { size: u64, byte_count: u64 },
     #[error(transparent)]
     Limit(#[from] LimitError),
+    #[error(
+        "the write is dated at or before Unix time {horizon_us} µs, so it may have been saved and deleted already; if it is \
+         new, correct this device's clock and write it again"
+    )]
+    Expired { horizon_us: u64 },
 }
 
 /// A primary's request for the entries that it lacks.
@@ -103,6 +109,14 @@ pub fn read_limited_range(
         checkpoint = reader.get_checkpoint(bucket)?;
     }
     let size = get_size(&checkpoint);
+    // Reading the runs last finds every run that `stored` reflects.
+    let has_deleted = stored.iter().any(|stored| stored.deleted_by.is_some());
+    let sequences = first_sequence..first_sequence + stored.len() as u64;
+    let mut runs = if has_deleted { reader.list_runs(bucket, sequences.clone())? } else { Vec::new() };
+    for run in &runs {
+        let overlap = run.bounds.sequences.start.max(sequences.start)..run.bounds.sequences.end.min(sequences.end);
+        overlap.for_each(|sequence| stored[(sequence - first_sequence) as usize].deleted_by = Some(run.collapsed_by));
+    }
     let mut deleting_sequences = BTreeSet::new();
     let is_provable = |stored: &&StoredEntry| {
         let Some(sequence) = stored.deleted_by else { return true };
@@ -116,10 +130,52 @@ pub fn read_limited_range(
     let prove = |sequence| prove_deletion(reader, bucket, sequence, size);
     let deletions = deleting_sequences.into_iter().map(prove).collect::<Result<_, _>>()?;
     let get_node = |node| reader.get_node(bucket, node);
-    let start = LogPosition { frontier: Frontier::load(first_sequence, get_node)?, byte_count: stored[0].byte_offset };
-    let path = prove_consistency(first_sequence + stored.len() as u64, size, get_node)?;
-    let entries = stored.into_iter().map(|stored| stored.entry).collect();
-    Ok(FetchResponse { checkpoint, range: Some(LogRange { start, entries, runs: Vec::new(), deletions, path }) })
+    let end = first_sequence + stored.len() as u64;
+    runs.retain(|run| run.bounds.sequences.start < end);
+    let (start_sequence, byte_count) = match runs.first().filter(|run| run.bounds.sequences.start <= first_sequence) {
+        Some(run) => (run.bounds.sequences.start, run.bounds.bytes.start),
+        None => (first_sequence, stored[0].byte_offset),
+    };
+    let start = LogPosition { frontier: Frontier::load(start_sequence, get_node)?, byte_count };
+    let path = prove_consistency(runs.last().map_or(end, |run| end.max(run.bounds.sequences.end)), size, get_node)?;
+    let is_collapsed = |sequence: &u64| {
+        let index = runs.partition_point(|run| run.bounds.sequences.end <= *sequence);
+        runs.get(index).is_some_and(|run| run.bounds.sequences.contains(sequence))
+    };
+    let entries =
+        (first_sequence..).zip(stored).filter(|item| !is_collapsed(&item.0)).map(|item| item.1.entry).collect();
+    let runs = runs.into_iter().map(|run| CollapsedRun::load(run.bounds, get_node)).collect::<Result<_, _>>()?;
+    let range = LogRange { start, entries, runs, deletions, path };
+    // A copy that has skipped a delete or collapse entry lacks this proof until it reaches the one that replaces it.
+    let is_proven = range.deletions.iter().all(|proof| proof.entry.header.kind != EntryKind::Blob);
+    Ok(FetchResponse { checkpoint, range: is_proven.then_some(range) })
+}
+
+/// Returns the consistency proof from `old_size` to `size`. If a run has removed its hashes, it is empty, and the proof of
+/// that run's collapse entry is added to `collapses`. Requires `old_size <= size`.
+pub fn prove_prefix(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    (old_size, size): (u64, u64),
+    collapses: &mut Vec<DeletionProof>,
+) -> Result<Vec<Digest>, StorageError> {
+    prove_consistency(old_size, size, |node| reader.get_node(bucket, node)).or_else(|error| {
+        let mut runs = reader.list_runs(bucket, old_size..old_size + 1)?.into_iter();
+        let run = runs.find(|run| run.bounds.splits_at(old_size) && run.collapsed_by < size).ok_or(error)?;
+        collapses.push(prove_deletion(reader, bucket, run.collapsed_by, size)?);
+        Ok(Vec::new())
+    })
+}
+
+/// Proves entry `sequence`, which is not collapsed, without reading it. Requires `sequence < size`.
+pub fn prove_sequence(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+) -> Result<EntryProof, StorageError> {
+    let path = prove_inclusion(sequence, size, |node| reader.get_node(bucket, node))?;
+    Ok(EntryProof { sequence, byte_offset: reader.get_byte_offset(bucket, sequence)?, path })
 }
 
 /// Returns the header of entry `sequence` and its proof in the log of `size` entries. Requires `sequence < size`.
@@ -132,7 +188,7 @@ pub fn prove_entry(
     read_with_proof(reader, bucket, sequence, size).map(|(entry, proof)| (entry.header, proof))
 }
 
-/// Proves the delete entry at `sequence` in the log of `size` entries. Requires `sequence < size`.
+/// Proves the delete or collapse entry at `sequence` in the log of `size` entries. Requires `sequence < size`.
 pub fn prove_deletion(
     reader: &impl LogReader,
     bucket: &BucketId,

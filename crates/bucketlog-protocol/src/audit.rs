@@ -3,10 +3,10 @@
 //! Each `read_position` returns the entry that contains a byte offset below a checkpoint, and its sequence number.
 
 use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationGround, Sample, SampleContent};
-use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
-use bucketlog_proof::{Checkpoint, EntryHeader, EntryProof, SignedCheckpoint};
+use bucketlog_proof::mmr::prove_inclusion;
+use bucketlog_proof::{Checkpoint, EntryHeader, EntryKind, EntryProof, SignedCheckpoint};
 
-use crate::api::{Refusal, prove_deletion};
+use crate::api::{Refusal, prove_deletion, prove_prefix};
 use crate::storage::StoredEntry;
 use crate::{LogReader, StorageError};
 
@@ -51,7 +51,9 @@ pub fn build_answer(
     let signed = get_checkpoint()?;
     let checkpoint = &signed.checkpoint;
     let samples = prove_samples(store, checkpoint, entries)?;
-    let path = prove_consistency(challenged.size, checkpoint.size, |node| store.get_node(&checkpoint.bucket, node))?;
+    let mut collapses = Vec::new();
+    let path = prove_prefix(store, &checkpoint.bucket, (challenged.size, checkpoint.size), &mut collapses)?;
+    let samples = collapses.into_iter().map(Sample::from_collapse).chain(samples).collect();
     Ok(ChallengeAnswer { checkpoint: signed, path, samples })
 }
 
@@ -129,7 +131,13 @@ fn prove_samples(
                 return Err(Refusal::CatchingUp.into());
             }
             SampledContent::DeletedBy(sequence) => {
-                SampleContent::Deleted(Box::new(prove_deletion(store, bucket, sequence, checkpoint.size)?))
+                let deletion = prove_deletion(store, bucket, sequence, checkpoint.size)?;
+                match deletion.entry.header.kind {
+                    EntryKind::Delete => SampleContent::Deleted(Box::new(deletion)),
+                    EntryKind::Collapse => return Ok(Sample::from_collapse(deletion)),
+                    // It has been collapsed since the position was read.
+                    EntryKind::Blob | EntryKind::Policy => return Err(Refusal::CatchingUp.into()),
+                }
             }
         };
         let path = prove_inclusion(sequence, checkpoint.size, |node| store.get_node(bucket, node))?;

@@ -52,6 +52,8 @@ pub struct ShardConfig {
     pub vote_timeout: Duration,
     /// The interval at which an unfinished round, forwarded entry or catch-up is retried.
     pub retry_interval: Duration,
+    /// The lowest age of a collapse entry's horizon. It must exceed the dispute window, and be equal on all providers.
+    pub collapse_delay: Duration,
     /// The number of idle buckets that stay in memory.
     pub cached_bucket_count: usize,
     /// The most entries that wait to be saved. Further appends are refused.
@@ -68,6 +70,7 @@ impl Default for ShardConfig {
             window: WindowConfig::default(),
             vote_timeout: Duration::from_micros(crate::timing::MIN_VOTE_TIMEOUT_US),
             retry_interval: Duration::from_micros(crate::timing::MIN_RETRY_INTERVAL_US),
+            collapse_delay: Duration::from_hours(7 * 24),
             cached_bucket_count: 4096,
             max_queued_entries: 8192,
             max_queued_bytes: 64 << 20,

@@ -162,7 +162,7 @@ impl Fetch {
         self.response
             .as_ref()
             .and_then(|response| response.range.as_ref())
-            .map_or(0, |range| range.entries.len() as u64)
+            .map_or(0, |range| range.count_entries(self.request.first_sequence..u64::MAX))
     }
 
     fn get_end(&self) -> u64 {

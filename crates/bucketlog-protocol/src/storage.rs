@@ -9,8 +9,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, Entry, EntryHeader, LogPosition, NodeId, Policy, ProviderId,
-    SignedCheckpoint, SignedEntry,
+    BucketId, BucketRecord, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, Horizon, LogPosition, NodeId, Policy,
+    ProviderId, RunBounds, SignedCheckpoint, SignedEntry,
 };
 
 use crate::Pending;
@@ -42,6 +42,9 @@ pub struct BucketInfo {
     pub policy: Policy,
     /// The [`EntryHeader::get_policy_version`] of the entry that set `policy`.
     pub policy_version: u64,
+    /// The horizon at the end of the log. The encoding of version 1 lacks it, so storage keeps it separately.
+    #[borsh(skip)]
+    pub horizon: Horizon,
     /// The paid limits in the ledger's latest agreement record. There are none before the first.
     pub limits: Option<Limits>,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
@@ -58,6 +61,7 @@ impl BucketInfo {
             latest_epoch: record.epoch,
             policy: Policy::default(),
             policy_version: 0,
+            horizon: Horizon::default(),
             limits: None,
             incarnation,
         }
@@ -192,7 +196,18 @@ pub struct StoredEntry {
     pub byte_offset: u64,
     pub entry: Entry,
     /// The sequence number of a delete entry that has released the blob, which is then empty.
+    ///
+    /// For a collapsed entry it is that of the collapse entry, `entry` is [`Entry::for_collapsed`], and `byte_offset` is
+    /// that of the run.
     pub deleted_by: Option<u64>,
+}
+
+/// Entries of which a log keeps only the MMR nodes that proofs of other entries need.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StoredRun {
+    pub bounds: RunBounds,
+    /// The sequence number of the latest collapse entry that covers the run. During catch-up it may be beyond the log.
+    pub collapsed_by: u64,
 }
 
 /// Reads. Once a checkpoint is visible to a thread, so are all entries and nodes below its size.
@@ -209,7 +224,7 @@ pub trait LogReader {
     /// `find_entry` would not find it. Its cost does not depend on the log's size.
     fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError>;
 
-    /// Returns an MMR node that lies within the log.
+    /// Returns an MMR node that lies within the log, and whose parent does not lie within a run.
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError>;
 
     /// Returns the entries at `sequences`, which is not empty and lies within the log. Stops early, after at least
@@ -233,6 +248,15 @@ pub trait LogReader {
         sequences.map(|sequence| Ok(self.read_entries(bucket, sequence..sequence + 1, 0)?[0].deleted_by)).collect()
     }
 
+    /// Returns, for each entry at `sequences`, which lies within the log, whether it is a blob that is not deleted.
+    fn list_live_blobs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<bool>, StorageError>;
+
+    /// Lists the runs that overlap `sequences`, in order.
+    fn list_runs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<StoredRun>, StorageError>;
+
+    /// Returns [`StoredEntry::byte_offset`] without reading the entry.
+    fn get_byte_offset(&self, bucket: &BucketId, sequence: u64) -> Result<u64, StorageError>;
+
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError>;
 }
 
@@ -243,6 +267,17 @@ pub trait Storage: LogReader {
 
     /// Journals `update`, and returns the sequence number at which it becomes durable.
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError>;
+
+    /// Replaces the entries and runs within `run`, which follows `start`, by one [`StoredRun`].
+    ///
+    /// If the log ends inside `run` or at its start, it keeps its entries and is extended by the rest of `run` instead.
+    fn collapse_run(
+        &mut self,
+        bucket: &BucketId,
+        start: &LogPosition,
+        run: &CollapsedRun,
+        collapsed_by: u64,
+    ) -> Result<(), StorageError>;
 
     /// Atomically replaces the bucket with `info`, an empty log and no pending state. A later migration may fill it again.
     fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError>;

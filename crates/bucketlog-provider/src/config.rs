@@ -56,6 +56,9 @@ pub struct ProviderConfig {
     /// The time in which the whole store is read and repaired. 0 disables scrubbing.
     #[serde(default = "get_default_scrub_interval", with = "humantime_serde")]
     pub scrub_interval: Duration,
+    /// How long the proofs of deleted entries and released logs are kept. All providers of a network use one value.
+    #[serde(default = "get_default_dispute_retention", with = "humantime_serde")]
+    pub dispute_retention: Duration,
     #[serde(default)]
     pub admission: AdmissionConfig,
     /// Only tests set this.
@@ -86,6 +89,7 @@ impl ProviderConfig {
             min_free_bytes: None,
             audit_samples_per_second: get_default_audit_rate(),
             scrub_interval: get_default_scrub_interval(),
+            dispute_retention: get_default_dispute_retention(),
             admission: AdmissionConfig::default(),
             blob_hook: None,
         }
@@ -112,6 +116,7 @@ impl ProviderConfig {
         let defaults = ShardConfig::default();
         ShardConfig {
             window,
+            collapse_delay: self.dispute_retention,
             vote_timeout: self.vote_timeout.unwrap_or(defaults.vote_timeout),
             cached_bucket_count: self.cached_bucket_count.unwrap_or(defaults.cached_bucket_count),
             ..defaults
@@ -122,6 +127,7 @@ impl ProviderConfig {
         let defaults = StoreConfig::new(&self.data_directory, network, provider);
         StoreConfig {
             extra_directories: self.extra_data_directories.clone(),
+            dispute_retention: self.dispute_retention,
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
             min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
             ..defaults
@@ -139,6 +145,10 @@ fn get_default_step_interval() -> Duration {
 
 fn get_default_audit_rate() -> u32 {
     DEFAULT_AUDIT_SAMPLES_PER_SECOND
+}
+
+fn get_default_dispute_retention() -> Duration {
+    ShardConfig::default().collapse_delay
 }
 
 fn get_default_scrub_interval() -> Duration {

@@ -4,6 +4,7 @@
 //! or the disk turns out to have lost state, and has one boot ID and one incarnation.
 
 mod audit;
+mod collapser;
 mod config;
 mod error;
 #[cfg(feature = "fuzzing")]

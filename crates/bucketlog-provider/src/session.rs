@@ -129,6 +129,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
+    session.spawn_task("collapser", crate::collapser::collapse_logs(session.clone()));
     audit::spawn_tasks(&session);
     session.is_started.store(true, Ordering::Relaxed);
     tracing::info!(provider = %session.id(), incarnation, address = %node.config.listen_address, "serving");

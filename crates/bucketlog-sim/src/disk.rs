@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, NodeId, ProviderId,
-    ProviderRecord, SignedCheckpoint, SignedEntry,
+    BucketId, Checkpoint, CollapsedRun, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, NodeId,
+    ProviderId, ProviderRecord, SignedCheckpoint, SignedEntry,
 };
 use bucketlog_protocol::storage::{
-    BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry,
+    BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry, StoredRun,
 };
 use bucketlog_protocol::{LogReader, Pending, Storage, StorageError};
 
@@ -32,6 +32,7 @@ pub struct StoredBucket {
     pub state: BucketState,
     pub signed_checkpoint: Option<SignedCheckpoint>,
     pub entries: Vec<StoredEntry>,
+    pub runs: Vec<StoredRun>,
     sequences: BTreeMap<Digest, u64>,
     nodes: BTreeMap<NodeId, Digest>,
 }
@@ -48,6 +49,12 @@ pub enum JournalRecord {
     Staged(Rc<[SignedEntry]>),
     Update(Rc<Update>),
     DeleteLog(Rc<BucketInfo>),
+    Run {
+        bucket: BucketId,
+        start: LogPosition,
+        run: CollapsedRun,
+        collapsed_by: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -57,6 +64,30 @@ pub struct Update {
     entries: Vec<(Entry, Option<u64>)>,
     checkpoint: Option<SignedCheckpoint>,
     pending: Option<Pending>,
+}
+
+impl StoredBucket {
+    fn apply_run(&mut self, start: &LogPosition, run: &CollapsedRun, collapsed_by: u64) {
+        let (mut bounds, mut end) = (run.bounds.clone(), start.clone());
+        let is_extension = bounds.sequences.end > self.state.end.frontier.size();
+        if is_extension {
+            (bounds.sequences.start, bounds.bytes.start) = (self.state.end.frontier.size(), self.state.end.byte_count);
+        }
+        self.nodes.retain(|node, _| !bounds.sequences.contains(&(((node.index + 1) << node.level) - 1)));
+        end.append_run(run, |node, hash| _ = self.nodes.insert(node, hash))
+            .expect("storage contract: the run follows start");
+        if is_extension {
+            self.state.end = end;
+        }
+        let entry = Entry::for_collapsed(self.state.checkpoint.bucket);
+        let collapsed = StoredEntry { byte_offset: bounds.bytes.start, entry, deleted_by: Some(collapsed_by) };
+        self.entries.resize(self.state.end.frontier.size() as usize, collapsed.clone());
+        self.entries[bounds.sequences.start as usize..bounds.sequences.end as usize].fill(collapsed);
+        self.sequences.retain(|_, sequence| !bounds.sequences.contains(sequence));
+        self.runs.retain(|earlier| !bounds.covers(&earlier.bounds.sequences));
+        self.runs.push(StoredRun { bounds, collapsed_by });
+        self.runs.sort_by_key(|run| run.bounds.sequences.start);
+    }
 }
 
 impl Image {
@@ -83,6 +114,13 @@ impl Image {
             }
             JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
             JournalRecord::Update(update) => self.apply_update(update),
+            JournalRecord::Run { bucket, start, run, collapsed_by } => {
+                self.buckets.get_mut(bucket).expect("storage contract: the bucket exists").apply_run(
+                    start,
+                    run,
+                    *collapsed_by,
+                );
+            }
             JournalRecord::DeleteLog(info) => {
                 self.buckets.remove(&info.record.bucket);
                 let info = BucketInfo::clone(info);
@@ -102,6 +140,7 @@ impl Image {
             },
             signed_checkpoint: None,
             entries: Vec::new(),
+            runs: Vec::new(),
             sequences: BTreeMap::new(),
             nodes: BTreeMap::new(),
         });
@@ -208,6 +247,10 @@ impl LogReader for SharedDisk {
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
         let hash = self.read_bucket(bucket, |stored| stored.nodes.get(&node).copied());
+        let leaves = node.index << node.level..(node.index + 1) << node.level;
+        if hash.is_none() && self.list_runs(bucket, leaves.end - 1..leaves.end)?.len() == 1 {
+            return Err(std::io::Error::other(format!("{node:?} is collapsed")).into());
+        }
         Ok(hash.expect("storage contract: the node lies within the log"))
     }
 
@@ -234,6 +277,21 @@ impl LogReader for SharedDisk {
             )
         };
         Ok(self.read_bucket(bucket, count_bytes).expect("storage contract: the bucket exists"))
+    }
+
+    fn list_live_blobs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<bool>, StorageError> {
+        let is_live = |stored: &StoredEntry| stored.entry.header.kind == EntryKind::Blob && stored.deleted_by.is_none();
+        sequences.map(|sequence| Ok(is_live(&self.read_entries(bucket, sequence..sequence + 1, 0)?[0]))).collect()
+    }
+
+    fn list_runs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<StoredRun>, StorageError> {
+        let mut runs = self.read_bucket(bucket, |stored| Some(stored.runs.clone())).unwrap_or_default();
+        runs.retain(|run| run.bounds.sequences.start < sequences.end && sequences.start < run.bounds.sequences.end);
+        Ok(runs)
+    }
+
+    fn get_byte_offset(&self, bucket: &BucketId, sequence: u64) -> Result<u64, StorageError> {
+        Ok(self.read_entries(bucket, sequence..sequence + 1, 0)?[0].byte_offset)
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -269,6 +327,18 @@ impl Storage for SharedDisk {
         self.0.borrow_mut().new_checkpoints.extend(checkpoint.clone());
         let update = Update { info: update.info.clone(), entries, checkpoint, pending };
         Ok(self.0.borrow_mut().append_record(JournalRecord::Update(Rc::new(update))))
+    }
+
+    fn collapse_run(
+        &mut self,
+        bucket: &BucketId,
+        start: &LogPosition,
+        run: &CollapsedRun,
+        collapsed_by: u64,
+    ) -> Result<(), StorageError> {
+        let record = JournalRecord::Run { bucket: *bucket, start: start.clone(), run: run.clone(), collapsed_by };
+        self.0.borrow_mut().append_record(record);
+        Ok(())
     }
 
     fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {

@@ -60,9 +60,12 @@ impl Shared {
         let journal = &self.journal;
         journal.progress.check_failure()?;
         self.update_time_marks()?;
-        // Removing rows faster than they are flushed would stop writes. The flush signals its end.
-        if self.release_deleted_entries()? || (!self.is_flush_due() && self.remove_deleted_rows()?) {
+        if self.release_deleted_entries()? {
             return Ok(true);
+        }
+        if let Some((log_end, log)) = self.find_expired_log() {
+            // Removing rows faster than they are flushed would stop writes. The flush signals its end.
+            return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
         let sizes = journal.segments.list_sizes(journal.get_end());

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 use bucketlog_protocol::StorageError;
 
-use crate::index::{BucketKey, IndexedEntry, Key};
+use crate::index::{BucketKey, Key};
+use crate::runs::RunRow;
 use crate::store::Shared;
 
 /// The rows that are handled while a lock is held.
@@ -40,44 +41,54 @@ impl Shared {
         let Some(DeletedLog { log_key, size, .. }) = first_log else { return Ok(false) };
         let remaining_size = size.saturating_sub(STEP_ROW_COUNT);
         let entries = self.read_entry_rows(log_key, remaining_size..size)?;
+        let runs = self.list_runs(log_key, remaining_size..size)?;
         let summary = &mut self.state.global.write().summary;
         summary.usage.release_entry_records(&self.journal.segments, &entries);
-        summary.unreleased_logs[0].size = remaining_size;
+        summary.unreleased_logs[0].size = skip_run(remaining_size, &runs);
         summary.unreleased_logs.pop_front_if(|log| log.size == 0);
         Ok(true)
     }
 
-    /// Removes some rows of expired logs, and returns false if none were left. Only the holder of the compaction lock
+    /// Returns a deleted log that no dispute can need any more, and the position of its deletion.
+    pub fn find_expired_log(&self) -> Option<(u64, DeletedLog)> {
+        let summary = &self.state.global.read().summary;
+        summary.deleted_logs.range(..summary.get_expired_position()).next().map(|(&end, &log)| (end, log))
+    }
+
+    /// Removes some rows of an expired log. Only the holder of the compaction lock
     /// calls it, after [`Self::release_deleted_entries`] has returned false.
     ///
     /// The change is not journaled. It becomes durable with the next flush, which also stores the remaining sizes.
-    pub fn remove_deleted_rows(&self) -> Result<bool, StorageError> {
-        let first_log = {
-            let summary = &self.state.global.read().summary;
-            summary.deleted_logs.range(..summary.get_expired_position()).next().map(|(&end, &log)| (end, log))
-        };
-        let Some((log_end, log @ DeletedLog { log_key, size, .. })) = first_log else { return Ok(false) };
+    pub fn remove_deleted_rows(&self, log_end: u64, log: DeletedLog) -> Result<(), StorageError> {
+        let DeletedLog { log_key, size, .. } = log;
         let remaining_size = size.saturating_sub(STEP_ROW_COUNT);
         let entries = self.read_entry_rows(log_key, remaining_size..size)?;
-        let get_id = |(sequence, entry): (u64, &IndexedEntry)| match entry {
-            IndexedEntry::Row(row) => Some(row.id),
-            // Compaction may have removed the pack first. Its ID rows then stay, unused.
-            IndexedEntry::Packed(pack) => Some(self.try_load_pack(*pack).ok()?.get_entries(sequence).first()?.1.id),
-        };
-        let ids: Vec<_> = (remaining_size..).zip(&entries).filter_map(get_id).collect();
+        let ids: Vec<_> = (remaining_size..)
+            .zip(&entries)
+            .filter_map(|(sequence, entry)| self.find_entry_id(sequence, entry))
+            .collect();
+        let runs = self.list_runs(log_key, remaining_size..size)?;
 
         let mut stripe = self.state.get_stripe(log_key).write();
         let summary = &mut self.state.global.write().summary;
+        let previous_byte_count = stripe.memtables.active.get_byte_count();
+        stripe.delete_entry_rows(log_key, remaining_size..size, &ids);
         let memtable = &mut stripe.memtables.active;
-        let previous_byte_count = memtable.get_byte_count();
-        (remaining_size..size).for_each(|sequence| memtable.delete_row(Key::for_entry(log_key, sequence)));
-        ids.iter().for_each(|id| memtable.delete_row(Key::for_entry_id(log_key, self.hasher.hash_entry_id(id))));
+        for RunRow { location, record } in &runs {
+            summary.usage.release_bytes(&self.journal.segments, location.position, location.length);
+            memtable.delete_row(Key::for_run(log_key, record.get_sequences().end));
+        }
         summary.usage.release_updates(&self.journal.segments, &entries);
-        match remaining_size {
+        match skip_run(remaining_size, &runs) {
             0 => summary.deleted_logs.remove(&log_end),
             size => summary.deleted_logs.insert(log_end, DeletedLog { size, ..log }),
         };
         self.schedule_flush(memtable.get_byte_count() - previous_byte_count);
-        Ok(true)
+        Ok(())
     }
+}
+
+/// Returns the start of the first of `runs` if that is below `size`.
+fn skip_run(size: u64, runs: &[RunRow]) -> u64 {
+    runs.first().map_or(size, |row| size.min(row.record.get_sequences().start))
 }

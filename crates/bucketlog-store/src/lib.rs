@@ -20,6 +20,8 @@ mod reader;
 mod record;
 mod recovery;
 mod retention;
+mod run_replay;
+mod runs;
 mod sampling;
 mod scrub;
 mod state;

@@ -32,7 +32,8 @@ pub enum Loss {
 pub(crate) struct GapEffect {
     pub buckets: BTreeSet<BucketId>,
     pub is_unknown: bool,
-    pub has_pack: bool,
+    /// True if a pack or a run is among the records.
+    pub has_replacement: bool,
 }
 
 /// A record that a gap starts with.
@@ -81,10 +82,10 @@ impl Recovery<'_> {
                     // An entry is repaired when it is read, and the others hold no vote or promise.
                     Entry | Identity | Commit | AnchorChunk | Anchor | AnchorConfirmation | IndexSnapshot => (),
                     Metadata | Boot => effect.is_unknown = true,
-                    Update | Repair | Pack | PackReference => {
+                    Update | Repair | Pack | PackReference | Run => {
                         let buckets = self.list_named_buckets(&record)?;
                         effect.is_unknown = buckets.is_empty();
-                        effect.has_pack |= record.kind == Pack;
+                        effect.has_replacement |= matches!(record.kind, Pack | Run);
                         effect.buckets.extend(buckets);
                     }
                 }

@@ -6,13 +6,12 @@ use std::sync::atomic::Ordering;
 use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, Entry, EntryHeader};
 use bucketlog_protocol::StorageError;
-use bucketlog_protocol::storage::StoredEntry;
+use bucketlog_protocol::storage::{StoredEntry, StoredRun};
 use bytes::Bytes;
 
 use crate::index::{BucketKey, EntryRow, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
-use crate::progress::build_input_error;
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, decode_entry};
 use crate::state::State;
 use crate::store::Shared;
@@ -53,7 +52,7 @@ impl Shared {
         }
     }
 
-    /// Returns the rows of a log at `sequences`. Fails unless all exist.
+    /// Returns the rows of a log at `sequences`.
     pub fn read_entry_rows(
         &self,
         log_key: BucketKey,
@@ -73,9 +72,19 @@ impl Shared {
         let unpacked_rows: Vec<_> = rows.iter().filter_map(IndexedEntry::as_row).collect();
         let mut unpacked_entries = self.read_intact_entries(&unpacked_rows)?.into_iter();
         let (mut entries, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
+        let mut last_run: Option<StoredRun> = None;
         for (sequence, row) in (first_sequence..).zip(rows) {
             let stored = match row {
                 IndexedEntry::Row(_) => unpacked_entries.next(),
+                IndexedEntry::Absent => {
+                    let run = match last_run.take().filter(|run| run.bounds.sequences.contains(&sequence)) {
+                        Some(run) => run,
+                        None => self.get_run(self.get_log_key(bucket)?, sequence)?.run,
+                    };
+                    let StoredRun { bounds, collapsed_by } = last_run.insert(run);
+                    let entry = Entry::for_collapsed(*bucket);
+                    Some(StoredEntry { byte_offset: bounds.bytes.start, entry, deleted_by: Some(*collapsed_by) })
+                }
                 IndexedEntry::Packed(pack) => {
                     let (entry, row) = self.read_packed_entry(bucket, *pack, sequence)?;
                     Some(row.to_stored_entry(entry))
@@ -182,7 +191,7 @@ impl EntryRow {
 }
 
 impl State {
-    /// Returns the rows of a log at `sequences`. Fails unless all exist.
+    /// Returns the rows of a log at `sequences`.
     pub fn read_entry_rows(
         &self,
         tree: &Tree,
@@ -191,9 +200,9 @@ impl State {
     ) -> Result<Vec<IndexedEntry>, StorageError> {
         let mut rows = Vec::new();
         for page in split_pages(sequences) {
-            for (sequence, row) in page.clone().zip(self.read_page(tree, log_key, page)?) {
-                rows.push(row.ok_or_else(|| build_input_error(format!("the log has no entry {sequence}")))?);
-            }
+            rows.extend(
+                self.read_page(tree, log_key, page)?.into_iter().map(|row| row.unwrap_or(IndexedEntry::Absent)),
+            );
         }
         Ok(rows)
     }
@@ -211,8 +220,7 @@ impl State {
             stripe
                 .memtables
                 .get_value(&build_key(sequence))
-                .filter(|value| !value.is_empty())
-                .map(decode_row)
+                .map(|value| if value.is_empty() { Ok(IndexedEntry::Absent) } else { decode_row(value) })
                 .transpose()
         };
         let mut rows = sequences.clone().map(get_unflushed_row).collect::<Result<Vec<_>, _>>()?;
@@ -223,9 +231,10 @@ impl State {
             Some(0) => rows[0] = tree.get_value(&build_key(sequences.start))?.as_deref().map(decode_row).transpose()?,
             Some(last_index) => {
                 let keys = build_key(sequences.start)..=build_key(sequences.start + last_index as u64);
-                // The flushed rows are a prefix of the log, so they have no holes.
-                for (row, flushed_row) in rows.iter_mut().zip(tree.list_rows(&keys)) {
-                    let (_, value) = flushed_row?;
+                for flushed_row in tree.list_rows(&keys) {
+                    let (key, value) = flushed_row?;
+                    let sequence = key.last_chunk().map_or(sequences.start, |bytes| u64::from_be_bytes(*bytes));
+                    let row = &mut rows[(sequence - sequences.start) as usize];
                     if row.is_none() {
                         *row = Some(decode_row(&value)?);
                     }

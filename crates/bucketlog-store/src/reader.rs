@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::prove_inclusion;
 use bucketlog_proof::{BucketId, Digest, EntryHeader, EntryProof, Leaf, NodeId, SignedCheckpoint, SignedEntry};
-use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry};
+use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry, StoredRun};
 use bucketlog_protocol::{LogReader, StorageError};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -74,8 +74,35 @@ impl LogReader for Store {
         sequences: Range<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
         let entries = self.shared.read_entry_rows(self.shared.get_log_key(bucket)?, sequences.clone())?;
-        let get_deleted_by = |(sequence, entry)| Ok(self.shared.resolve_row(bucket, sequence, entry)?.blob.deleted_by);
+        let runs = if entries.contains(&IndexedEntry::Absent) {
+            self.list_runs(bucket, sequences.clone())?
+        } else {
+            Vec::new()
+        };
+        let get_deleted_by = |(sequence, entry)| match runs.iter().find(|run| run.bounds.sequences.contains(&sequence))
+        {
+            Some(run) => Ok(Some(run.collapsed_by)),
+            None => Ok(self.shared.resolve_row(bucket, sequence, entry)?.blob.deleted_by),
+        };
         sequences.zip(entries).map(get_deleted_by).collect()
+    }
+
+    fn list_live_blobs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<bool>, StorageError> {
+        let entries = self.shared.read_entry_rows(self.shared.get_log_key(bucket)?, sequences)?;
+        let is_live = |row: &EntryRow| row.blob.is_deletable && row.blob.deleted_by.is_none();
+        Ok(entries.iter().map(|entry| entry.as_row().is_some_and(is_live)).collect())
+    }
+
+    fn list_runs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<StoredRun>, StorageError> {
+        if self.shared.get_prefix(bucket)?.collapsed_end <= sequences.start {
+            return Ok(Vec::new());
+        }
+        let rows = self.shared.list_runs(self.shared.get_log_key(bucket)?, sequences)?;
+        Ok(rows.into_iter().map(|row| row.record.run).collect())
+    }
+
+    fn get_byte_offset(&self, bucket: &BucketId, sequence: u64) -> Result<u64, StorageError> {
+        Ok(self.get_entry_bytes(bucket, sequence)?.start)
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
@@ -101,7 +128,7 @@ impl Store {
     /// Returns the earliest intact stored checkpoint that includes the entry at `sequence`, if there is one.
     ///
     /// For a deleted blob or a delete entry, that may be a later one than was first stored. It is then in the same
-    /// anchor, until `dispute_retention` has passed.
+    /// anchor, until `dispute_retention` has passed. For a collapsed entry, it is that of the entry after its run.
     pub fn find_earliest_checkpoint(
         &self,
         bucket: &BucketId,
@@ -141,7 +168,7 @@ impl Store {
         Ok(None)
     }
 
-    fn find_checkpoint_in_log(
+    pub(crate) fn find_checkpoint_in_log(
         &self,
         bucket: &BucketId,
         log_key: BucketKey,
@@ -149,7 +176,11 @@ impl Store {
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
         let get_row = || shared.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence));
-        let Some(row) = get_row()? else { return Ok(None) };
+        let Some(row) = get_row()? else {
+            let run = shared.list_runs(log_key, sequence..sequence.saturating_add(1))?.pop();
+            return run
+                .map_or(Ok(None), |run| self.find_checkpoint_in_log(bucket, log_key, run.record.get_sequences().end));
+        };
         let location = match &row {
             IndexedEntry::Row(row) => row.has_checkpoint.then_some(row.update),
             IndexedEntry::Packed(location) => {
@@ -159,6 +190,7 @@ impl Store {
                 }
                 None
             }
+            IndexedEntry::Absent => return Ok(None),
         };
         let location = match location {
             Some(location) => Some(location),
@@ -249,19 +281,14 @@ impl Shared {
         Ok(row.filter(|row| row.as_row().is_none_or(|row| row.id == *entry_id)).map(|row| (sequence, row)))
     }
 
-    /// Returns the location of the pack that holds the entry at `sequence`, if that entry is packed.
-    pub fn find_pack(&self, log_key: BucketKey, sequence: u64) -> Result<Option<Location>, StorageError> {
-        Ok(match self.get_row(log_key, &Key::for_entry(log_key, sequence))? {
-            Some(IndexedEntry::Packed(location)) => Some(location),
-            _ => None,
-        })
-    }
-
     pub fn get_node(&self, bucket: &BucketId, log_key: BucketKey, node: NodeId) -> Result<Digest, StorageError> {
         let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
         let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
         let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
-        let row = self.get_entry_row(bucket, log_key, sequence)?;
+        let Some(entry) = self.get_row(log_key, &Key::for_entry(log_key, sequence))? else {
+            return self.get_run(log_key, sequence)?.find_node(node).ok_or_else(build_error);
+        };
+        let row = self.resolve_row(bucket, sequence, entry)?;
         match usize::from(node.level).checked_sub(1) {
             Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),
             None => Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id }.hash()),
@@ -309,16 +336,16 @@ impl Shared {
         log_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        let build_error = || build_input_error(format!("bucket {bucket} has no entry {sequence}"));
-        let entry = self.get_row(log_key, &Key::for_entry(log_key, sequence))?.ok_or_else(build_error)?;
+        let entry = self.get_row(log_key, &Key::for_entry(log_key, sequence))?.unwrap_or(IndexedEntry::Absent);
         self.resolve_row(bucket, sequence, entry)
     }
 
     /// Returns the row of `entry`, from its pack if it has one.
-    fn resolve_row(&self, bucket: &BucketId, sequence: u64, entry: IndexedEntry) -> Result<EntryRow, StorageError> {
+    pub fn resolve_row(&self, bucket: &BucketId, sequence: u64, entry: IndexedEntry) -> Result<EntryRow, StorageError> {
         match entry {
             IndexedEntry::Row(row) => Ok(row),
             IndexedEntry::Packed(pack) => Ok(self.read_packed_entry(bucket, pack, sequence)?.1),
+            IndexedEntry::Absent => Err(build_input_error(format!("bucket {bucket} has no entry {sequence}"))),
         }
     }
 

@@ -5,10 +5,11 @@
 //! [`crate::pack`] defines its own records.
 
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, SignedCheckpoint};
+use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, Horizon, SignedCheckpoint};
 use bucketlog_protocol::storage::BucketInfo;
 use bytes::Bytes;
 
@@ -42,9 +43,27 @@ pub(crate) struct UpdateRecord<'a> {
     pub checkpoint: Option<Cow<'a, SignedCheckpoint>>,
     /// The encoded [`bucketlog_protocol::Pending`] after the update.
     pub pending: Option<Box<[u8]>>,
+    /// The horizon of `info`. It is left out if it is the default, as in version 1.
+    #[borsh(serialize_with = "write_horizon", deserialize_with = "read_horizon")]
+    pub horizon: Horizon,
+}
+
+fn write_horizon(horizon: &Horizon, writer: &mut impl io::Write) -> io::Result<()> {
+    if *horizon == Horizon::default() { Ok(()) } else { horizon.serialize(writer) }
+}
+
+fn read_horizon(reader: &mut impl io::Read) -> io::Result<Horizon> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(Horizon::default()) } else { borsh::from_slice(&bytes) }
 }
 
 impl UpdateRecord<'_> {
+    /// Makes the update follow a log of `size` entries, which is at least `previous_size`.
+    pub fn skip_entries_below(&mut self, size: u64) {
+        self.entries.drain(..(size - self.previous_size).min(self.entries.len() as u64) as usize);
+        self.previous_size = size;
+    }
+
     pub fn is_pending_only(&self) -> bool {
         self.info.is_none() && self.entries.is_empty() && self.checkpoint.is_none()
     }

@@ -20,6 +20,8 @@ use crate::loss::DamagedRecord;
 use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
+use crate::run_replay::RunLocations;
+use crate::runs::RunRecord;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
 
@@ -32,6 +34,7 @@ pub(crate) struct Recovery<'a> {
     pub seed: u64,
     /// For each bucket, the positions of the references whose pack is missing.
     broken_references: HashMap<BucketId, Vec<u64>>,
+    pub run_locations: Option<RunLocations>,
     pub segments: &'a Segments,
 }
 
@@ -88,6 +91,7 @@ fn replay_journal<'a>(
         hasher,
         seed,
         broken_references: HashMap::default(),
+        run_locations: None,
         segments,
     };
     recovery.end = scan_journal(segments, seed, start, |item| {
@@ -109,8 +113,8 @@ fn replay_journal<'a>(
     markers
         .chain(effect.is_unknown.then_some(Marker::LostState))
         .try_for_each(|marker| directory.set_marker(marker))?;
-    if start > 0 && segments.has_compacted() && (effect.is_unknown || effect.has_pack) {
-        // If the lost record is a pack, the flushed rows point to records that compaction has removed since.
+    if start > 0 && segments.has_compacted() && (effect.is_unknown || effect.has_replacement) {
+        // If the lost record is a pack or a run, the flushed rows point to records that compaction has removed since.
         return Err(StorageError::Damaged("a record after the index's end is lost".into()));
     }
     let row_bytes = recovery.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum();
@@ -127,7 +131,7 @@ fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> R
 }
 
 /// Returns `None` if the record is damaged or gone.
-fn read_record<T: BorshDeserialize>(
+pub(crate) fn read_record<T: BorshDeserialize>(
     segments: &Segments,
     seed: u64,
     kind: RecordKind,
@@ -162,6 +166,11 @@ impl Recovery<'_> {
             }
             RecordKind::Pack => self.replay_pack(&decode_body!(), location)?,
             RecordKind::PackReference => self.replay_pack_reference(decode_body!(), location.position)?,
+            RecordKind::Run => {
+                let record: RunRecord = decode_body!();
+                self.skip_runs(record.bucket, record.get_sequences().start, location.position)?;
+                self.replay_run(record, location)?;
+            }
             RecordKind::Repair => self.replay_repair(decode_body!())?,
             RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
             RecordKind::Boot => self.state.global.get_mut().apply_boot(&decode_body!()),
@@ -181,10 +190,11 @@ impl Recovery<'_> {
     }
 
     /// Applies `record` if it continues the bucket's state, and returns whether it does.
-    fn replay_update(&mut self, record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
+    fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
+        let required_size = if record.is_log_deleted { 0 } else { record.previous_size };
+        let stored_head = self.skip_runs(record.bucket, required_size, location.position)?;
         let stripe = self.state.get_stripe(bucket_key);
-        let stored_head = self.state.load_head(&self.tree, bucket_key, record.bucket)?;
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
             prefix: HeadPrefix::default(),
@@ -193,10 +203,11 @@ impl Recovery<'_> {
             checkpoint: Checkpoint::initial(record.bucket),
         };
         let Some(head) = stored_head.or_else(|| record.info.as_deref().map(build_head)) else { return Ok(false) };
-        let is_next =
-            (head.end.frontier.size(), head.checkpoint.round) == (record.previous_size, record.previous_round);
-        if !is_next && !record.is_log_deleted {
-            return Ok(false);
+        if !record.is_log_deleted {
+            if !head.is_followed_by(record.previous_size, record.previous_round) {
+                return Ok(false);
+            }
+            record.skip_entries_below(head.end.frontier.size());
         }
         if record.is_log_deleted
             && let Some(positions) = self.broken_references.remove(&record.bucket)
@@ -221,9 +232,9 @@ impl Recovery<'_> {
         if head.prefix.log_start == record.log_start && head.end.frontier.size() >= sequences.end {
             let log_key = head.prefix.get_log_key(bucket_key);
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
+            self.state.get_stripe(log_key).write().apply_pack(log_key, record, location, &rows);
             rows.retain(|row| row.as_row().is_some());
             self.state.global.get_mut().add_pack(self.segments, record, location, &rows);
-            self.state.get_stripe(log_key).write().apply_pack(log_key, record, location);
         }
         Ok(())
     }
@@ -232,15 +243,22 @@ impl Recovery<'_> {
     fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
         let bucket_key = self.hasher.hash_bucket(&bucket);
-        let is_next =
-            |head: &Head| (head.end.frontier.size(), head.checkpoint.round) == (previous_size.0, previous_round.0);
-        let Some(head) = self.state.load_head(&self.tree, bucket_key, bucket)?.filter(is_next) else { return Ok(()) };
+        let head = self.skip_runs(bucket, previous_size.0, position)?;
+        let Some(head) = head.filter(|head| head.is_followed_by(previous_size.0, previous_round.0)) else {
+            return Ok(());
+        };
+        let size = head.end.frontier.size();
         if let Some(record) = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?
             && (record.bucket, record.log_start) == (bucket, head.prefix.log_start)
-            && record.get_sequences().contains(&previous_size.0)
+            && record.get_sequences().contains(&size)
             && let Some(pack) = record.unpack(location)
         {
             return self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location);
+        }
+        // A run may have replaced the pack.
+        let head = self.skip_runs(bucket, previous_size.0.saturating_add(1), position)?;
+        if head.is_some_and(|head| head.end.frontier.size() > previous_size.0) {
+            return Ok(());
         }
         // The gap is one byte long and is not merged with another, so that it can be withdrawn.
         self.state.global.get_mut().summary.unreported_gaps.push(position..position + 1);

@@ -12,6 +12,7 @@ use crate::index::{IndexedEntry, Varint};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::pack::{PackRecord, PackReference};
 use crate::record::{MetadataRecord, UpdateRecord};
+use crate::runs::RunRecord;
 use crate::store::Shared;
 
 /// What takes a record's position. It is never longer than the record.
@@ -60,8 +61,18 @@ impl<'a> Retention<'a> {
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
                 self.referenced_packs.insert(pack.position);
-                let is_current = self.find_pack(&bucket, position, previous_size.0)? == Some(pack);
+                let is_current = self.find_pack(&bucket, position, previous_size.0..previous_size.0 + 1)? == Some(pack)
+                    || match self.shared.journal.read_record(RecordKind::Pack, pack) {
+                        Err(StorageError::Damaged(_)) => false,
+                        record => self.is_pack_current(&record?, pack.position)?,
+                    };
                 whole_record.filter(|_| is_current)
+            }
+            RecordKind::Run => {
+                let record: RunRecord = decode_body!();
+                let Some(log_key) = self.shared.find_log_key(&record.bucket, position)? else { return Ok(None) };
+                let rows = self.shared.list_runs(log_key, record.get_sequences())?;
+                whole_record.filter(|_| rows.iter().any(|row| row.location.position == position))
             }
             RecordKind::Metadata => {
                 let record: MetadataRecord = decode_body!();
@@ -138,12 +149,30 @@ impl<'a> Retention<'a> {
         if !is_needed {
             return Ok(None);
         }
+        if self.is_collapsed(record, position)? {
+            return Ok(None);
+        }
         let pack = if record.entries.is_empty() { None } else { self.find_replacing_pack(record, position)? };
         let Some(pack) = pack else { return Ok(whole_record) };
         let (previous_size, previous_round) = (Varint(record.previous_size), Varint(record.previous_round));
         let reference = PackReference { bucket: record.bucket, previous_size, previous_round, pack };
         let is_first = self.referenced_packs.insert(pack.position);
         Ok(is_first.then(|| (RecordKind::PackReference, encode(&reference).into())))
+    }
+
+    /// Returns true if runs replace all entries of the update at `position`, and later updates replace the rest of it.
+    fn is_collapsed(&self, record: &UpdateRecord<'_>, position: u64) -> Result<bool, StorageError> {
+        let (shared, prefix) = (self.shared, self.shared.get_prefix(&record.bucket)?);
+        let log_key = prefix.get_log_key(shared.hasher.hash_bucket(&record.bucket));
+        let sequences = record.previous_size..record.previous_size + record.entries.len() as u64;
+        let superseded = prefix.log_start.unwrap_or(0)..prefix.get_round_start().min(prefix.info_position);
+        let creates_bucket = sequences.start == 0 && record.info.is_some();
+        Ok(!sequences.is_empty()
+            && sequences.end <= prefix.collapsed_end
+            && superseded.contains(&position)
+            && !creates_bucket
+            && shared.read_entry_rows(log_key, sequences.clone())?.iter().all(|row| *row == IndexedEntry::Absent)
+            && !shared.has_catch_up_checkpoint(log_key, sequences.end)?)
     }
 
     /// Returns the intact pack that replaces the update at `position`. After lost state, a pack may instead hold
@@ -153,7 +182,14 @@ impl<'a> Retention<'a> {
         record: &UpdateRecord<'_>,
         position: u64,
     ) -> Result<Option<Location>, StorageError> {
-        let Some(location) = self.find_pack(&record.bucket, position, record.previous_size)? else { return Ok(None) };
+        let Some(location) = self.find_pack(
+            &record.bucket,
+            position,
+            record.previous_size..record.previous_size + record.entries.len() as u64,
+        )?
+        else {
+            return Ok(None);
+        };
         if !self.packed_updates.contains_key(&location.position) {
             let pack: PackRecord = match self.shared.journal.read_record(RecordKind::Pack, location) {
                 Err(StorageError::Damaged(_)) => return Ok(None),
@@ -164,16 +200,35 @@ impl<'a> Retention<'a> {
         Ok(self.packed_updates[&location.position].contains(&position).then_some(location))
     }
 
-    /// Returns the pack of entry `sequence`, in the log of `bucket` to which the record at `position` belongs.
-    fn find_pack(&self, bucket: &BucketId, position: u64, sequence: u64) -> Result<Option<Location>, StorageError> {
-        self.shared.find_log_key(bucket, position)?.map_or(Ok(None), |log_key| self.shared.find_pack(log_key, sequence))
+    /// Returns the first pack among the rows at `sequences`, in the log to which the record at `position` belongs.
+    fn find_pack(
+        &self,
+        bucket: &BucketId,
+        position: u64,
+        sequences: Range<u64>,
+    ) -> Result<Option<Location>, StorageError> {
+        let Some(log_key) = self.shared.find_log_key(bucket, position)? else { return Ok(None) };
+        // The first row decides, unless it is collapsed.
+        for sequences in [sequences.start..sequences.start + 1, sequences] {
+            match self.shared.read_entry_rows(log_key, sequences)?.into_iter().find(|row| *row != IndexedEntry::Absent)
+            {
+                Some(IndexedEntry::Packed(location)) => return Ok(Some(location)),
+                Some(_) => break,
+                None => (),
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_pack_current(&self, record: &PackRecord, position: u64) -> Result<bool, StorageError> {
+        let current_pack = self.find_pack(&record.bucket, position, record.get_sequences())?;
+        Ok(current_pack.is_some_and(|location| location.position == position))
     }
 
     fn retain_pack(&self, mut record: PackRecord, position: u64) -> Result<Option<Vec<u8>>, StorageError> {
         if record.unix_seconds <= self.shared.get_expired_unix_seconds() {
             record.remove_dispute_checkpoints();
         }
-        let current_pack = self.find_pack(&record.bucket, position, record.get_sequences().start)?;
-        Ok(current_pack.filter(|location| location.position == position).map(|_| encode(&record)))
+        Ok(self.is_pack_current(&record, position)?.then(|| encode(&record)))
     }
 }

@@ -2,9 +2,9 @@
 
 use bucketlog_proof::audit::ByteRange;
 use bucketlog_proof::{BucketId, Checkpoint, Leaf};
-use bucketlog_protocol::StorageError;
+use bucketlog_protocol::{LogReader, StorageError};
 
-use crate::index::{EntryRow, Key};
+use crate::index::Key;
 use crate::{Store, StoredCheckpoint};
 
 impl Store {
@@ -35,12 +35,11 @@ impl Store {
     /// Returns the sequence number of the entry whose blob contains `byte_offset`, in the stored log of `checkpoint`.
     /// Requires `byte_offset < checkpoint.byte_count`.
     pub fn find_entry_at_offset(&self, checkpoint: &Checkpoint, byte_offset: u64) -> Result<u64, StorageError> {
-        let (bucket, log_key) = (&checkpoint.bucket, self.shared.get_log_key(&checkpoint.bucket)?);
         // Of the entries that start at the same offset, all but the last are empty.
         let (mut low, mut high) = (0, checkpoint.size);
         while high - low > 1 {
             let middle = low + (high - low) / 2;
-            match self.shared.get_entry_row(bucket, log_key, middle)?.byte_offset <= byte_offset {
+            match self.get_entry_bytes(&checkpoint.bucket, middle)?.start <= byte_offset {
                 true => low = middle,
                 false => high = middle,
             }
@@ -48,24 +47,30 @@ impl Store {
         Ok(low)
     }
 
-    /// Returns the offsets of the entry's blob, even if it is damaged or deleted.
+    /// Returns the offsets of the entry's blob, even if it is damaged or deleted, or else those of its collapsed run.
     pub fn get_entry_bytes(&self, bucket: &BucketId, sequence: u64) -> Result<ByteRange, StorageError> {
-        let row = self.load_entry_row(bucket, sequence)?;
+        let (shared, log_key) = (&*self.shared, self.shared.get_log_key(bucket)?);
+        let Some(entry) = shared.get_row(log_key, &Key::for_entry(log_key, sequence))? else {
+            let bytes = shared.get_run(log_key, sequence)?.run.bounds.bytes;
+            return Ok(ByteRange { start: bytes.start, end: bytes.end });
+        };
+        let row = shared.resolve_row(bucket, sequence, entry)?;
         Ok(ByteRange { start: row.byte_offset, end: row.byte_offset + u64::from(row.blob.length) })
     }
 
     /// Returns the entry's leaf, even if the entry is damaged.
     pub fn get_leaf(&self, bucket: &BucketId, sequence: u64) -> Result<Leaf, StorageError> {
-        let row = self.load_entry_row(bucket, sequence)?;
+        let row = self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)?;
         Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id })
     }
 
-    pub fn is_entry_deleted(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {
-        Ok(self.load_entry_row(bucket, sequence)?.blob.deleted_by.is_some())
+    /// Returns the highest time in the write IDs of the bucket's entries.
+    pub fn get_max_write_time_us(&self, bucket: &BucketId) -> Result<u64, StorageError> {
+        Ok(self.shared.get_prefix(bucket)?.max_write_time_us)
     }
 
-    fn load_entry_row(&self, bucket: &BucketId, sequence: u64) -> Result<EntryRow, StorageError> {
-        self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)
+    pub fn is_entry_deleted(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {
+        Ok(self.list_deleting_sequences(bucket, sequence..sequence + 1)?[0].is_some())
     }
 }
 

@@ -98,9 +98,13 @@ impl Store {
         let size = get_size()?;
         step.byte_count += MIN_ITEM_BYTES;
         while *sequence < size {
+            if let Some(run) = self.list_runs(bucket, *sequence..*sequence + 1)?.pop() {
+                *sequence = run.bounds.sequences.end;
+                continue;
+            }
             let read_bytes = max_bytes.saturating_sub(step.byte_count).clamp(MIN_ITEM_BYTES, MAX_READ_BYTES);
             let sequences = *sequence..size.min(*sequence + read_bytes / MIN_ITEM_BYTES);
-            let lengths = match self.read_entries(bucket, sequences, read_bytes as usize) {
+            let lengths = match self.read_entries(bucket, sequences.clone(), read_bytes as usize) {
                 Ok(entries) => entries.iter().map(|stored| stored.entry.blob.len() as u64).collect(),
                 // The log was deleted meanwhile.
                 Err(_) if get_size()? < size => return Ok(true),
@@ -108,6 +112,8 @@ impl Store {
                     step.damaged.push((*bucket, *sequence));
                     vec![0]
                 }
+                // Some of the entries were collapsed meanwhile.
+                Err(_) if !self.list_runs(bucket, sequences)?.is_empty() && self.get_failure().is_none() => vec![0],
                 Err(error) => return Err(error),
             };
             *sequence += lengths.len() as u64;

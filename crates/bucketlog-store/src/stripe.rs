@@ -1,7 +1,7 @@
 //! The state of a subset of the buckets.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::BucketId;
+use bucketlog_proof::{BucketId, Digest};
 use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
@@ -45,6 +45,12 @@ impl Stripe {
             Some(pending) => self.summary.pending.insert(bucket, pending),
             None => self.summary.pending.remove(&bucket),
         };
+    }
+
+    pub fn delete_entry_rows(&mut self, log_key: BucketKey, sequences: impl IntoIterator<Item = u64>, ids: &[Digest]) {
+        let memtable = &mut self.memtables.active;
+        sequences.into_iter().for_each(|sequence| memtable.delete_row(Key::for_entry(log_key, sequence)));
+        ids.iter().for_each(|id| memtable.delete_row(Key::for_entry_id(log_key, self.hasher.hash_entry_id(id))));
     }
 
     /// Adds the rows of the entries of the update at `location`, and advances `head` past them.

@@ -79,8 +79,8 @@ impl State {
         stripe.summary.bucket_count += u64::from(is_new_bucket);
         stripe.summary.live_blob_bytes -= head.checkpoint.live_byte_count;
         if record.is_log_deleted {
-            stripe.summary.entry_count -= head.end.frontier.size();
-            stripe.summary.blob_bytes -= head.end.byte_count;
+            stripe.summary.entry_count = stripe.summary.entry_count.wrapping_sub(head.end.frontier.size());
+            stripe.summary.blob_bytes = stripe.summary.blob_bytes.wrapping_sub(head.end.byte_count);
             (head.prefix, head.end) = (HeadPrefix::for_new_log(location.position), LogPosition::default());
             head.checkpoint = Checkpoint::initial(record.bucket);
         }
@@ -99,9 +99,16 @@ impl State {
         if let Some(info) = record.info {
             memtable.insert_row(Key::for_bucket(bucket_key), &(record.bucket, info.incarnation));
             (head.info, head.prefix.info_position) = (info, location.position);
+            if head.info.horizon != record.horizon {
+                head.info.to_mut().horizon = record.horizon;
+            }
         }
+        self.store_head(stripe, bucket_key, head);
+    }
+
+    pub fn store_head(&self, stripe: &mut Stripe, bucket_key: BucketKey, head: Head<'_>) {
         let row = stripe.summary.providers.build_row(head.prefix, &head.info, head.end, head.checkpoint);
-        self.head_cache.insert(bucket_key, memtable.insert_row(Key::for_head(bucket_key), &row).into());
+        self.head_cache.insert(bucket_key, stripe.memtables.active.insert_row(Key::for_head(bucket_key), &row).into());
     }
 
     /// Points `row`, which is at `key` of `stripe`, at the entry's new copy.

@@ -57,6 +57,7 @@ impl JournalUsage {
             let location = match entry {
                 IndexedEntry::Row(row) => row.update,
                 IndexedEntry::Packed(location) => *location,
+                IndexedEntry::Absent => continue,
             };
             if previous_location.replace(location) != Some(location) {
                 self.release_bytes(segments, location.position, location.length);

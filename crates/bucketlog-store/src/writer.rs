@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{BucketId, Entry, EntryKind, SignedEntry, encode};
+use bucketlog_proof::{BucketId, CollapsedRun, Entry, EntryKind, LogPosition, SignedEntry, encode};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
@@ -32,6 +32,16 @@ impl Storage for Store {
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
         self.journal_update(update, false)
+    }
+
+    fn collapse_run(
+        &mut self,
+        bucket: &BucketId,
+        start: &LogPosition,
+        run: &CollapsedRun,
+        collapsed_by: u64,
+    ) -> Result<(), StorageError> {
+        self.write_run(bucket, start, run, collapsed_by)
     }
 
     fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {
@@ -135,6 +145,7 @@ impl Store {
             deletions: list_deletions(update.entries.iter(), update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
             pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
+            horizon: if update.is_info_changed { update.info.horizon } else { Default::default() },
         };
         let bucket_key = shared.hasher.hash_bucket(&record.bucket);
         if record.is_pending_only() {

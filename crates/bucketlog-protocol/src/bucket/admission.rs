@@ -3,7 +3,7 @@
 use bucketlog_proof::{Digest, ProviderId, SignedEntry};
 
 use super::Bucket;
-use crate::api::{AppendReply, Refusal, prove_entry};
+use crate::api::{AppendReply, Refusal, prove_sequence};
 use crate::context::Context;
 use crate::{Message, RequestToken, Storage, StorageError};
 
@@ -76,11 +76,8 @@ impl Bucket {
         let Some(checkpoint) = signed.filter(|signed| sequence < signed.checkpoint.size) else {
             return Ok(AppendReply::Refused(Refusal::CatchingUp));
         };
-        match prove_entry(&context.storage, &self.id(), sequence, checkpoint.checkpoint.size) {
-            Ok((_, proof)) => Ok(AppendReply::Saved { checkpoint, proof }),
-            Err(StorageError::DamagedEntry { .. }) => Ok(AppendReply::Refused(Refusal::CatchingUp)),
-            Err(error) => Err(error),
-        }
+        let proof = prove_sequence(&context.storage, &self.id(), sequence, checkpoint.checkpoint.size)?;
+        Ok(AppendReply::Saved { checkpoint, proof })
     }
 
     /// Returns true if this primary can expect a round to be decided, and so may issue receipts.
@@ -106,6 +103,9 @@ impl Bucket {
             if let Err(refusal) = self.check_admission(context, &entry) {
                 return Ok(Admission::Refused(refusal));
             }
+            if self.is_invalid_collapse(context, &entry.entry)? {
+                return Ok(Admission::Refused(Refusal::Unauthorized));
+            }
         }
         self.queue.insert(id, entry, context.now_us(), self.checkpoint.round).is_takeover |= is_takeover;
         Ok(Admission::Queued)
@@ -124,7 +124,7 @@ impl Bucket {
             return Err(if is_policy_pending || self.is_lagging(context) {
                 Refusal::CatchingUp
             } else {
-                Refusal::Unauthorized
+                self.get_authorization_refusal(&entry.entry.header)
             });
         }
         if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {

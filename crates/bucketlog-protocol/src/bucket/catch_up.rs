@@ -314,7 +314,12 @@ impl Bucket {
         self.apply_checkpoint(context, verified.signed().clone())?;
         // The log may have grown since the request.
         let size = self.end.frontier.size();
-        if let Some(range) =
+        if let Some(range) = response.range.as_ref().filter(|range| Self::has_collapse(range)) {
+            if range.starts_at(size) {
+                range.verify(&verified, size)?;
+                self.copy_collapsed_range(context, range, verified.signed())?;
+            }
+        } else if let Some(range) =
             response.range.filter(|range| range.start.frontier.size() == size && !range.entries.is_empty())
         {
             let end = range.verify(&verified, size)?;

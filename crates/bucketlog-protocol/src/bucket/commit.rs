@@ -12,7 +12,7 @@ use bucketlog_proof::{
 use super::Bucket;
 use super::persistence::Change;
 use super::phase::Phase;
-use crate::api::{AppendReply, Refusal};
+use crate::api::AppendReply;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::{Context, HandlerError};
 use crate::storage::NewEntries;
@@ -121,7 +121,7 @@ impl Bucket {
         };
         let entries = NewEntries::Staged(candidate.staged, &list.entries);
         let policy = find_policy(list);
-        let is_policy_changed = policy.is_some();
+        let is_policy_changed = list.entries.last().is_some_and(|signed| signed.entry.header.kind.ends_round());
         let start = self.extend_log(context, entries, end, policy, Some(signed))?;
         if !self.queue.is_empty() {
             self.answer_committed_entries(context, list, &start, signed, &nodes);
@@ -177,7 +177,7 @@ impl Bucket {
         policy: Option<(Policy, u64)>,
         signed: Option<&SignedCheckpoint>,
     ) -> Result<LogPosition, StorageError> {
-        let is_info_changed = policy.is_some();
+        let is_info_changed = self.apply_collapse(context, entries, &end)? || policy.is_some();
         if let Some(policy) = policy {
             (self.info.policy, self.info.policy_version) = policy;
         }
@@ -233,7 +233,8 @@ impl Bucket {
         queue.retain(|_, queued| {
             let is_authorized = self.is_authorized(&queued.entry.entry.header);
             if !is_authorized {
-                queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Unauthorized));
+                let refusal = self.get_authorization_refusal(&queued.entry.entry.header);
+                queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
             }
             is_authorized
         });

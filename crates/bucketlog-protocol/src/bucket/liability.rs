@@ -62,7 +62,7 @@ impl Bucket {
     }
 
     /// Returns true if the target has more dead bytes than `checkpoint`.
-    fn has_later_deletion(&self, checkpoint: &Checkpoint) -> bool {
+    pub(super) fn has_later_deletion(&self, checkpoint: &Checkpoint) -> bool {
         self.phase.target().is_some_and(|target| {
             target.checkpoint.round > checkpoint.round
                 && target.checkpoint.count_dead_bytes() > checkpoint.count_dead_bytes()
@@ -98,7 +98,9 @@ impl Bucket {
         let abandoned =
             self.abandoned_checkpoint.as_deref().filter(|abandoned| abandoned.size <= self.end.frontier.size());
         let Some(&Checkpoint { bucket, size, root, .. }) = abandoned else { return Ok(()) };
-        if Frontier::load(size, |node| context.storage.get_node(&bucket, node))?.root() == root {
+        let is_collapsed =
+            context.storage.list_runs(&bucket, size..size + 1)?.iter().any(|run| run.bounds.splits_at(size));
+        if is_collapsed || Frontier::load(size, |node| context.storage.get_node(&bucket, node))?.root() == root {
             self.abandoned_checkpoint = None;
         }
         Ok(())

@@ -132,6 +132,7 @@ impl Bucket {
 
     fn delete_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         (self.info.policy, self.info.policy_version, self.unproven_deletion_count) = (Policy::default(), 0, 0);
+        self.info.horizon = Default::default();
         (self.end, self.checkpoint) = (LogPosition::default(), Checkpoint::initial(self.id()));
         context.storage.delete_log(&self.info)
     }

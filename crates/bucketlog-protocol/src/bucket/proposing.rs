@@ -1,7 +1,7 @@
 //! Moves queued entries into rounds: proposes them, or forwards them to the leader.
 
 use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES};
-use bucketlog_proof::{Canonical, EntryKind, Proposal, SignedEntry, Statement, SupportKind};
+use bucketlog_proof::{Canonical, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
 use super::quota::count_deleted_sequences;
@@ -125,7 +125,7 @@ impl Bucket {
         for queued in self.queue.values_mut().take_while(|queued| !is_seal && is_admitted(&queued.entry)) {
             queued.is_promised = true;
             entries.push(queued.entry.clone());
-            if queued.entry.entry.header.kind == EntryKind::Policy {
+            if queued.entry.entry.header.kind.ends_round() {
                 break;
             }
         }

@@ -16,12 +16,6 @@ use crate::storage::Role;
 use crate::{Storage, StorageError};
 
 impl Bucket {
-    /// Returns true if the current policy lets the header's writer append it.
-    pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
-        self.info.policy.may_append(&self.info.record.owner, header)
-            && !header.is_outdated_policy(self.info.policy_version)
-    }
-
     /// Checks what does not depend on the log: the bucket, the blob and the writer's signature.
     pub(super) fn verify_entry(
         &self,
@@ -85,8 +79,8 @@ impl Bucket {
             let may_seal = matches!(self.info.role, Role::Active { may_seal: true, .. });
             return if may_seal { Ok(()) } else { Err(reject_proposal("it seals an epoch that has no migration")) };
         };
-        if leading_entries.iter().any(|signed| signed.entry.header.kind == EntryKind::Policy) {
-            return Err(reject_proposal("a policy entry is not the last entry"));
+        if leading_entries.iter().any(|signed| signed.entry.header.kind.ends_round()) {
+            return Err(reject_proposal("a policy or collapse entry is not the last entry"));
         }
         if !leading_entries.is_empty() && list.ids.iter().collect::<foldhash::HashSet<_>>().len() < list.ids.len() {
             return Err(reject_proposal("it lists an entry twice"));
@@ -98,6 +92,9 @@ impl Bucket {
             }
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
             self.verify_entry(context, signed)?;
+            if self.is_invalid_collapse(context, &signed.entry)? {
+                return Err(reject_proposal("a collapse entry removes an entry that must stay"));
+            }
             if self.find_in_log(context, &signed.entry.header, id)?.is_some() {
                 return Err(reject_proposal("an entry is already in the log"));
             }

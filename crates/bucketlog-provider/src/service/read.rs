@@ -6,12 +6,11 @@ use borsh::BorshSerialize;
 use bucketlog_proof::audit::ChallengeAnswer;
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::fresh::FreshnessProof;
-use bucketlog_proof::mmr::prove_consistency;
 use bucketlog_proof::{
     BucketId, CachingVerifier, Checkpoint, Policy, ProgressQuery, PublicKey, ReadGrant, ReadNonce, SignatureVerifier,
     SignedDigest,
 };
-use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, read_limited_range};
+use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, prove_prefix, read_limited_range};
 use bucketlog_protocol::device::OverloadCause;
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_protocol::{LogReader, StorageError};
@@ -93,14 +92,13 @@ impl ReadCall {
             if range.is_none() && max_count > 0 && first_sequence < size {
                 return Err(Refusal::CatchingUp.into());
             }
-            let prove_prefix = |&known_size: &u64| match known_size {
-                1.. if known_size <= size => {
-                    prove_consistency(known_size, size, |node| session.store.get_node(&bucket, node))
-                }
+            let mut collapses = Vec::new();
+            let prove_size = |&known_size: &u64| match known_size {
+                1.. if known_size <= size => prove_prefix(&session.store, &bucket, (known_size, size), &mut collapses),
                 _ => Ok(Vec::new()),
             };
-            let consistency_paths = known_sizes.iter().map(prove_prefix).collect::<Result<_, _>>()?;
-            Ok(ReadResponse { checkpoint, range, consistency_paths, collapses: Vec::new() })
+            let consistency_paths = known_sizes.iter().map(prove_size).collect::<Result<_, _>>()?;
+            Ok(ReadResponse { checkpoint, range, consistency_paths, collapses })
         })
         .await
     }
@@ -122,6 +120,11 @@ impl ReadCall {
             let Some(latest) = latest.filter(|_| sequence < size) else {
                 return Err(Refusal::Invalid(format!("sequence {sequence} is out of range for size {size}")).into());
             };
+            if !store.list_runs(&bucket, sequence..sequence + 1)?.is_empty() {
+                return Err(
+                    Refusal::Invalid(format!("entry {sequence} was deleted, and its proof is no longer kept")).into()
+                );
+            }
             let earliest = if is_earliest { store.find_earliest_checkpoint(&bucket, sequence)? } else { None };
             let stored = earliest.unwrap_or(latest);
             let (header, proof) = prove_entry(store, &bucket, sequence, stored.signed.checkpoint.size)?;

@@ -27,7 +27,7 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
         Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
-        Refusal::Moved | Refusal::Limit(_) => Code::FailedPrecondition,
+        Refusal::Moved | Refusal::Limit(_) | Refusal::Expired { .. } => Code::FailedPrecondition,
     };
     attach_refusal(Status::new(code, refusal.to_string()), &refusal.into_proto())
 }
@@ -80,6 +80,9 @@ impl Wire for Refusal {
                 };
                 return proto::Refusal { reason: reason.into(), limit_bytes, ..Default::default() };
             }
+            Self::Expired { horizon_us } => {
+                return proto::Refusal { reason: Reason::Expired.into(), horizon_us, ..Default::default() };
+            }
             Self::Copying { size, byte_count } => {
                 let reason = Reason::Copying.into();
                 return proto::Refusal {
@@ -107,6 +110,7 @@ impl Wire for Refusal {
             Reason::WriteLimitExceeded => {
                 LimitError::WriteLimitExceeded { write_limit_bytes: message.limit_bytes }.into()
             }
+            Reason::Expired => Self::Expired { horizon_us: message.horizon_us },
             Reason::Copying => Self::Copying { size: message.copied_size, byte_count: message.copied_byte_count },
         })
     }

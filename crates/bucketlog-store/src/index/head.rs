@@ -7,7 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, Frontier, LogPosition, Policy, Primaries, ProviderId, PublicKey,
+    BucketId, BucketRecord, Checkpoint, Digest, Frontier, Horizon, LogPosition, Policy, Primaries, ProviderId,
+    PublicKey,
 };
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::{BucketInfo, Role};
@@ -30,6 +31,17 @@ pub(crate) struct Head<'a> {
     pub checkpoint: Checkpoint,
 }
 
+impl Head<'_> {
+    /// Returns true if replay can apply an update that was written after `previous_size` entries and `previous_round`.
+    pub fn is_followed_by(&self, previous_size: u64, previous_round: u64) -> bool {
+        match self.prefix.collapsed_end {
+            0 => (self.end.frontier.size(), self.checkpoint.round) == (previous_size, previous_round),
+            // A run stands for an unknown number of rounds, and may end inside the update.
+            _ => self.end.frontier.size() >= previous_size,
+        }
+    }
+}
+
 /// The part of a head that the protocol does not know. It starts the row, so it can be decoded alone.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadPrefix {
@@ -42,6 +54,9 @@ pub(crate) struct HeadPrefix {
     /// The position of the latest update that changed the bucket's info.
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub info_position: u64,
+    /// The end of the log's last run, or 0.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub collapsed_end: u64,
 }
 
 impl HeadPrefix {
@@ -74,6 +89,7 @@ pub(crate) struct HeadRow<'a> {
     epochs: [Varint; 4],
     role: Cow<'a, Role>,
     policy: (Cow<'a, Policy>, Varint),
+    horizon: [Varint; 2],
     limits: Option<[Varint; 3]>,
     frontier: Frontier,
     /// The log's byte count, then the checkpoint's round, size, byte count and live byte count.
@@ -97,7 +113,8 @@ impl ProviderTable {
         end: LogPosition,
         checkpoint: Checkpoint,
     ) -> HeadRow<'a> {
-        let BucketInfo { record, ref role, latest_epoch, ref policy, policy_version, limits, incarnation } = *info;
+        let BucketInfo { record, ref role, latest_epoch, ref policy, policy_version, horizon, limits, incarnation } =
+            *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
         let Checkpoint { round, size, byte_count, live_byte_count, root, is_sealed, .. } = checkpoint;
         let list_limits = |Limits { quota_bytes, write_limit_bytes, paid_until_ms }| {
@@ -110,6 +127,7 @@ impl ProviderTable {
             epochs: [epoch, latest_epoch, incarnation, checkpoint.epoch].map(|number| Varint(number.into())),
             role: Cow::Borrowed(role),
             policy: (Cow::Borrowed(policy), Varint(policy_version)),
+            horizon: [horizon.write_time_us, horizon.collapse_count].map(Varint),
             limits: limits.map(list_limits),
             frontier: end.frontier,
             counts: [end.byte_count, round, size, byte_count, live_byte_count].map(Varint),
@@ -119,8 +137,20 @@ impl ProviderTable {
     }
 
     pub fn decode_head(&self, bucket: BucketId, row: &[u8]) -> Result<Head<'static>, StorageError> {
-        let HeadRow { prefix, owner, primaries, epochs, role, policy, limits, frontier, counts, root, is_sealed } =
-            decode_row(row)?;
+        let HeadRow {
+            prefix,
+            owner,
+            primaries,
+            epochs,
+            role,
+            policy,
+            horizon,
+            limits,
+            frontier,
+            counts,
+            root,
+            is_sealed,
+        } = decode_row(row)?;
         let numbers = primaries.map(|number| number.0 as usize);
         let [Some(first), Some(second), Some(third)] = numbers.map(|number| self.providers.get(number)) else {
             return Err(StorageError::Damaged(format!("index: unknown provider numbers {numbers:?}")));
@@ -132,9 +162,11 @@ impl ProviderTable {
             write_limit_bytes,
             paid_until_ms,
         });
+        let horizon = Horizon { write_time_us: horizon[0].0, collapse_count: horizon[1].0 };
         let (policy, Varint(policy_version)) = policy;
         let (role, policy) = (role.into_owned(), policy.into_owned());
-        let info = Cow::Owned(BucketInfo { record, role, latest_epoch, policy, policy_version, limits, incarnation });
+        let info =
+            Cow::Owned(BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, limits, incarnation });
         let [end_byte_count, round, size, byte_count, live_byte_count] = counts.map(|count| count.0);
         let epoch = checkpoint_epoch;
         let checkpoint = Checkpoint { bucket, epoch, round, size, byte_count, live_byte_count, root, is_sealed };

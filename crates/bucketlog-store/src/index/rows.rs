@@ -1,5 +1,7 @@
 //! The index's keys and values. Values are in Borsh.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest, LogPosition};
 use bucketlog_protocol::StorageError;
@@ -7,6 +9,7 @@ use siphasher::sip128::SipHasher24;
 
 use super::varint;
 use crate::journal::frame::Location;
+use crate::pack::Pack;
 use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
 /// 96 bits of a keyed SipHash. Without the key, nobody can search for a collision.
@@ -28,6 +31,8 @@ pub(crate) enum Table {
     EntryIds,
     /// Log and size to the update's [`Location`], for a checkpoint that covers entries of earlier updates.
     CatchUpCheckpoints,
+    /// Log and the end of a run to [`crate::runs::RunRow`].
+    Runs,
     /// Journal position to the anchor record's [`Location`].
     Anchors,
 }
@@ -113,6 +118,10 @@ impl Key {
         Self::new(Table::CatchUpCheckpoints, &bucket.0, &size.to_be_bytes())
     }
 
+    pub fn for_run(bucket: BucketKey, end: u64) -> Self {
+        Self::new(Table::Runs, &bucket.0, &end.to_be_bytes())
+    }
+
     pub fn for_anchor(position: u64) -> Self {
         Self::new(Table::Anchors, &[], &position.to_be_bytes())
     }
@@ -196,13 +205,24 @@ pub(crate) enum IndexedEntry {
     Row(EntryRow),
     /// A deleted blob or a delete entry, in the [`crate::pack`] at this location.
     Packed(Location),
+    /// The entry has no row: it is in one of the [`crate::runs`], or not in the log.
+    Absent,
 }
 
 impl IndexedEntry {
     pub fn as_row(&self) -> Option<&EntryRow> {
         match self {
             Self::Row(row) => Some(row),
-            Self::Packed(_) => None,
+            Self::Packed(_) | Self::Absent => None,
+        }
+    }
+
+    /// Returns the ID of the entry, whose sequence number is `sequence`.
+    pub fn find_id(&self, sequence: u64, load_pack: impl FnOnce(Location) -> Option<Arc<Pack>>) -> Option<Digest> {
+        match self {
+            Self::Row(row) => Some(row.id),
+            Self::Packed(location) => Some(load_pack(*location)?.get_entries(sequence).first()?.1.id),
+            Self::Absent => None,
         }
     }
 }

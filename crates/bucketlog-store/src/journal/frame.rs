@@ -28,10 +28,11 @@ pub(crate) enum RecordKind {
     IndexSnapshot,
     Pack,
     PackReference,
+    Run,
 }
 
 impl RecordKind {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Identity,
         Self::Commit,
         Self::Entry,
@@ -45,6 +46,7 @@ impl RecordKind {
         Self::IndexSnapshot,
         Self::Pack,
         Self::PackReference,
+        Self::Run,
     ];
 }
 

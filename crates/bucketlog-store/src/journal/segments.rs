@@ -151,6 +151,16 @@ impl Segments {
         Ok(bytes)
     }
 
+    /// Returns true if compaction has removed the record at `location`.
+    pub fn is_removed(&self, location: Location) -> bool {
+        self.open_reader(location.position).is_ok_and(|(reader, offset)| {
+            reader
+                .table
+                .as_ref()
+                .is_some_and(|table| matches!(table.locate_range(&reader.file, offset..offset + 1), Ok(None)))
+        })
+    }
+
     pub fn prefetch_bytes(&self, location: Location) -> io::Result<()> {
         let (reader, offset) = self.open_reader(location.position)?;
         let span = match &reader.table {

@@ -14,9 +14,9 @@ use crate::stripe::Stripe;
 use crate::update::PreparedUpdate;
 
 impl Stripe {
-    /// Points the rows of the entries of `record`, which is at `location`, to it.
-    pub fn apply_pack(&mut self, log_key: BucketKey, record: &PackRecord, location: Location) {
-        for sequence in record.get_sequences() {
+    /// Points the rows of the entries of `record`, which is at `location`, to it. `rows` are their current values.
+    pub fn apply_pack(&mut self, log_key: BucketKey, record: &PackRecord, location: Location, rows: &[IndexedEntry]) {
+        for (sequence, _) in record.get_sequences().zip(rows).filter(|(_, row)| **row != IndexedEntry::Absent) {
             self.memtables.active.replace_row(Key::for_entry(log_key, sequence), &IndexedEntry::Packed(location));
         }
     }
@@ -64,11 +64,13 @@ impl State {
             deletions: list_deletions(entries.iter().map(|entry| &entry.0), size),
             checkpoint: checkpoint.map(Cow::Borrowed),
             pending: None,
+            horizon: Default::default(),
         };
         let update = PreparedUpdate::new(self, tree, bucket_key, record, head, false)?;
-        let mut stripe = self.get_stripe(bucket_key).write();
-        self.apply_update(segments, &mut stripe, update, location);
-        stripe.apply_pack(log_key, &pack.record, location);
+        let stripe = self.get_stripe(bucket_key);
+        self.apply_update(segments, &mut stripe.write(), update, location);
+        let rows = self.read_entry_rows(tree, log_key, pack.record.get_sequences())?;
+        stripe.write().apply_pack(log_key, &pack.record, location, &rows);
         Ok(())
     }
 }

@@ -57,6 +57,12 @@ impl Shared {
             Err(StorageError::Damaged(_)) if self.get_prefix(bucket)?.log_start > Some(location.position) => {
                 Err(build_input_error(format!("the log of bucket {bucket} was deleted during the read")))
             }
+            // Compaction removes a pack that a run has replaced during the read.
+            Err(StorageError::Damaged(_))
+                if self.get_prefix(bucket)?.collapsed_end > 0 && self.journal.segments.is_removed(location) =>
+            {
+                Err(build_input_error(format!("entries of bucket {bucket} were collapsed during the read")))
+            }
             // The pack held the only copy of its entries' hashes. The rebuild takes the bucket back to before it.
             result => result.map_err(|error| self.handle_index_error(error)),
         }

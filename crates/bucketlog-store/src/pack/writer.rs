@@ -32,6 +32,7 @@ struct Log {
 /// Whether an entry can be packed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
+    /// In a pack or in a collapsed run.
     Packed,
     /// A deleted blob, a delete entry or a policy entry.
     Dead,
@@ -141,7 +142,11 @@ impl Shared {
         if rows.len() < 2 || entries.len() < rows.len() {
             return Ok(());
         }
-        let frontier = Frontier::load(first.record.previous_size, |node| self.get_node(&log.bucket, log.key, node))?;
+        // A run may have replaced the entries since `rows` were read. Damage to the index stops the store by itself.
+        let Ok(frontier) = Frontier::load(first.record.previous_size, |node| self.get_node(&log.bucket, log.key, node))
+        else {
+            return Ok(());
+        };
         let start = LogPosition { frontier, byte_count: rows[0].byte_offset };
         let (positions, checkpoints) =
             (first.location.position..=last.location.position, self.select_checkpoints(candidates)?);
@@ -156,11 +161,14 @@ impl Shared {
         }
         // A repair may have moved an entry since `rows` were read.
         let replaced_rows = self.read_entry_rows(log.key, record.get_sequences())?;
+        if replaced_rows.contains(&IndexedEntry::Absent) {
+            return Ok(());
+        }
         let mut stripe = self.state.get_stripe(log.key).write();
         let location = self.journal.start_append()?.append_record(RecordKind::Pack, &record);
         self.state.global.write().add_pack(&self.journal.segments, &record, location, &replaced_rows);
         let previous_byte_count = stripe.memtables.active.get_byte_count();
-        stripe.apply_pack(log.key, &record, location);
+        stripe.apply_pack(log.key, &record, location, &replaced_rows);
         self.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         Ok(())
     }

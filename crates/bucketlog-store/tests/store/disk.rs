@@ -172,7 +172,7 @@ impl TestDisk {
 
     fn find_pattern(&self, pattern: &[u8]) -> Option<(usize, PathBuf)> {
         let find_pattern = |path: PathBuf| {
-            Some((fs::read(&path).ok()?.windows(pattern.len()).rposition(|window| window == pattern)?, path))
+            Some((fs::read(&path).unwrap().windows(pattern.len()).rposition(|window| window == pattern)?, path))
         };
         self.list_files("journal").into_iter().rev().find_map(find_pattern)
     }

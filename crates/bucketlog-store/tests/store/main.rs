@@ -9,3 +9,4 @@ mod features;
 mod model;
 mod packs;
 mod random_operations;
+mod runs;

@@ -146,6 +146,7 @@ fn journal_that_ends_before_a_pack_is_lost_state_at_the_rebuild() {
 fn deleted_log_whose_packs_are_removed_before_their_references_is_not_lost_state() {
     let mut bucket = ModelBucket::new(0);
     let mut disk = fill_disk(|store| save_and_delete(store, &mut bucket, 300, 20));
+    disk.config.dispute_retention = Duration::ZERO;
     let mut store = open_compacted(&disk);
     let first_path = disk.list_segments().remove(0);
     let references = fs::read(&first_path).unwrap();
@@ -156,10 +157,7 @@ fn deleted_log_whose_packs_are_removed_before_their_references_is_not_lost_state
     bucket.delete_log(&mut store).unwrap();
     wait_until(|| store.get_statistics().journal_file_bytes < 100 * BLOB_BYTES as u64);
     drop(store);
-    (disk.config.dispute_retention, disk.config.min_deleted_bytes) = (Duration::ZERO, 1);
-    let store = disk.open_store();
-    wait_until(|| store.compact_journal().is_ok() && !disk.contains_pattern(&packed_hash.0));
-    drop(store);
+    assert!(!disk.contains_pattern(&packed_hash.0));
     fs::write(first_path, references).unwrap();
     let store = disk.reopen_without_index(disk.open_store());
     assert!(!store.has_lost_state());

@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod audits;
+mod collapse;
 mod commands;
 mod deletion;
 mod deployment;
@@ -18,5 +19,6 @@ mod market;
 mod migration;
 mod migration_sdk;
 mod repair;
+mod salvage;
 mod stored_formats;
 mod trees;

@@ -1,8 +1,8 @@
 //! Finds the checkpoint that answers a dispute.
 
 use bucketlog_proof::dispute::{Defense, DisputeAnswer, Promise, is_revoked_by};
-use bucketlog_proof::{EntryKind, SignedCheckpoint};
-use bucketlog_protocol::api::prove_entry;
+use bucketlog_proof::{BucketId, DeletionProof, EntryKind, SignedCheckpoint};
+use bucketlog_protocol::api::{prove_deletion, prove_entry};
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
 
@@ -23,10 +23,21 @@ pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<Disp
             let anchor = store.prove_anchor(&stored)?.filter(|anchor| anchor.is_confirmed);
             vec![(stored.signed, Defense::Saved { proof, anchor: anchor.map(|anchor| anchor.inclusion) })]
         }
+        None if state.info.horizon.covers(&promise.entry) => Vec::from_iter(prove_expired(store, bucket)?),
         None => prove_invalid(store, promise, state.checkpoint.size)?,
     };
     let build_answer = |(checkpoint, defense)| DisputeAnswer { promise: promise.clone(), checkpoint, defense };
     Ok(defenses.into_iter().map(build_answer).collect())
+}
+
+/// Proves the latest collapse entry, which has set the bucket's horizon.
+fn prove_expired(store: &Store, bucket: &BucketId) -> Result<Option<(SignedCheckpoint, Defense)>, StorageError> {
+    let Some(signed) = store.get_checkpoint(bucket)? else { return Ok(None) };
+    let size = signed.checkpoint.size;
+    let sequences = store.list_runs(bucket, 0..size)?.into_iter().map(|run| run.collapsed_by);
+    let Some(sequence) = sequences.filter(|sequence| *sequence < size).max() else { return Ok(None) };
+    let DeletionProof { entry, proof } = prove_deletion(store, bucket, sequence, size)?;
+    Ok(Some((signed, Defense::Revoked { policy: entry, proof })))
 }
 
 /// Only the ledger knows the limits that applied then. Without a revocation, this returns the checkpoints with the most
@@ -44,8 +55,10 @@ fn prove_invalid(
         && let size = stored.signed.checkpoint.size
         && size > sequence
     {
-        let (header, proof) = prove_entry(store, bucket, size - 1, size)?;
-        if header.kind == EntryKind::Policy {
+        if store.list_runs(bucket, size - 1..size)?.is_empty()
+            && let (header, proof) = prove_entry(store, bucket, size - 1, size)?
+            && header.kind == EntryKind::Policy
+        {
             let policy = store.read_entries(bucket, size - 1..size, 0)?.swap_remove(0).entry;
             if is_revoked_by(&promise.entry, &policy) {
                 return Ok(vec![(stored.signed, Defense::Revoked { policy, proof })]);

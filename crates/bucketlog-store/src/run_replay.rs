@@ -1,0 +1,101 @@
+//! Replays logs from which compaction has removed the updates of collapsed runs.
+//!
+//! A run's record follows the updates that come after the run in the log. So when replay first meets a hole, it scans the
+//! rest of the journal for run records, and applies each as soon as a log needs it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bucketlog_proof::BucketId;
+use bucketlog_protocol::StorageError;
+use foldhash::HashMap;
+
+use crate::index::Head;
+use crate::journal::frame::{Location, RecordKind};
+use crate::journal::scan::{ScanItem, scan_journal};
+use crate::pack::PackRecord;
+use crate::recovery::{Recovery, read_record};
+use crate::runs::{PreparedRun, RunRecord};
+
+/// For each bucket and `log_start`, the end and the location of the latest run at each first sequence number.
+pub(crate) type RunLocations = HashMap<(BucketId, Option<u64>), BTreeMap<u64, (u64, Location)>>;
+
+impl Recovery<'_> {
+    /// Applies `record` unless its log ends before it, or a later run has replaced it.
+    pub fn replay_run(&mut self, record: RunRecord, location: Location) -> Result<(), StorageError> {
+        let (bucket_key, sequences) = (self.hasher.hash_bucket(&record.bucket), record.get_sequences());
+        let head = self.state.load_head(&self.tree, bucket_key, record.bucket)?;
+        let is_reached =
+            |head: &Head| head.prefix.log_start == record.log_start && head.end.frontier.size() >= sequences.start;
+        let Some(head) = head.filter(|head| is_reached(head) && !sequences.is_empty()) else { return Ok(()) };
+        let runs = self.state.list_runs(&self.tree, head.prefix.get_log_key(bucket_key), sequences)?;
+        if runs.iter().any(|row| row.location.position >= location.position) {
+            return Ok(());
+        }
+        let prepared = PreparedRun::new((&self.state, &self.tree), bucket_key, head, record)?;
+        let mut packs = HashMap::default();
+        let mut load_pack = |location: Location| {
+            let read_pack = || {
+                read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location).ok()??.unpack(location)
+            };
+            packs.entry(location.position).or_insert_with(|| read_pack().map(Arc::new)).clone()
+        };
+        let rows = prepared.replaced_rows.iter();
+        let entry_ids: Vec<_> = rows.filter_map(|(sequence, entry)| entry.find_id(*sequence, &mut load_pack)).collect();
+        self.state.apply_run(
+            self.segments,
+            &mut self.state.get_stripe(bucket_key).write(),
+            prepared,
+            &entry_ids,
+            location,
+        )
+    }
+
+    /// Extends the bucket's log toward `size` entries with runs whose records follow `position`, and returns its head.
+    pub fn skip_runs(
+        &mut self,
+        bucket: BucketId,
+        size: u64,
+        position: u64,
+    ) -> Result<Option<Head<'static>>, StorageError> {
+        let mut previous_size = None;
+        loop {
+            let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
+            let Some((log_start, log_size)) =
+                head.as_ref().map(|head| (head.prefix.log_start, head.end.frontier.size()))
+            else {
+                return Ok(None);
+            };
+            if log_size >= size || previous_size.replace(log_size) == Some(log_size) || !self.segments.has_compacted() {
+                return Ok(head);
+            }
+            if self.run_locations.is_none() {
+                self.run_locations = Some(self.scan_runs(position)?);
+            }
+            let runs = self.run_locations.as_ref().and_then(|locations| locations.get(&(bucket, log_start)));
+            let run = runs.and_then(|runs| runs.range(..=log_size).next_back()).filter(|(_, (end, _))| *end > log_size);
+            if let Some((_, &(_, location))) = run
+                && let Some(record) = read_record(self.segments, self.seed, RecordKind::Run, location)?
+            {
+                self.replay_run(record, location)?;
+            }
+        }
+    }
+
+    fn scan_runs(&self, position: u64) -> Result<RunLocations, StorageError> {
+        let mut locations = RunLocations::default();
+        scan_journal(self.segments, self.seed, position, |item| {
+            if let ScanItem::Record { kind: RecordKind::Run, location, body } = item
+                && let Ok(record) = borsh::from_slice::<RunRecord>(body)
+                && let sequences = record.get_sequences()
+                && !sequences.is_empty()
+            {
+                let runs = locations.entry((record.bucket, record.log_start)).or_default();
+                runs.extract_if(sequences.clone(), |_, _| true).count();
+                runs.insert(sequences.start, (sequences.end, location));
+            }
+            Ok(())
+        })?;
+        Ok(locations)
+    }
+}

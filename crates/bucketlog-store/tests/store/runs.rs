@@ -1,0 +1,198 @@
+//! Collapsed runs, as the protocol plans, checks, stores and reads them.
+
+use std::ops::Range;
+
+use bucketlog_proof::mmr::verify_inclusion;
+use bucketlog_proof::*;
+use bucketlog_protocol::api::{prove_prefix, read_range};
+use bucketlog_protocol::collapse::CollapseRules;
+use bucketlog_protocol::{LogReader, Storage, StorageError};
+use bucketlog_store::Store;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::disk::TestDisk;
+use crate::model::{ModelBucket, list_deleting_sequences};
+use crate::random_operations::run_seeds;
+
+/// The model's checkpoints have no real signatures.
+struct AcceptingVerifier;
+
+impl SignatureVerifier for AcceptingVerifier {
+    fn verify_signature(&self, _signed: &SignedDigest) -> Result<(), VerifyError> {
+        Ok(())
+    }
+}
+
+impl ModelBucket {
+    /// Saves a round whose entries are dated by their sequence numbers.
+    fn save_dated(&mut self, store: &mut Store, mut entries: Vec<Entry>) -> Result<(), StorageError> {
+        for (time_us, entry) in (self.entries.len() as u64 + 1..).zip(&mut entries) {
+            entry.header.write_id = WriteId::from_time(time_us, [0; 5]);
+        }
+        self.vote_entries(store, entries)?;
+        self.commit(store)
+    }
+
+    fn get_rules<'a>(&'a self, store: &'a Store) -> CollapseRules<'a, Store> {
+        let collapse_count = self.state.info.horizon.collapse_count + 1;
+        let horizon = Horizon { write_time_us: self.entries.len() as u64, collapse_count };
+        CollapseRules { reader: store, checkpoint: &self.state.checkpoint, horizon }
+    }
+
+    /// Votes for the next collapse entry, and returns false if none is due.
+    fn vote_collapse(&mut self, store: &mut Store) -> Result<bool, StorageError> {
+        let rules = self.get_rules(store);
+        let Some((collapse, _)) = rules.plan_collapse(0, 0)? else { return Ok(false) };
+        assert!(rules.is_valid(&collapse)?, "{collapse:?}");
+        let entry = collapse.to_entry(self.id, PublicKey([2; 32]), rules.horizon).unwrap();
+        self.vote_entries(store, vec![entry]).map(|()| true)
+    }
+
+    fn commit_with_runs(&mut self, store: &mut Store) -> Result<(), StorageError> {
+        for bounds in Collapse::from_entry(&self.staged.as_ref().unwrap().1[0].entry).unwrap_or_default().runs {
+            let get_node = |node| store.get_node(&self.id, node);
+            let start = LogPosition {
+                frontier: Frontier::load(bounds.sequences.start, get_node)?,
+                byte_count: bounds.bytes.start,
+            };
+            let run = CollapsedRun::load(bounds, get_node)?;
+            store.collapse_run(&self.id, &start, &run, self.entries.len() as u64)?;
+        }
+        self.commit(store)
+    }
+
+    /// Verifies all ranges and proofs as a client does, and returns the number of collapsed entries.
+    fn verify_ranges(&self, store: &Store, page_length: u64) -> usize {
+        let Some(signed) = self.checkpoints.last() else { return 0 };
+        let primaries = &self.state.info.record.primaries;
+        let checkpoint = signed.clone().verify(&NetworkId([1; 32]), &self.id, primaries, &AcceptingVerifier).unwrap();
+        let (mut items, size) = (Vec::new(), signed.checkpoint.size);
+        while let first = items.len() as u64
+            && first < size
+        {
+            let range = read_range(store, &self.id, first, page_length).unwrap().range.unwrap();
+            range.verify(&checkpoint, first).unwrap();
+            items.extend(range.into_entries(first..first + page_length));
+        }
+        for ((item, entry), deleted_by) in items.iter().zip(&self.entries).zip(list_deleting_sequences(&self.entries)) {
+            let saved = store.prove_saved_entry(&self.id, &entry.header.id()).unwrap();
+            if item.collapsed_run.is_some() {
+                assert!(saved.is_none() && (deleted_by.is_some() || entry.header.kind != EntryKind::Blob));
+                continue;
+            }
+            assert!(item.deleted_by == deleted_by && (deleted_by.is_some() || item.entry == *entry));
+            let (stored, proof) = saved.unwrap();
+            let Checkpoint { size, root, .. } = stored.signed.checkpoint;
+            verify_inclusion(proof.to_leaf(&entry.header).hash(), item.sequence, size, &proof.path, &root).unwrap();
+        }
+        for old in self.checkpoints.iter().map(|signed| signed.checkpoint).step_by(7) {
+            let mut collapses = Vec::new();
+            let path = prove_prefix(store, &self.id, (old.size, size), &mut collapses).unwrap();
+            assert!(
+                checkpoint.has_collapsed_size(old.size, &collapses)
+                    || checkpoint.verify_extension(old.size, &old.root, &path).is_ok()
+            );
+        }
+        items.iter().filter(|item| item.collapsed_run.is_some()).count()
+    }
+}
+
+/// Applies one update of a workload in which most blobs are soon deleted, and some much later.
+fn apply_random_step(store: &mut Store, bucket: &mut ModelBucket, random: &mut StdRng) -> Result<(), StorageError> {
+    let size = bucket.entries.len() as u64;
+    let mut entries = bucket.build_entries(&[900; 6][..random.random_range(1..7)]);
+    let start = random.random_range(0..=size);
+    match random.random_range(0..100) {
+        _ if bucket.staged.is_some() => return bucket.commit_with_runs(store),
+        0..45 => (),
+        45..65 => entries.insert(1, bucket.build_deletion(size.saturating_sub(20)..size + 1)),
+        65..70 => entries = vec![bucket.build_deletion(start..start + 60)],
+        70..75 => return bucket.vote_collapse(store).map(drop),
+        75..77 => return bucket.set_incarnation(store, random.random_range(1..1000)),
+        77..90 => return store.seal_anchor().map(drop),
+        _ => return store.compact_journal(),
+    }
+    for (time_us, entry) in (size + 1..).zip(&mut entries) {
+        entry.header.write_id = WriteId::from_time(time_us, [0; 5]);
+    }
+    bucket.vote_entries(store, entries)
+}
+
+fn run_seed(seed: u64) -> usize {
+    println!("seed {seed}");
+    let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::with_eager_compaction());
+    disk.config.memtable_bytes = [8 << 10, 64 << 10, 1 << 30][random.random_range(0..3)];
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    for _ in 0..6 {
+        let mut faults = disk.lock_faults();
+        (faults.remaining_sync_count, faults.tear_seed) = (Some(random.random_range(0..60)), Some(random.random()));
+        drop(faults);
+        bucket.sequence = 0;
+        let mut history = vec![bucket.clone()];
+        while history.len() < 150 && apply_random_step(&mut store, &mut bucket, &mut random).is_ok() {
+            history.push(bucket.clone());
+        }
+        disk.cut_power(&store);
+        let durable_index = history.iter().rposition(|model| model.sequence <= store.get_durable_sequence()).unwrap();
+        store = if random.random() { disk.reopen_without_index(store) } else { disk.open_store() };
+        assert!(!store.has_lost_state());
+        let state = store.load_bucket(&bucket.id).unwrap();
+        let is_recovered = |model: &ModelBucket| state == model.is_created.then(|| model.state.clone());
+        bucket = history.drain(durable_index..).rev().find(is_recovered).expect("a durable update is lost");
+        if bucket.staged.is_some() {
+            bucket.commit_with_runs(&mut store).unwrap();
+        }
+        bucket.verify_ranges(&store, random.random_range(10..200));
+    }
+    let collapsed_count = bucket.verify_ranges(&store, 4096);
+    bucket.delete_log(&mut store).unwrap();
+    store.compact_journal().unwrap();
+    assert!(!disk.reopen_without_index(store).has_lost_state());
+    collapsed_count
+}
+
+#[test]
+fn collapsing_matches_the_model_across_power_losses() {
+    assert!(run_seeds(run_seed).into_iter().sum::<usize>() > 1000, "too little was collapsed");
+}
+
+#[test]
+fn collapse_is_valid_only_if_it_hides_nothing_and_keeps_every_proof() {
+    let disk = TestDisk::new();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    let mut entries = bucket.build_entries(&[1; 200]);
+    entries[100].header.kind = EntryKind::Policy;
+    // Entry 50 stays live.
+    entries.extend([bucket.build_deletion(0..50), bucket.build_deletion(51..200)]);
+    bucket.save_dated(&mut store, entries).unwrap();
+    let is_valid = |bucket: &ModelBucket, store: &Store, write_time_us, ranges: &[Range<u64>]| {
+        let get_offset =
+            |size: u64| bucket.entries.iter().take(size as usize).map(|entry| entry.blob.len() as u64).sum();
+        let build_run = |range: &Range<u64>| RunBounds {
+            sequences: range.clone(),
+            bytes: get_offset(range.start)..get_offset(range.end),
+        };
+        let mut rules = bucket.get_rules(store);
+        rules.horizon.write_time_us = write_time_us;
+        let mut collapse = Collapse { runs: ranges.iter().map(build_run).collect() };
+        let is_valid = rules.is_valid(&collapse).unwrap();
+        collapse.runs[0].bytes.end += 1;
+        assert!(!rules.is_valid(&collapse).unwrap(), "the run claims a byte of the next entry");
+        is_valid
+    };
+    for (write_time_us, ranges, expected) in [
+        (999, &[0..50, 101..201][..], true),
+        (999, &[0..51, 101..200], false),
+        (999, &[0..50, 100..200], false),
+        (999, &[1..50, 101..201], false),
+        (999, &[0..50, 101..202], false),
+        (999, &[0..50, 51..100, 101..202], true),
+        (999, &[0..50, 51..100, 101..203], false),
+        (999, &[0..10, 20..30], false),
+        (150, &[0..50, 101..150], true),
+        (150, &[0..50, 101..151], false),
+    ] {
+        assert_eq!(is_valid(&bucket, &store, write_time_us, ranges), expected, "{ranges:?}");
+    }
+}
