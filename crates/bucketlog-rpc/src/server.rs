@@ -89,27 +89,33 @@ pub async fn serve_callers(
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            (stream, address) = accept_stream(listener) => {
-                let budget = admission.create_budget(Source::from_address(address.ip()));
-                match acceptor.clone().start_handshake(stream, budget) {
-                    Ok(handshake) => handshakes.spawn_task(handshake.map(move |result| (address, result))).await,
-                    Err(overload) => tracing::debug!(%address, %overload, "refused a connection"),
+                    (stream, address) = accept_stream(listener) => {
+                        let budget = admission.create_budget(Source::from_address(address.ip()));
+                        match acceptor.clone().start_handshake(stream, budget) {
+                            Ok(handshake) => handshakes.spawn_task(handshake.map(move |result| (address, result))).await,
+                            Err(overload) => tracing::debug!(%address, %overload, "refused a connection"),
+                        }
+                    }
+                    Some((address, result)) = handshakes.join_next() => match result {
+                        Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
+                        Ok(Accepted::Device { stream, permit }) => {
+                            let connection = handler.clone().serve_device(stream, permit.budget().clone());
+                            connections.spawn(run_until_evicted(permit.budget().clone(), Box::pin(connection.map(|()| drop(permit)))));
+                        }
+                        Ok(Accepted::Http2 { stream, caller, permit }) => {
+                            let budget = permit.budget().clone();
+        let connection = serve_calls(stream, caller, permit, routes.clone(), handler.clone());
+        connections.spawn(run_until_evicted(budget, Box::pin(connection)));
+                        }
+                        Err(error) => tracing::debug!(%address, %error, "a handshake failed"),
+                    },
+                    Some(_) = connections.join_next() => {}
                 }
-            }
-            Some((address, result)) = handshakes.join_next() => match result {
-                Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
-                Ok(Accepted::Device { stream, permit }) => {
-                    let connection = handler.clone().serve_device(stream, permit.budget().clone());
-                    connections.spawn(connection.map(|()| drop(permit)));
-                }
-                Ok(Accepted::Http2 { stream, caller, permit }) => {
-                    connections.spawn(serve_calls(stream, caller, permit, routes.clone(), handler.clone()));
-                }
-                Err(error) => tracing::debug!(%address, %error, "a handshake failed"),
-            },
-            Some(_) = connections.join_next() => {}
-        }
     }
+}
+
+async fn run_until_evicted(budget: ConnectionBudget, connection: impl Future<Output = ()> + Unpin) {
+    futures::future::select(connection, std::pin::pin!(budget.wait_for_eviction())).await;
 }
 
 /// Returns the identity that the caller proved in the TLS handshake.

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_rpc::{
-    MAX_MESSAGE_BYTES, RaftClient, RaftService, Routes, Status, TlsIdentity, bind_listener, connect,
+    DeviceConnector, MAX_MESSAGE_BYTES, RaftClient, RaftService, Routes, Status, TlsIdentity, bind_listener, connect,
     create_raft_server, describe_status, serve,
 };
 use bytes::Bytes;
+use rustls::HandshakeKind;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 
 const NETWORK: NetworkId = NetworkId([1; 32]);
 
@@ -58,4 +61,27 @@ async fn oversized_message_fails_only_its_call() {
     let client = RaftClient::new(connect(&TlsIdentity::generate(NETWORK), &address, server));
     assert!(client.exchange(vec![0; MAX_MESSAGE_BYTES + 1].into()).await.is_err());
     assert!(client.exchange(vec![0; MAX_MESSAGE_BYTES - 16].into()).await.is_ok());
+}
+
+#[tokio::test]
+async fn caller_without_a_certificate_has_no_identity() {
+    let (address, server) = start_server();
+    let client = RaftClient::new(connect(&TlsIdentity::anonymous(NETWORK), &address, server));
+    assert_eq!(client.exchange(Bytes::new()).await.unwrap_err().code(), tonic::Code::Unauthenticated);
+}
+
+#[tokio::test]
+async fn device_resumes_its_session_only_with_the_provider_that_it_verified() {
+    let ((address, server), connector) = (start_server(), DeviceConnector::new(NETWORK));
+    let connect_device = async |provider| {
+        let mut stream = connector.connect(TcpStream::connect(&address).await?, provider).await?;
+        // The ticket follows the handshake.
+        stream.read_to_end(&mut Vec::new()).await.ok();
+        std::io::Result::Ok(stream.get_ref().1.handshake_kind())
+    };
+    for expected in [HandshakeKind::Full, HandshakeKind::Resumed, HandshakeKind::Resumed] {
+        assert_eq!(connect_device(server).await.unwrap(), Some(expected));
+    }
+    let error = connect_device(PublicKey([7; 32])).await.unwrap_err();
+    assert!(error.to_string().contains("identity mismatch"), "{error}");
 }

@@ -10,8 +10,7 @@ use bucketlog_protocol::device::{
 use bucketlog_rpc::provider::{AppendRequest, AppendResponse, ReadResponse};
 use bucketlog_rpc::{Connector, DeviceConnector, ProviderClient, ProviderError, TlsIdentity, connect_through};
 use futures::channel::mpsc;
-use futures::future::join_all;
-use futures::stream::{BoxStream, StreamExt};
+use futures::stream::{BoxStream, FuturesUnordered, StreamExt};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -81,19 +80,27 @@ impl RawConnection {
         Ok(Self::Frames(FrameConnection { stream, decoder, input: Vec::new(), last_id: 0, push_count: 0 }))
     }
 
-    /// Sends appends or reads at once, waits for their final responses, and returns how many were not refused.
-    pub async fn call_all(&mut self, requests: Vec<Request>) -> Result<usize> {
+    /// Sends an append or a read, and fails if it is refused.
+    pub async fn call_one(&mut self, request: Request) -> Result<()> {
+        let mut is_refused = false;
+        self.call_all(vec![request], |is_served| is_refused = !is_served).await?;
+        ensure!(!is_refused, "the provider refused a request");
+        Ok(())
+    }
+
+    /// Sends appends or reads at once, and passes `record_result` whether each was served.
+    pub async fn call_all(&mut self, requests: Vec<Request>, mut record_result: impl FnMut(bool)) -> Result<()> {
         let connection = match self {
             Self::Frames(connection) => connection,
-            Self::Grpc(connection) => return connection.call_all(requests).await,
+            Self::Grpc(connection) => return connection.call_all(requests, record_result).await,
         };
-        let (first_id, mut served_count) = (connection.last_id + 1, 0);
+        let first_id = connection.last_id + 1;
         connection.last_id += requests.len() as u64;
         connection.send_requests(first_id, &requests).await?;
         for _ in requests {
-            served_count += usize::from(!connection.receive_response().await?.is_refusal());
+            record_result(!connection.receive_response().await?.is_refusal());
         }
-        Ok(served_count)
+        Ok(())
     }
 
     pub async fn start_subscription(&mut self, query: ReadRequest) -> Result<()> {
@@ -163,8 +170,8 @@ impl FrameConnection {
 }
 
 impl GrpcConnection {
-    async fn call_all(&mut self, requests: Vec<Request>) -> Result<usize> {
-        let (mut batch, mut reads) = (Vec::new(), Vec::new());
+    async fn call_all(&mut self, requests: Vec<Request>, mut record_result: impl FnMut(bool)) -> Result<()> {
+        let (mut batch, mut reads) = (Vec::new(), FuturesUnordered::new());
         for (request, request_id) in requests.into_iter().zip(0..) {
             match request {
                 Request::Append(entry) => batch.push(AppendRequest { request_id, entry, is_takeover: false }),
@@ -175,10 +182,12 @@ impl GrpcConnection {
                 request => bail!("gRPC has no call for {request:?}"),
             }
         }
-        let mut served_count = join_all(reads).await.into_iter().flatten().count();
+        while let Some(result) = reads.next().await {
+            record_result(result.is_ok());
+        }
         let mut pending_count = batch.len();
         if pending_count == 0 {
-            return Ok(served_count);
+            return Ok(());
         }
         let appends = match &mut self.appends {
             Some(appends) => appends,
@@ -190,10 +199,12 @@ impl GrpcConnection {
         appends.batches.unbounded_send(batch)?;
         while pending_count > 0 {
             for response in appends.responses.next().await.context("the append stream ended")?? {
-                served_count += usize::from(matches!(response.reply, AppendReply::Saved { .. }));
-                pending_count -= usize::from(!matches!(response.reply, AppendReply::Acknowledged(_)));
+                if !matches!(response.reply, AppendReply::Acknowledged(_)) {
+                    record_result(matches!(response.reply, AppendReply::Saved { .. }));
+                    pending_count -= 1;
+                }
             }
         }
-        Ok(served_count)
+        Ok(())
     }
 }

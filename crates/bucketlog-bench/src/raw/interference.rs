@@ -155,10 +155,11 @@ impl Caller {
     }
 
     async fn call_all(&self, connection: &mut RawConnection, request_count: usize) -> Result<()> {
-        let served_count = connection.call_all((0..request_count).map(|_| self.build_request()).collect()).await?;
-        self.counts.served_count.fetch_add(served_count as u64, Ordering::Relaxed);
-        self.counts.refused_count.fetch_add((request_count - served_count) as u64, Ordering::Relaxed);
-        Ok(())
+        let record_result = |is_served| {
+            let count = if is_served { &self.counts.served_count } else { &self.counts.refused_count };
+            count.fetch_add(1, Ordering::Relaxed);
+        };
+        connection.call_all((0..request_count).map(|_| self.build_request()).collect(), record_result).await
     }
 
     fn build_request(&self) -> Request {

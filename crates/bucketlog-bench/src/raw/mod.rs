@@ -7,7 +7,7 @@ pub mod transports;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bucketlog_client::Client;
 use bucketlog_proof::{
     BucketId, BucketRequest, Entry, EntryKind, NetworkId, Primaries, ProviderRecord, ReadGrant, SignedEntry,
@@ -49,9 +49,7 @@ impl Target {
             let entry = target.sign_blob(blob_length);
             let append = async || {
                 let mut connection = RawConnection::open(&target, Transport::Frames, FIRST_HOST_INDEX, None).await?;
-                let saved_count = connection.call_all(vec![Request::Append(entry.clone())]).await?;
-                ensure!(saved_count == 1, "provider {index} refuses an append");
-                Ok(())
+                connection.call_one(Request::Append(entry.clone())).await
             };
             retry_for(SETUP_TIMEOUT, append).await?;
             anyhow::Ok((target, entry))

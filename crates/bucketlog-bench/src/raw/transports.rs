@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bucketlog_proof::ReadNonce;
 use bucketlog_protocol::device::Request;
 use bucketlog_rpc::DeviceConnector;
@@ -127,10 +127,7 @@ impl Meter<'_> {
     }
 
     async fn send_requests(&mut self, build_request: impl Fn() -> Request) -> Result<()> {
-        let call = async |connection: &mut RawConnection| {
-            ensure!(connection.call_all(vec![build_request()]).await? == 1, "the provider refused a request");
-            Ok(())
-        };
+        let call = async |connection: &mut RawConnection| connection.call_one(build_request()).await;
         stream::iter(&mut self.connections)
             .map(call)
             .buffer_unordered(self.options.concurrency.into())

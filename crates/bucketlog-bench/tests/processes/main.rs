@@ -5,5 +5,6 @@ mod external;
 mod faults;
 mod incidents;
 mod interface;
+mod interference;
 mod migration;
 mod support;

@@ -8,6 +8,7 @@ mod evidence;
 mod files;
 mod fixture;
 mod formats;
+mod fresh;
 mod locks;
 mod mmr;
 mod signatures;

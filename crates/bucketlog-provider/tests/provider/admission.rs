@@ -144,3 +144,21 @@ async fn devices_at_the_connection_limit_are_told_so_and_do_not_keep_a_provider_
     assert_eq!(devices[0].append_entry(&bucket, &bucket.sign_blob("next")).await, 1);
     assert_eq!(devices[7].call_provider(Request::Ping).await, Response::Pong);
 }
+
+#[tokio::test]
+async fn address_with_all_connections_gives_them_up_to_others() {
+    let mut cluster = Cluster::new();
+    cluster.configs[0].admission.max_connections = Some(8);
+    cluster.start_all().await;
+    let (mut devices, mut results) = (Vec::new(), Vec::new());
+    for host in [[1; 9].as_slice(), &[2; 5], &[3]].concat() {
+        let device = devices.push_mut(Device::connect(&cluster, 0, host).await);
+        let id = device.send_request(Request::Ping).await;
+        results.push(device.receive_response(id).await.is_some());
+        cluster.wait_for_metric(0, "client_connections", results.len().min(8) as u64).await;
+    }
+    assert_eq!(results, [[true; 8].as_slice(), &[false], &[true; 4], &[false, true]].concat());
+    for device in &mut devices[..4] {
+        assert_eq!(device.receive_response(2).await, None);
+    }
+}

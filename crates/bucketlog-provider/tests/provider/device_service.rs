@@ -1,10 +1,15 @@
 //! The device protocol.
 
+use std::sync::Arc;
+
 use bucketlog_proof::fresh::{FreshnessProof, hash_policy};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{DirectVerifier, EntryKind, Policy, SigningKey, encode};
+use bucketlog_proof::{DirectVerifier, EntryKind, Policy, SigningKey, Statement, StatementSignature, encode};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::{Request, Response};
+use bucketlog_protocol::relay::RelayMessage;
+use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
+use bucketlog_provider::ShardHook;
 
 use crate::bucket::Bucket;
 use crate::cluster::Cluster;
@@ -146,4 +151,47 @@ async fn malformed_frame_or_reused_id_closes_only_its_connection() {
     assert_eq!(device.receive_response(id).await, None);
     cluster.wait_for_metric(0, "client_connections", 1).await;
     assert_eq!(other_device.call_provider(Request::Ping).await, Response::Pong);
+}
+
+/// Answers fresh reads in turn with an invalid signature, a round that does not exist, a seal, and nothing.
+struct LyingPrimary {
+    identity: Identity,
+    answer_count: usize,
+}
+
+impl ShardHook for LyingPrimary {
+    fn intercept_inputs(&mut self, _: &mut Vec<Input>, _: &dyn LogReader) {}
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        outputs.retain_mut(|output| {
+            let Output::Send { message: Message::Relay(RelayMessage::Answer { signed: Some(signed), .. }), .. } =
+                output
+            else {
+                return true;
+            };
+            self.answer_count += 1;
+            let (Identity { key, network, .. }, position) = (&self.identity, signed.signature.position);
+            signed.statement.checkpoint.round += if self.answer_count == 2 { 1000 } else { 0 };
+            signed.statement.checkpoint.is_sealed = self.answer_count == 3;
+            let statements = [Statement::Fresh(signed.statement)];
+            signed.signature = StatementSignature::sign_statements(statements.iter(), key, network, position).remove(0);
+            signed.signature.signature.0[0] ^= u8::from(self.answer_count == 1);
+            self.answer_count < 4
+        });
+    }
+}
+
+#[tokio::test]
+async fn lying_or_silent_primary_cannot_spoil_a_fresh_read() {
+    let mut cluster = Cluster::new();
+    cluster.hooks[0] =
+        Some(Arc::new(|identity| Box::new(LyingPrimary { identity: identity.clone(), answer_count: 0 })));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    let (mut reader, mut writer) = (Device::connect(&cluster, 1, 1).await, Device::connect(&cluster, 2, 2).await);
+    for size in 1..=4 {
+        writer.append_entry(&bucket, &bucket.sign_blob("note")).await;
+        let (head, proof, _) = reader.read_fresh(&cluster, &bucket).await.unwrap();
+        assert!(head.size == size && matches!(proof, FreshnessProof::Ledger(..)), "{head:?} {proof:?}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Limits on what one connection, one source and one pool of sources make a listener hold.
 //!
-//! A source may hold no more of a resource than its pool has left. So one source gets half of a pool, and any number of
-//! sources that take all they can still leave as much as each holds.
+//! A source may hold no more of a resource than its pool has left. Connections are held for days, so they follow another
+//! rule: any address may take a free one, and when none is free, the address that has the most gives one up.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -52,6 +52,8 @@ type Resources<T> = [T; 6];
 const CONNECTION_LIMITS: Resources<usize> = [1, 1, 1024, 32 << 20, 128 << 20, 16 << 20];
 /// One node's connections, which bounds the descriptors that a faulty one can take.
 const MAX_NODE_CONNECTIONS: usize = 16;
+/// The most connections beyond the limit, while those that they replace are closing.
+const MAX_PENDING_EVICTIONS: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Pool {
@@ -91,15 +93,26 @@ impl Pool {
 
 #[derive(Debug)]
 pub(super) struct SourceShare {
-    source: Source,
+    pub source: Source,
+    pub eviction: Notify,
     usage: Resources<AtomicUsize>,
     pub rate: SourceRate,
     rate_queue: tokio::sync::Mutex<()>,
 }
 
 impl SourceShare {
+    pub fn count_connections(&self) -> usize {
+        self.usage[Resource::Connections as usize].load(Relaxed)
+    }
+
     pub fn new(source: Source) -> Self {
-        Self { source, usage: Resources::default(), rate: SourceRate::default(), rate_queue: Default::default() }
+        Self {
+            source,
+            eviction: Notify::new(),
+            usage: Resources::default(),
+            rate: SourceRate::default(),
+            rate_queue: Default::default(),
+        }
     }
 }
 
@@ -194,7 +207,22 @@ impl ConnectionBudget {
     }
 
     pub(crate) fn reserve_connection(&self) -> Result<Permit, Overload> {
-        self.reserve_resource(Resource::Connections, 1)
+        let permit = self.take_permit(Resource::Connections, 1);
+        let [_, source, pool] = self.list_usage(Resource::Connections).map(|usage| usage.load(Relaxed));
+        let excess_count = pool.saturating_sub(self.get_pool().get_limit(Resource::Connections));
+        let is_admitted = match self.source().class() {
+            CallerClass::Client => {
+                excess_count == 0
+                    || (excess_count <= MAX_PENDING_EVICTIONS && self.0.admission.evict_connection(source))
+            }
+            CallerClass::Provider | CallerClass::LedgerNode => excess_count == 0 && source <= MAX_NODE_CONNECTIONS,
+        };
+        if is_admitted { Ok(permit) } else { Err(self.record_refusal(Resource::Connections)) }
+    }
+
+    /// Completes when this connection must close for one of another address. The oldest of an address is chosen.
+    pub(crate) async fn wait_for_eviction(&self) {
+        self.0.source.eviction.notified().await;
     }
 
     pub(crate) fn reserve_feed(&self) -> Option<Permit> {
@@ -267,7 +295,6 @@ impl ConnectionBudget {
         let [connection, source, pool] = self.list_usage(resource).map(|usage| usage.load(Relaxed));
         let has_share = source + pool <= self.get_pool().get_limit(resource).saturating_add(1);
         match resource {
-            Resource::Connections if self.source().class() != CallerClass::Client => source <= MAX_NODE_CONNECTIONS,
             Resource::Connections | Resource::Feeds => has_share,
             // The listener ends the oldest handshake when the pool is full, so that a node can always connect.
             Resource::Handshakes => 2 * source <= self.get_pool().get_limit(resource),
@@ -388,8 +415,10 @@ mod tests {
     fn clients_at_the_connection_limit_leave_descriptors_for_storage_and_nodes() {
         for (descriptor_limit, min_reserved_count) in [(1024, 700), (20_000, 2000)] {
             let admission = create_admission(descriptor_limit);
-            let exhaust = |source| exhaust_source(&admission, source, Resource::Connections, 1);
-            let clients: Vec<_> = (0..100).flat_map(|index| exhaust(parse_host(&format!("192.0.2.{index}")))).collect();
+            let exhaust = |source| {
+                Vec::from_iter(std::iter::from_fn(|| admission.create_budget(source).reserve_connection().ok()))
+            };
+            let clients = exhaust(parse_host("192.0.2.1"));
             assert_eq!(clients.len(), admission.get_client_limit(Resource::Connections));
             let handshake_count = admission.get_client_limit(Resource::Handshakes);
             assert!(clients.len() + handshake_count + min_reserved_count <= descriptor_limit);

@@ -135,6 +135,17 @@ impl Admission {
         ConnectionBudget::new(self.clone(), share.clone())
     }
 
+    /// Closes a connection of the address that has the most, if it has more than `min_count`.
+    fn evict_connection(&self, min_count: usize) -> bool {
+        let table = self.sources.lock();
+        let clients = table.shares.values().filter(|share| share.source.class() == CallerClass::Client);
+        let largest = clients.max_by_key(|share| share.count_connections());
+        let Some(share) = largest.filter(|share| share.count_connections() > min_count) else { return false };
+        share.eviction.notify_one();
+        self.record_refusal(OverloadCause::Connections, Duration::ZERO);
+        true
+    }
+
     /// Counts a refusal for `/health` and `/metrics`, and returns its description for the caller.
     pub fn record_refusal(&self, cause: OverloadCause, retry_delay: Duration) -> Overload {
         self.refusals.record_refusal(cause, retry_delay)
