@@ -113,7 +113,12 @@ impl<S: Store> Ledger<S> {
             self.save_listing(&provider, listing)?;
         }
         for ((provider, period), load) in batch.expiries {
-            EXPIRIES.put(&mut self.store, &(provider, period.to_be_bytes()), &(period, load));
+            let key = (provider, period.to_be_bytes());
+            if load.rate == Credits::ZERO && load.reserved_bytes == 0 {
+                EXPIRIES.delete(&mut self.store, &key);
+            } else {
+                EXPIRIES.put(&mut self.store, &key, &(period, load));
+            }
         }
         for (bucket, primaries, row) in batch.agreements {
             AGREEMENTS.put(&mut self.store, &bucket, &row);

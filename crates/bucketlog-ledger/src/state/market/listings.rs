@@ -43,6 +43,8 @@ pub(super) struct Load {
 pub(super) struct SettledListing {
     pub row: ListingRow,
     earned: Credits,
+    /// The periods whose rows of [`EXPIRIES`] have been applied to `row`.
+    expired_periods: Vec<u64>,
 }
 
 impl Load {
@@ -205,7 +207,8 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn save_listing(&mut self, provider: &ProviderId, listing: SettledListing) -> Result<(), StoreError> {
-        let SettledListing { mut row, earned } = listing;
+        let SettledListing { mut row, earned, expired_periods } = listing;
+        expired_periods.iter().for_each(|period| EXPIRIES.delete(&mut self.store, &(*provider, period.to_be_bytes())));
         let fees = pay_fees(&mut row.finances);
         LISTINGS.put(&mut self.store, provider, &row);
         if earned + fees == Credits::ZERO {
@@ -278,13 +281,14 @@ impl<S: Store> View<'_, S> {
     pub(super) fn settle_listing(&self, provider: &ProviderId) -> Result<SettledListing, StoreError> {
         let period = self.summary.get_billing_period();
         let row = LISTINGS.get(self.store, provider)?.unwrap_or_default();
-        let mut listing = SettledListing { row, earned: Credits::ZERO };
+        let mut listing = SettledListing { row, earned: Credits::ZERO, expired_periods: Vec::new() };
         if listing.row.settled_period < period {
             let [first_key, last_key] =
                 [listing.row.settled_period + 1, period].map(|period| (*provider, period.to_be_bytes()));
             EXPIRIES.scan(self.store, &first_key, &last_key, |(expiry_period, load)| {
                 listing.earn_until(expiry_period);
                 listing.row.load.subtract(load);
+                listing.expired_periods.push(expiry_period);
                 ControlFlow::Continue(())
             })?;
             listing.earn_until(period);
