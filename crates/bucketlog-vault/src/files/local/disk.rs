@@ -21,6 +21,8 @@ const MAX_FSYNC_COUNT: usize = 32;
 
 /// Precedes each change of the disk. The simulation injects its faults here.
 pub(in crate::files) fn check_fault() -> io::Result<()> {
+    #[cfg(test)]
+    crate::files::tree::simulation::run_disk_step()?;
     Ok(())
 }
 

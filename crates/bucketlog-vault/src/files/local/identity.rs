@@ -9,6 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::files::Timestamp;
+use crate::files::error::{IoContext, Result};
+#[cfg(test)]
+use crate::files::tree::simulation;
 
 /// The coarsest resolution of file times, which is FAT's.
 const TIME_RESOLUTION_SECONDS: u64 = 2;
@@ -32,6 +35,10 @@ pub(in crate::files) struct Fingerprint {
 
 impl Fingerprint {
     pub fn new(metadata: &Metadata) -> Self {
+        #[cfg(test)]
+        if let Some(machine) = simulation::get_machine() {
+            return machine.get_fingerprint(metadata);
+        }
         Self {
             inode: metadata.ino(),
             size: metadata.len(),
@@ -41,11 +48,18 @@ impl Fingerprint {
     }
 }
 
-impl Timestamp {
-    /// Returns true if a file system may round both times to one value.
-    pub(in crate::files) fn is_within_resolution(self, other: Self) -> bool {
-        self.seconds.abs_diff(other.seconds) <= TIME_RESOLUTION_SECONDS
+/// Returns the time that a file would get if it changed now.
+pub(in crate::files) fn read_clock() -> Timestamp {
+    #[cfg(test)]
+    if let Some(machine) = simulation::get_machine() {
+        return machine.get_time();
     }
+    Timestamp::now()
+}
+
+/// Returns true if a file system may round both times to one value.
+pub(in crate::files) fn is_within_resolution(left: Timestamp, right: Timestamp) -> bool {
+    left.seconds.abs_diff(right.seconds) <= TIME_RESOLUTION_SECONDS
 }
 
 /// Identifies a directory across renames and mounts. A field is `None` if the file system does not store it.
@@ -67,6 +81,14 @@ impl DirectoryId {
         })
     }
 
+    /// Fails if `directory` no longer has this ID.
+    pub fn check_directory(&self, directory: &Path) -> Result<()> {
+        if Self::read(directory).with_path(directory)? == *self {
+            return Ok(());
+        }
+        Err(io::Error::other("it was unmounted or replaced during the transfer")).with_path(directory)
+    }
+
     /// Returns false if another directory may have the same ID, now or later.
     pub fn is_unique(&self) -> bool {
         self.inode.is_some() && self.created.is_some()
@@ -84,6 +106,10 @@ pub(super) struct Mount {
 impl Mount {
     /// Returns the mount of `path`. It saves a system call if that is `parent`.
     pub fn read(path: &Path, parent: Option<Self>) -> io::Result<Self> {
+        #[cfg(test)]
+        if let Some(machine) = simulation::get_machine() {
+            return Ok(Self { id: (machine.get_mount_id(path), 0, 0), has_writeback: true });
+        }
         let status = rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::MNT_ID)?;
         let id = (status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor);
         match parent.filter(|parent| parent.id == id) {

@@ -35,7 +35,8 @@ impl IgnoreRules {
             if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
                 return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
             }
-            parse_rules(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}').lines())
+            let text = std::fs::read_to_string(path)?;
+            parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
         };
         let rules = parse_file().map_err(|error| io::Error::other(format!("cannot load {IGNORE_FILE_NAME}: {error}")));
         self.files.insert(directory.clone(), rules?);

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 pub(super) use self::disk::{
     OWNER_ACCESS, check_fault, flush_paths, remove_item, rename_path, restore_mode, set_mode, set_modified,
 };
-pub(super) use self::identity::{DirectoryId, Fingerprint};
+pub(super) use self::identity::{DirectoryId, Fingerprint, is_within_resolution, read_clock};
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item};
 use super::VaultPath;

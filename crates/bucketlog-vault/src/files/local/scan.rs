@@ -7,7 +7,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::identity::Mount;
+use super::identity::{Mount, is_within_resolution, read_clock};
 use super::ignore::{IGNORE_FILE_NAME, IgnoreRules};
 use super::staging::is_staging_name;
 use super::{DirectoryId, Fingerprint, PathMapping, SkipReason, Skipped};
@@ -77,7 +77,7 @@ impl LocalTree {
         let mut scan = Scan {
             tree: Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules },
             excluded: excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino())),
-            start_time: Timestamp::now(),
+            start_time: read_clock(),
             items: Vec::new(),
             directories: Vec::new(),
         };
@@ -89,9 +89,8 @@ impl LocalTree {
                 Err(error) => scan.tree.skip_path(path, SkipReason::from(error)),
             }
         }
-        let mut tree = Self { items: scan.items.into_iter().collect(), ..scan.tree };
-        tree.skip_changed_mounts();
-        Ok(tree)
+        let tree = Self { items: scan.items.into_iter().collect(), ..scan.tree };
+        tree.check_mounts().map(|()| tree)
     }
 
     /// Removes `path` and its descendants, and marks their state as unknown.
@@ -99,6 +98,17 @@ impl LocalTree {
         self.items.remove(&path);
         self.items.extract_if(path.get_descendant_range(), |_, _| true).for_each(drop);
         self.skipped.insert(path, Some(reason));
+    }
+
+    /// Like [`Self::skip_path`] for a path without descendants, but nothing is reported.
+    pub fn ignore_path(&mut self, path: VaultPath) {
+        self.items.remove(&path);
+        self.skipped.insert(path, None);
+    }
+
+    /// Lists the roots of the skipped and the ignored subtrees.
+    pub fn list_unknown_paths(&self) -> impl Iterator<Item = &VaultPath> {
+        self.skipped.keys()
     }
 
     /// Returns true if the scan shows that `path`, which is not among the items, does not exist and is not ignored.
@@ -129,13 +139,10 @@ impl LocalTree {
             }
     }
 
-    /// A file system that was unmounted during the scan would appear partly deleted.
-    fn skip_changed_mounts(&mut self) {
-        let has_changed = |(path, item): &(&VaultPath, &LocalItem)| {
-            item.mount.as_ref().is_some_and(|id| DirectoryId::read(&self.mapping.to_local(path)).ok() != Some(**id))
-        };
-        let paths: Vec<VaultPath> = self.items.iter().filter(has_changed).map(|(path, _)| path.clone()).collect();
-        paths.into_iter().for_each(|path| self.skip_path(path, SkipReason::Changing));
+    /// Fails if a file system has been unmounted since the scan reached it.
+    pub fn check_mounts(&self) -> Result<()> {
+        let mut mounts = self.items.iter().filter_map(|(path, item)| Some((path, item.mount.as_ref()?)));
+        mounts.try_for_each(|(path, id)| id.check_directory(&self.mapping.to_local(path)))
     }
 }
 
@@ -191,7 +198,7 @@ impl Scan {
         match metadata.and_then(|metadata| LocalItem::read(local_path, &metadata)) {
             Ok(Some(item)) if item.node.is_directory() => self.directories.push((path, item, mount)),
             Ok(Some(item)) => {
-                let is_recent = item.fingerprint.changed.is_within_resolution(self.start_time);
+                let is_recent = is_within_resolution(item.fingerprint.changed, self.start_time);
                 let is_cacheable = item.is_unread() && mount.has_writeback && !is_recent;
                 self.items.push((path, LocalItem { is_cacheable, ..item }));
             }

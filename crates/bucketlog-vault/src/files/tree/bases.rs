@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use super::Command;
 use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
-use crate::files::local::{LocalItem, LocalTree};
-use crate::files::{Content, SkipReason, VaultPath};
+use crate::files::commit::Change;
+use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
+use crate::files::{SkipReason, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A remote change that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
@@ -17,6 +18,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
         let base = match intent {
+            Intent::Compare => continue,
             Intent::Upload(base) => {
                 let is_upload = |summary: &VersionSummary| {
                     let node = summary.node.map(|node| (node.content_id, node.modified));
@@ -59,46 +61,102 @@ pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> O
 
 /// Handles the directories that are on another file system than their bases describe.
 ///
-/// One that has none of its synced files is skipped. Any other is a copy, in which a missing or different file is no
-/// change of its base: those bases are removed. Returns the copies.
+/// A former mount point that has none of its synced files is skipped. Any other counts as a copy, and is returned.
 pub(super) fn check_mounts(
     remote: &Catalog,
     local: &mut LocalTree,
     synced: &mut SyncedTree,
     command: Command,
 ) -> BTreeSet<VaultPath> {
-    let has_changed = |(path, base): &(&VaultPath, &Base)| match local.items.get(*path) {
-        _ if **path == local.mapping.remote => false,
-        // The sources that share the put state may each have their own mounts.
-        Some(item) => {
-            item.mount != base.mount && (command == Command::Sync || item.mount.is_none() || base.mount.is_none())
-        }
-        None => base.mount.is_some() && local.is_known_absent(path, true),
+    let root = &local.mapping.remote;
+    let former = synced.walk_tree(root).filter(|(_, state)| state.mount.is_some()).map(|(path, _)| path);
+    let current = local.items.iter().filter(|(_, item)| item.mount.is_some()).map(|(path, _)| path);
+    let has_changed = |path: &&VaultPath| match local.items.get(*path) {
+        _ if *path == root => false,
+        Some(item) => item.mount.as_deref() != synced.get_mount(path),
+        None => local.is_known_absent(path, true),
     };
-    let directory_id = Content::Directory.compute_id();
-    let directories = synced.walk_bases(&local.mapping.remote).filter(|(_, base)| base.content_id == directory_id);
-    let changed: Vec<VaultPath> = directories.filter(has_changed).map(|(path, _)| path.clone()).collect();
+    let changed: BTreeSet<VaultPath> = former.chain(current).filter(has_changed).cloned().collect();
     let mut copies = BTreeSet::new();
-    for directory in changed.into_iter().filter(|directory| remote.has_children(directory)) {
-        let (mut has_synced_file, mut different_paths) = (false, Vec::new());
-        for (path, base) in synced.walk_bases(&directory) {
-            match local.items.get(path).filter(|item| has_content(item, base)) {
-                Some(item) => has_synced_file |= !item.node.is_directory(),
-                None => different_paths.push(path.clone()),
-            }
+    for directory in changed {
+        let has_remote_child = remote.has_children(&directory);
+        let is_synced_file = |(path, base)| {
+            local.items.get(path).is_some_and(|item| !item.node.is_directory() && has_content(item, base))
+        };
+        let is_restore = matches!(command, Command::Get | Command::GetVersion);
+        if is_restore {
+            synced.clear_tree(&directory);
         }
-        if has_synced_file || different_paths.is_empty() {
-            different_paths.iter().for_each(|path| synced.set_base(path, None));
+        if is_restore
+            || synced.get_mount(&directory).is_none()
+            || synced.walk_bases(&directory).any(is_synced_file)
+            || !has_remote_child && local.items.range(directory.get_descendant_range()).next().is_some()
+        {
+            synced.set_mount(&directory, local.items.get(&directory).and_then(|item| item.mount.clone()));
             copies.insert(directory);
-        } else {
+        } else if has_remote_child {
             local.skip_path(directory, SkipReason::Unmounted);
+        } else {
+            local.ignore_path(directory);
         }
     }
     copies
 }
 
-/// Gives a base to each local item that equals a version which the synced tree cannot know, as in a copied directory
-/// or with a profile from a backup. Such an item is no edit. Below `copies`, every version counts as unknown.
+/// Returns the paths that an earlier pass could not compare with the history, and that are readable now. Marks the
+/// paths below those and below `copies` that this pass cannot compare.
+pub(super) fn update_uncompared_paths(
+    local: &LocalTree,
+    synced: &mut SyncedTree,
+    copies: &BTreeSet<VaultPath>,
+) -> BTreeSet<VaultPath> {
+    let states =
+        synced.walk_tree(&local.mapping.remote).filter(|(_, state)| state.intent.as_deref() == Some(&Intent::Compare));
+    let is_known = |path: &VaultPath| local.items.contains_key(path) || local.is_known_absent(path, false);
+    let paths: BTreeSet<VaultPath> = states.map(|(path, _)| path.clone()).filter(is_known).collect();
+    paths.iter().for_each(|path| synced.set_intent(path, None));
+    for path in local.list_unknown_paths() {
+        if path.list_ancestors().any(|root| copies.contains(&root) || paths.contains(&root)) {
+            synced.clear_tree(path);
+            synced.set_intent(path, Some(Intent::Compare));
+        }
+    }
+    paths
+}
+
+/// Takes from `other`, the synced tree of a directory that this one may be a copy of, the bases of the equal items
+/// at and below `root`.
+pub(super) fn inherit_bases(
+    remote: &Catalog,
+    local: &LocalTree,
+    synced: &mut SyncedTree,
+    other: &SyncedTree,
+    root: &VaultPath,
+) {
+    for (path, state) in other.walk_tree(root) {
+        let Some(item) = local.items.get(path) else { continue };
+        // With current contents, the base only shows that the mode is unchanged.
+        let is_outdated = remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content);
+        let downloaded =
+            if let Some(Intent::Download { base, .. }) = state.intent.as_deref() { Some(base) } else { None };
+        let mut bases = downloaded
+            .into_iter()
+            .chain(&state.base)
+            .filter(|base| has_content(item, base) && (is_outdated || base.local_mode == item.node.mode));
+        if let Some(VersionSummary { number, node: Some(node), .. }) =
+            bases.find_map(|base| find_summary(remote, path, base))
+            && synced.get_base(path).is_none_or(|base| base.is_inferred || base.version < number)
+        {
+            synced.set_base(path, Some(Base::for_copy(number, node, item)));
+        }
+    }
+}
+
+/// Gives a base to each local item that equals a version which the synced tree cannot know, as with a profile from a
+/// backup. Such an item is no edit.
+///
+/// The bases below `copies` are those of other directories. A missing or different item there is no change of its
+/// base, and may equal any version.
 pub(super) fn infer_bases(
     remote: &Catalog,
     local: &LocalTree,
@@ -106,33 +164,56 @@ pub(super) fn infer_bases(
     command: Command,
     copies: &BTreeSet<VaultPath>,
 ) {
-    let (mut bases, mut inferred_parents) = (Vec::new(), BTreeSet::new());
+    let is_missing = |path: &&VaultPath| !local.items.contains_key(*path);
+    let missing_paths = copies.iter().flat_map(|root| synced.walk_bases(root)).map(|(path, _)| path).filter(is_missing);
+    let mut bases: Vec<(VaultPath, Option<Base>)> = missing_paths.map(|path| (path.clone(), None)).collect();
+    let mut inferred_parents = BTreeSet::new();
     for (path, item) in local.items.iter().rev() {
         let current = remote.get_current(path);
         if current.is_some_and(|(_, node)| node.content == item.node.content) {
             continue;
         }
-        let first_version = match synced.get_base(path) {
+        let first_unsynced_version = match synced.get_base(path) {
             Some(base) if has_content(item, base) => continue,
             Some(base) => base.version.saturating_add(1),
             None if *path == local.mapping.remote => continue,
-            None if !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path)) => 0,
             None => synced.first_unsynced_version(),
         };
+        let is_in_copy = !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path));
         // Equal contents alone must not remove a new file, such as an empty one, or keep `put` from storing it.
         let needs_time = (current.is_none() || command == Command::Put) && !inferred_parents.contains(path);
         let to_base = |summary: VersionSummary| {
-            let node = summary.node.filter(|_| summary.number >= first_version)?;
-            let is_copy = node.content_id == item.node.content.compute_id()
-                && (!needs_time || node.modified.is_within_resolution(item.node.modified));
-            is_copy.then(|| Base { is_inferred: true, ..Base::new(summary.number, node, item) })
+            let is_unsynced = summary.number >= first_unsynced_version;
+            let node = summary.node.filter(|_| is_unsynced || is_in_copy)?;
+            let is_equal = node.content_id == item.node.content.compute_id()
+                && (!needs_time || is_within_resolution(node.modified, item.node.modified));
+            let is_inferred = first_unsynced_version == 0 || !is_unsynced;
+            is_equal.then(|| Base { is_inferred, ..Base::for_copy(summary.number, node, item) })
         };
-        if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base) {
-            inferred_parents.extend(path.parent());
-            bases.push((path, base));
+        let base = remote.list_summaries(path).into_iter().rev().find_map(to_base);
+        inferred_parents.extend(base.as_ref().and_then(|_| path.parent()));
+        if base.is_some() || is_in_copy {
+            bases.push((path.clone(), base));
         }
     }
-    bases.into_iter().for_each(|(path, base)| synced.set_base(path, Some(base)));
+    bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
+}
+
+/// Returns the number of the first version after `base` that has other contents or is a removal.
+pub(super) fn find_remote_edit(remote: &Catalog, path: &VaultPath, base: &Base) -> Option<u64> {
+    let is_edit = |summary: &VersionSummary| {
+        summary.number > base.version && summary.node.is_none_or(|node| node.content_id != base.content_id)
+    };
+    remote.list_summaries(path).into_iter().find(is_edit).map(|summary| summary.number)
+}
+
+/// Returns the removal of the unchanged conflict copy to which a concurrent edit has moved `base`, if there is one.
+pub(super) fn find_copy_removal(remote: &Catalog, path: &VaultPath, base: &Base) -> Option<Change> {
+    let version = find_remote_edit(remote, path, base)?;
+    let path = path.to_conflict_path(&version.to_string());
+    let (current, node) = remote.get_current(&path)?;
+    (current.number == version && node.content.compute_id() == base.content_id)
+        .then_some(Change::Remove { path, base: version })
 }
 
 fn has_content(item: &LocalItem, base: &Base) -> bool {

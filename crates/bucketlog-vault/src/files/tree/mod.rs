@@ -14,13 +14,16 @@ mod pull;
 mod push;
 mod put;
 mod read;
+#[cfg(test)]
+pub(super) mod simulation;
 mod state;
+mod store;
 mod sync;
 mod synced;
 
 pub use self::get::{GetReport, LocalCopy};
 pub use self::put::PutReport;
-pub(super) use self::state::StateStore;
+pub(super) use self::store::StateStore;
 pub use self::sync::{SyncReport, SyncSession};
 use super::error::{FileError, Result};
 

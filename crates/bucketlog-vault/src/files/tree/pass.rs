@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::bases::{check_mounts, infer_bases, remove_unknown_bases, resolve_intents};
+use super::bases::{
+    check_mounts, infer_bases, inherit_bases, remove_unknown_bases, resolve_intents, update_uncompared_paths,
+};
 use super::migration::{find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
@@ -191,15 +193,25 @@ impl Trees {
     fn correct_bases(&mut self, shared: &Shared) {
         let (remote, local, synced) = (&shared.state.read().catalog, &mut self.local, &mut self.state.tree);
         let root = local.mapping.remote.clone();
+        // This comes first, because an unmounted disk shows nothing about the intents below it.
+        let mut copies = check_mounts(remote, local, synced, self.command);
         resolve_intents(remote, local, synced);
         remove_unknown_bases(remote, &root, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
+        let is_first_sync = self.command == Command::Sync && synced.first_unsynced_version() == 0;
         match self.command {
-            Command::Put if !has_remote_tree => synced.clear_tree(&root),
             Command::Put | Command::Sync if has_remote_tree => {
-                let copies = check_mounts(remote, local, synced, self.command);
+                copies.extend(is_first_sync.then(|| root.clone()));
+                copies.append(&mut update_uncompared_paths(local, synced, &copies));
                 infer_bases(remote, local, synced, self.command, &copies);
+                if !copies.is_empty() && local.items.len() > 1 {
+                    let predecessors = shared.tree_states.load_predecessors(&root);
+                    predecessors.for_each(|other| {
+                        copies.iter().for_each(|copy| inherit_bases(remote, local, synced, &other, copy))
+                    });
+                }
             }
+            Command::Put => synced.clear_tree(&root),
             _ => {}
         }
     }

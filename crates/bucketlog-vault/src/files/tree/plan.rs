@@ -8,8 +8,8 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, merge_join_by};
 
 use super::Command;
-use super::bases::find_summary;
-use super::synced::{Base, SyncedTree};
+use super::bases::{find_copy_removal, find_remote_edit, find_summary};
+use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, OWNER_ACCESS};
@@ -39,8 +39,8 @@ pub(super) struct PlannedUpload {
     pub path: VaultPath,
     pub base: Option<u64>,
     pub mode: u32,
-    /// The removal of the conflict copy that holds the base, which this edit supersedes.
-    pub copy_removal: Option<Change>,
+    /// The new [`Base::remote_mode`]. It differs from `mode` if the local item has yet to get that.
+    pub base_mode: u32,
 }
 
 pub(super) struct PlannedDownload {
@@ -57,6 +57,7 @@ struct Row<'a> {
     remote: Option<(u64, &'a Arc<Node>)>,
     local: Option<&'a LocalItem>,
     base: Option<&'a Base>,
+    intent: Option<&'a Intent>,
 }
 
 /// Plans `sync` or `put`. A local file must have been read if its path has a base or a history.
@@ -116,10 +117,14 @@ fn list_rows<'a>(remote: &'a Catalog, local: &'a LocalTree, synced: &'a SyncedTr
         let version = versions.last()?;
         Some((path, (version.number, version.node()?)))
     });
-    let rows = join_descending(join_descending(remote_items, local.items.iter().rev()), synced.walk_bases(root).rev());
-    rows.filter(|(path, _)| !path.is_root()).map(|(path, (sides, base))| {
+    let rows = join_descending(
+        join_descending(remote_items, local.items.iter().rev()),
+        synced.walk_tree(root).rev().filter(|(_, state)| state.base.is_some()),
+    );
+    rows.filter(|(path, _)| !path.is_root()).map(|(path, (sides, state))| {
         let (remote, local) = sides.unwrap_or_default();
-        Row { path, remote, local, base }
+        let (base, intent) = state.map_or((None, None), |state| (state.base.as_ref(), state.intent.as_deref()));
+        Row { path, remote, local, base, intent }
     })
 }
 
@@ -172,7 +177,7 @@ impl Planner<'_> {
                 self.upload_item(row, item);
                 return RemoteEffect::Written;
             }
-            (None, Some((version, _))) if !has_remote_child && self.find_remote_edit(row).is_none() => {
+            (None, Some((version, _))) if !has_remote_child && !self.has_remote_edit(row) => {
                 self.plan.remote_changes.push(Change::Remove { path: row.path.clone(), base: version });
                 return RemoteEffect::Removed;
             }
@@ -181,36 +186,24 @@ impl Planner<'_> {
         RemoteEffect::Kept
     }
 
-    /// Returns the number of the first version after the base that has other contents or is a removal.
-    fn find_remote_edit(&self, row: &Row<'_>) -> Option<u64> {
-        let base = row.base.filter(|base| row.remote.is_none_or(|(version, _)| version != base.version))?;
-        let is_edit = |summary: &VersionSummary| {
-            summary.number > base.version && summary.node.is_none_or(|node| node.content_id != base.content_id)
-        };
-        self.remote.list_summaries(row.path).into_iter().find(is_edit).map(|summary| summary.number)
-    }
-
-    /// Returns the path and version of the unchanged conflict copy to which a concurrent edit has moved the base.
-    fn find_conflict_copy(&self, row: &Row<'_>) -> Option<(VaultPath, u64)> {
-        let version = self.find_remote_edit(row)?;
-        let path = row.path.to_conflict_path(&version.to_string());
-        let (current, node) = self.remote.get_current(&path)?;
-        (current.number == version && node.content.compute_id() == row.base?.content_id).then_some((path, version))
+    fn has_remote_edit(&self, row: &Row<'_>) -> bool {
+        let base = row.base.filter(|base| row.remote.is_none_or(|(version, _)| version != base.version));
+        base.is_some_and(|base| find_remote_edit(self.remote, row.path, base).is_some())
     }
 
     fn upload_item(&mut self, row: &Row<'_>, item: &LocalItem) {
         let base = match (row.base, row.remote) {
-            (Some(_), Some((version, _))) if self.find_remote_edit(row).is_none() => Some(version),
+            (Some(_), Some((version, _))) if !self.has_remote_edit(row) => Some(version),
             (base, _) => base.map(|base| base.version),
         };
-        let is_mode_unchanged = row.base.is_some_and(|base| base.local_mode == item.node.mode);
-        let remote = row.remote.filter(|(_, node)| is_mode_unchanged && has_same_type(node, &item.node));
-        self.plan.uploads.push(PlannedUpload {
-            path: row.path.clone(),
-            base,
-            mode: remote.map_or(item.node.mode, |(_, node)| node.mode),
-            copy_removal: self.find_conflict_copy(row).map(|(path, base)| Change::Remove { path, base }),
-        });
+        // The local mode counts only if the user changed it, since a file system may store none.
+        let mode_base = row.base.filter(|base| base.local_mode == item.node.mode);
+        let base_mode = mode_base.map_or(item.node.mode, |base| base.remote_mode);
+        let remote = row
+            .remote
+            .filter(|(version, node)| mode_base.is_some() && base == Some(*version) && has_same_type(node, &item.node));
+        let mode = remote.map_or(base_mode, |(_, node)| node.mode);
+        self.plan.uploads.push(PlannedUpload { path: row.path.clone(), base, mode, base_mode });
     }
 
     /// Plans a path whose contents are equal on both sides.
@@ -219,11 +212,14 @@ impl Planner<'_> {
         let (Some(item), Some((version, node))) = (row.local, row.remote) else {
             return self.plan.bases.push((path.clone(), None));
         };
-        if !self.remote.can_reuse_content(node) {
+        // A pack that failed to download may be intact, so only `put` replaces it.
+        if !self.remote.chunks.has_content(node) || self.command == Command::Put && !self.remote.can_reuse_content(node)
+        {
             self.plan.repairs.push(path.clone());
         }
         let (local_mode, remote_mode, is_put) = (item.node.mode, node.mode & MODE_MASK, self.command == Command::Put);
-        let base = row.base.filter(|_| self.find_remote_edit(row).is_none());
+        let summary = node.to_summary();
+        let base = row.base.filter(|base| base.content_id == summary.content_id);
         let (is_local_mode_changed, is_remote_mode_changed) = match base {
             _ if local_mode == remote_mode || matches!(node.content, Content::Symlink { .. }) => (false, false),
             Some(base) => (local_mode != base.local_mode, node.mode != base.remote_mode),
@@ -237,18 +233,16 @@ impl Planner<'_> {
         let is_time_changed = is_put && base.is_none_or(|base| base.local_modified != item.node.modified);
         let mode = if is_local_mode_changed { local_mode } else { node.mode };
         let modified = if is_time_changed { item.node.modified } else { node.modified };
-        if (mode, modified) != (node.mode, node.modified) {
+        // A removal that timed out may still be saved. If the user has restored the item, a new version outdates it.
+        if (mode, modified) != (node.mode, node.modified) || matches!(row.intent, Some(Intent::RemoveRemote { .. })) {
             let change = Change::SetAttributes { path: path.clone(), base: version, mode, modified };
             return self.plan.remote_changes.push(change);
         }
-        let mut new_base = Base::new(version, node.to_summary(), item);
+        let mut new_base = Base::new(version, summary, item);
         match base {
             Some(base) if !is_put => new_base.local_modified = base.local_modified,
             Some(base) if is_remote_mode_changed => new_base.remote_mode = base.remote_mode,
             _ => {}
-        }
-        if let Some(base) = base.filter(|_| path == self.root) {
-            new_base.mount.clone_from(&base.mount);
         }
         if row.base != Some(&new_base) {
             self.plan.bases.push((path.clone(), Some(new_base)));
@@ -269,7 +263,8 @@ impl Planner<'_> {
         let Some((version, node)) = row.remote else {
             match is_last_copy {
                 true => self.plan.skipped.push((path, SkipReason::Deleted)),
-                false => self.plan.local_removals.extend((path != *self.root).then_some(path)),
+                false if path == *self.root || row.local.is_some_and(|item| item.mount.is_some()) => {}
+                false => self.plan.local_removals.push(path),
             }
             return;
         };
@@ -289,7 +284,9 @@ impl Planner<'_> {
         self.plan.downloads.push(PlannedDownload {
             item: Item { path, version, node: node.clone() },
             keeps_copy,
-            follows_conflict: has_local_file && self.find_conflict_copy(row).is_some(),
+            follows_conflict: has_local_file
+                && !is_local_edit
+                && row.base.is_some_and(|base| find_copy_removal(self.remote, row.path, base).is_some()),
         });
     }
 }

@@ -47,6 +47,7 @@ impl Pass {
         futures::try_join!(self.vault.download_files(files, sender), install_files)?;
         self.run_step(|trees, _| {
             trees.staging_directories.clear();
+            trees.check_disks()?;
             trees.state.restore_modes()?;
             trees.set_local_attributes(local_attributes);
             Ok(())
@@ -132,6 +133,11 @@ impl Trees {
         Ok(())
     }
 
+    /// Fails if a file system has been unmounted since the scan. A download would then get a base without being on it.
+    fn check_disks(&self) -> Result<()> {
+        self.state.root.check_identity().and_then(|()| self.local.check_mounts())
+    }
+
     /// Returns the outermost scanned directory on the mount of `directory`.
     fn find_mount_root(&self, directory: &VaultPath) -> Option<VaultPath> {
         let is_mount_point = |path: &VaultPath| self.local.items.get(path).is_some_and(|item| item.mount.is_some());
@@ -145,7 +151,7 @@ impl Trees {
             self.state.tree.set_intent(path, Some(Intent::RemoveLocal { inode }));
         }
         self.state.save()?;
-        self.state.root.check_identity()?;
+        self.check_disks()?;
         let mut parents = BTreeSet::new();
         for path in paths {
             let local_path = self.local.mapping.to_local(&path);
@@ -185,6 +191,8 @@ impl Trees {
                 _ => files.push(download),
             }
         }
+        // A rename from a staging directory fails once its disk is replaced, so one check covers all batches.
+        self.check_disks()?;
         self.install_batch(chunkless_items)?;
         files.retain(|download| self.has_parent_directory(&download.plan.item.path));
         Ok(files)
@@ -309,12 +317,10 @@ impl Trees {
         let new_paths: BTreeSet<VaultPath> = self.report.downloaded.iter().cloned().collect();
         items.sort_by(|left, right| right.0.path.cmp(&left.0.path));
         for (item, mode) in items {
-            let Some(scanned) =
-                self.local.items.get(&item.path).filter(|local| local.node.content == item.node.content)
-            else {
+            if self.local.items.get(&item.path).is_none_or(|local| local.node.content != item.node.content) {
                 continue;
-            };
-            let (local_path, mount) = (self.local.mapping.to_local(&item.path), scanned.mount.clone());
+            }
+            let local_path = self.local.mapping.to_local(&item.path);
             let sets_time = self.command != Command::Sync || new_paths.contains(&item.path);
             let set_attributes = || {
                 let local = read_local_item(&local_path, &item)?;
@@ -328,7 +334,12 @@ impl Trees {
             };
             match set_attributes().with_path(&local_path) {
                 Ok(local) => {
-                    let base = Base::new(item.version, item.node.to_summary(), &LocalItem { mount, ..local });
+                    let mut base = Base::new(item.version, item.node.to_summary(), &local);
+                    // The next pass stores a merged mode, as a local change.
+                    let (remote_mode, is_root) = (item.node.mode & MODE_MASK, item.path == self.local.mapping.remote);
+                    if self.command == Command::Sync && !is_root && base.local_mode == mode && mode != remote_mode {
+                        (base.local_mode, self.needs_next_pass) = (remote_mode, true);
+                    }
                     self.record_download(&item.path, base);
                 }
                 Err(error) => self.fail_attributes(&item.path, error),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::bases::resolve_intents;
+use super::bases::{find_copy_removal, resolve_intents};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
 use super::read::ReadMode;
@@ -53,11 +53,15 @@ impl Pass {
             // Without a refusal, contents are missing because another device has just collected them.
             let lacks_content = commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::ContentMissing));
             let is_repeated = lacks_content && refusal.is_none() && attempt < MAX_ATTEMPTS;
-            self.run_step(move |trees, shared| {
-                trees.apply_outcomes(shared, changes, commit, &refusal, is_repeated);
-                trees.fail_refused_repairs(shared, &repairs, &refusal);
-            })
-            .await;
+            let copy_removals = self
+                .run_step(move |trees, shared| {
+                    let copy_removals = trees.list_superseded_copies(shared, &commit);
+                    trees.apply_outcomes(shared, changes, commit, &refusal, is_repeated);
+                    trees.fail_refused_repairs(shared, &repairs, &refusal);
+                    copy_removals
+                })
+                .await;
+            self.vault.commit_changes(Vec::new(), copy_removals).await?;
             plan = self.plan_changes().await;
             if !is_repeated {
                 break;
@@ -140,15 +144,22 @@ impl Trees {
                 synced.set_intent(path, Some(Intent::RemoveRemote { version: *base }));
             }
         }
-        for PlannedUpload { path, base, mode, copy_removal } in plan.uploads.into_iter().rev() {
+        for PlannedUpload { path, base, mode, base_mode } in plan.uploads.into_iter().rev() {
             let Some(item) = self.local.items.get(&path) else { continue };
             let node = Node { mode, ..item.node.clone() };
-            synced.set_intent(&path, Some(Intent::Upload(Base::new(log_size, node.to_summary(), item))));
-            changes.extend(copy_removal);
+            let new_base = Base { remote_mode: base_mode, ..Base::new(log_size, node.to_summary(), item) };
+            synced.set_intent(&path, Some(Intent::Upload(new_base)));
             writes.push(Change::Write { path, base, node });
         }
         changes.extend(writes);
         self.state.save().map(|()| changes)
+    }
+
+    /// Lists the removals of the conflict copies that hold the bases of the edits in `commit`. Without them, two
+    /// editors that save one file alternately would leave a copy per save.
+    fn list_superseded_copies(&self, shared: &Shared, commit: &Commit) -> Vec<Change> {
+        let (remote, paths) = (&shared.state.read().catalog, commit.conflicts.iter().map(|conflict| &conflict.path));
+        paths.filter_map(|path| find_copy_removal(remote, path, self.state.tree.get_base(path)?)).collect()
     }
 
     fn apply_outcomes(
@@ -160,6 +171,7 @@ impl Trees {
         is_repeated: bool,
     ) {
         resolve_intents(&shared.state.read().catalog, &self.local, &mut self.state.tree);
+        self.reset_implicit_directories(shared, &changes, &commit);
         self.report.conflicts.extend(commit.conflicts);
         for (change, outcome) in changes.into_iter().zip(commit.outcomes) {
             let is_attribute_change = matches!(change, Change::SetAttributes { .. });
@@ -178,7 +190,29 @@ impl Trees {
                 (Outcome::ContentMissing, None) if !is_repeated => {
                     self.fail_path(&path, FileError::ConcurrentCollection)
                 }
-                (Outcome::ContentMissing | Outcome::Outdated, _) => {}
+                (Outcome::ContentMissing, _) => {}
+                (Outcome::Outdated, _) => self.needs_next_pass = true,
+            }
+        }
+    }
+
+    /// Replay gives a default mode to a parent that was removed just before a write below it. This makes the local mode
+    /// count as a change, so that a private directory stays private.
+    fn reset_implicit_directories(&mut self, shared: &Shared, changes: &[Change], commit: &Commit) {
+        let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
+        for (change, outcome) in changes.iter().zip(&commit.outcomes) {
+            let (Change::Write { path, .. }, &Outcome::Applied { version }) = (change, outcome) else { continue };
+            for parent in path.list_ancestors().skip(1) {
+                let Some((_, node)) = remote.get_current(&parent).filter(|(current, _)| current.number == version)
+                else {
+                    break;
+                };
+                let Some(base) = synced.get_base(&parent).filter(|base| base.version < version) else { continue };
+                synced.set_base(
+                    &parent,
+                    Some(Base { version, remote_mode: node.mode, local_mode: node.mode, ..base.clone() }),
+                );
+                self.needs_next_pass = true;
             }
         }
     }

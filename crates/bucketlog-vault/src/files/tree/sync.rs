@@ -9,8 +9,8 @@ use super::push::MeasuredLengths;
 use super::synced::Update;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, Result};
-use crate::files::local::{PathMapping, Selection};
-use crate::files::{Conflict, Skipped, Timestamp, Vault, VaultPath};
+use crate::files::local::{PathMapping, Selection, read_clock};
+use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// A file that was modified this recently counts as open in an editor that saves it again.
 const AUTOSAVE_INTERVAL_SECONDS: u64 = 3;
@@ -96,7 +96,9 @@ impl SyncSession {
             trees.check_root().map(|()| trees.clear_state_of_other_directory())
         })
         .await?;
+        let log_size = vault.0.state.read().log_size;
         pass.prepare_trees().await?;
+        pass.trees.lock().state.tree.raise_first_unsynced_version(log_size);
         let (mut plan, _) = pass.push_changes(&mut self.measured_lengths).await?;
         if self.is_continuous {
             pass.trees.lock().postpone_downloads(&mut plan);
@@ -125,7 +127,7 @@ impl Trees {
     }
 
     fn postpone_downloads(&self, plan: &mut Plan) {
-        let now = Timestamp::now();
+        let now = read_clock();
         let get_age = |path: &VaultPath| now.seconds.abs_diff(self.local.items[path].node.modified.seconds);
         plan.downloads
             .retain(|download| !download.follows_conflict || get_age(&download.item.path) > AUTOSAVE_INTERVAL_SECONDS);

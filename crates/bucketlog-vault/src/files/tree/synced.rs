@@ -18,22 +18,25 @@ pub(super) struct Base {
     /// The attributes that the local file system reported. It may have rounded or ignored the version's.
     pub local_mode: u32,
     pub local_modified: Timestamp,
-    /// Set for a mount point.
-    pub mount: Option<Box<DirectoryId>>,
-    /// True if the local item merely equals this old version, and no transfer of it was recorded.
+    /// True if the local item equals this old version in a directory that may never have synchronized it.
     pub is_inferred: bool,
 }
 
 impl Base {
     pub fn new(version: u64, remote: NodeSummary, local: &LocalItem) -> Self {
         let (local_mode, local_modified) = (local.node.mode, local.node.modified);
-        Self { local_mode, local_modified, mount: local.mount.clone(), ..Self::from_version(version, remote) }
+        Self { local_mode, local_modified, ..Self::from_version(version, remote) }
+    }
+
+    /// For a copy of the version. If its mode differs, the vault's wins.
+    pub fn for_copy(version: u64, remote: NodeSummary, local: &LocalItem) -> Self {
+        Self { remote_mode: local.node.mode, ..Self::new(version, remote, local) }
     }
 
     /// Assumes that the local item had the version's attributes.
     pub fn from_version(version: u64, NodeSummary { content_id, mode, modified }: NodeSummary) -> Self {
         let (remote_mode, local_mode) = (mode, mode);
-        Self { version, content_id, remote_mode, local_mode, local_modified: modified, mount: None, is_inferred: false }
+        Self { version, content_id, remote_mode, local_mode, local_modified: modified, is_inferred: false }
     }
 }
 
@@ -53,6 +56,8 @@ pub(super) enum Intent {
     RemoveLocal {
         inode: u64,
     },
+    /// The path is part of a copy, and was unreadable when the rest was compared with the history.
+    Compare,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,6 +66,8 @@ pub(super) struct PathState {
     pub intent: Option<Box<Intent>>,
     /// The contents that the local file has while it has the fingerprint.
     pub cache: Option<(Fingerprint, Content)>,
+    /// Set if the bases below the path describe a file system that is mounted there.
+    pub mount: Option<Box<DirectoryId>>,
 }
 
 /// The local file or directory from which `put` last stored a remote path.
@@ -86,7 +93,7 @@ pub(in crate::files) enum Update {
 pub(super) struct SyncedTree {
     paths: BTreeMap<VaultPath, PathState>,
     put_sources: BTreeMap<VaultPath, PutSource>,
-    /// No base ever had this version or a later one.
+    /// The directory has never been compared with this version or a later one.
     first_unsynced_version: u64,
     /// The original modes of the directories that a download has made writable.
     widened_directories: BTreeMap<VaultPath, u32>,
@@ -97,6 +104,10 @@ pub(super) struct SyncedTree {
 impl SyncedTree {
     pub fn get_base(&self, path: &VaultPath) -> Option<&Base> {
         self.paths.get(path)?.base.as_ref()
+    }
+
+    pub fn get_mount(&self, path: &VaultPath) -> Option<&DirectoryId> {
+        self.paths.get(path)?.mount.as_deref()
     }
 
     pub fn get_put_source(&self, path: &VaultPath) -> Option<&PutSource> {
@@ -130,10 +141,14 @@ impl SyncedTree {
 
     /// Also ends the path's intent.
     pub fn set_base(&mut self, path: &VaultPath, base: Option<Base>) {
-        if let Some(base) = base.as_ref().filter(|base| base.version >= self.first_unsynced_version) {
-            self.add_update(Update::FirstUnsyncedVersion(base.version.saturating_add(1)));
-        }
+        self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
         self.change_state(path, |state| (state.base, state.intent) = (base, None));
+    }
+
+    pub fn raise_first_unsynced_version(&mut self, version: u64) {
+        if version > self.first_unsynced_version {
+            self.add_update(Update::FirstUnsyncedVersion(version));
+        }
     }
 
     pub fn set_intent(&mut self, path: &VaultPath, intent: Option<Intent>) {
@@ -142,6 +157,10 @@ impl SyncedTree {
 
     pub fn set_cache(&mut self, path: &VaultPath, cache: Option<(Fingerprint, Content)>) {
         self.change_state(path, |state| state.cache = cache);
+    }
+
+    pub fn set_mount(&mut self, path: &VaultPath, mount: Option<Box<DirectoryId>>) {
+        self.change_state(path, |state| state.mount = mount);
     }
 
     /// Removes the bases and intents of `root` and of all paths below it.

@@ -35,7 +35,7 @@ fn ignored_paths_are_neither_uploaded_nor_downloaded_nor_removed() {
     );
     first.run_script(
         r"cd notes; printf '\xef\xbb\xbf*.log \r\n\r\n# comment\r\n/build/\r\n.bucketlogignore' > .bucketlogignore
-        printf '!kept.log\n!*~' > nested/.bucketlogignore
+        printf '!kept.log\r!*~' > nested/.bucketlogignore
         rm -r build; echo new | tee old.log nested/{new.log,kept.log,kept~,build}; bucketlog sync . tree",
     );
     assert_eq!(first.run_script("ls notes | xargs"), "nested old.log");

@@ -1,0 +1,110 @@
+//! One device's directories, and the events that move or copy them.
+
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use super::machine::Machine;
+use super::oracle::{Listing, list_tree};
+use super::process::{DIRECTORY_NAME, Process};
+use super::user::MOUNT_NAME;
+
+const UNMOUNTED_DISK_NAME: &str = "unmounted";
+
+pub(super) struct Device {
+    /// The running command, and [`Self::edit_count`] at its start unless a disk was absent since.
+    pub process: Option<(Process, Option<usize>)>,
+    pub home: PathBuf,
+    pub machine: Rc<Machine>,
+    pub edit_count: Rc<Cell<usize>>,
+    /// The number of edits that a complete `sync` has stored, or `None` if this directory has had no such `sync`.
+    pub synced_edit_count: Option<usize>,
+    /// The relative path of the mount point whose disk is absent.
+    pub unmounted_path: Option<PathBuf>,
+}
+
+impl Device {
+    pub fn create(home: PathBuf, machine: Machine, has_mount: bool) -> Self {
+        let mount_point = home.join(DIRECTORY_NAME).join(MOUNT_NAME);
+        fs::create_dir_all(&mount_point).unwrap();
+        machine.mount_point.replace(has_mount.then_some(mount_point));
+        // The new directory at the mount point is the first edit.
+        let edit_count = Rc::new(Cell::new(1));
+        Self {
+            process: None,
+            home,
+            machine: Rc::new(machine),
+            edit_count,
+            synced_edit_count: Some(0),
+            unmounted_path: None,
+        }
+    }
+
+    pub fn get_directory(&self) -> PathBuf {
+        self.home.join(DIRECTORY_NAME)
+    }
+
+    pub fn list_directory(&self) -> Listing {
+        list_tree(&self.get_directory())
+    }
+
+    pub fn has_unsynced_edit(&self) -> bool {
+        self.edit_count.get() > self.synced_edit_count.unwrap_or(0)
+    }
+
+    pub fn kill_process(&mut self) {
+        self.machine.is_killed.set(true);
+        self.process = None;
+    }
+
+    /// Replaces the nested mount, or else the whole directory, with an empty directory.
+    pub fn unmount_disk(&mut self, prefers_nested: bool) {
+        self.machine.scheduled_action.take();
+        let nested = self.machine.mount_point.borrow_mut().take_if(|_| prefers_nested);
+        let path = nested.unwrap_or_else(|| self.get_directory());
+        fs::rename(&path, self.home.join(UNMOUNTED_DISK_NAME)).unwrap();
+        fs::create_dir(&path).unwrap();
+        self.unmounted_path = Some(path.strip_prefix(&self.home).unwrap().to_owned());
+    }
+
+    pub fn mount_disk(&mut self) {
+        let Some(path) = self.unmounted_path.take().map(|path| self.home.join(path)) else { return };
+        self.process.iter_mut().for_each(|(_, start_edit_count)| *start_edit_count = None);
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(self.home.join(UNMOUNTED_DISK_NAME), &path).unwrap();
+        if path != self.get_directory() {
+            self.machine.mount_point.replace(Some(path));
+        }
+    }
+
+    /// Gives the directory and the profile new paths. A copy also has new inodes.
+    pub fn move_home(&mut self, home: PathBuf, is_copy: bool) {
+        if is_copy {
+            copy_tree(&self.home, &home);
+            self.edit_count.set(0);
+            self.synced_edit_count = None;
+        } else {
+            fs::rename(&self.home, &home).unwrap();
+        }
+        self.home = home;
+        if let Some(mount_point) = &mut *self.machine.mount_point.borrow_mut() {
+            *mount_point = self.get_directory().join(MOUNT_NAME);
+        }
+    }
+}
+
+/// Like `cp -a`.
+fn copy_tree(source: &Path, destination: &Path) {
+    let metadata = source.metadata().unwrap();
+    if metadata.is_dir() {
+        fs::create_dir(destination).unwrap();
+        fs::set_permissions(destination, metadata.permissions()).unwrap();
+        for entry in source.read_dir().unwrap().map(Result::unwrap) {
+            copy_tree(&entry.path(), &destination.join(entry.file_name()));
+        }
+    } else {
+        fs::copy(source, destination).unwrap();
+    }
+    File::open(destination).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
+}

@@ -1,0 +1,84 @@
+//! The clock, mounts and faults of one device. The real code reaches them through the hooks in this file.
+
+use std::cell::{Cell, RefCell};
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::files::Timestamp;
+use crate::files::local::Fingerprint;
+
+thread_local! {
+    static CURRENT_MACHINE: RefCell<Option<Rc<Machine>>> = const { RefCell::new(None) };
+}
+
+/// An action, and the number of disk steps that precede it.
+type ScheduledAction = (usize, Box<dyn FnOnce(&Machine)>);
+
+#[derive(Default)]
+pub(in crate::files) struct Machine {
+    /// Since the Unix epoch. All machines share it.
+    pub time: Rc<Cell<Duration>>,
+    /// True if the file system stores even seconds only, as FAT does.
+    pub has_coarse_times: bool,
+    /// The directory in the synchronized one at which another file system is mounted now.
+    pub mount_point: RefCell<Option<PathBuf>>,
+    /// The process changes nothing any more, and its destructors fail.
+    pub is_killed: Cell<bool>,
+    /// The number of further disk steps that fail with `ENOSPC`.
+    pub failing_step_count: Cell<usize>,
+    pub scheduled_action: RefCell<Option<ScheduledAction>>,
+}
+
+/// Returns the machine whose process is running on this thread.
+pub(in crate::files) fn get_machine() -> Option<Rc<Machine>> {
+    CURRENT_MACHINE.with_borrow(Clone::clone)
+}
+
+/// Runs the scheduled action if it is due, and fails if the next change of the disk must not happen.
+pub(in crate::files) fn run_disk_step() -> io::Result<()> {
+    let Some(machine) = get_machine() else { return Ok(()) };
+    match machine.scheduled_action.take() {
+        Some((0, action)) => action(&machine),
+        scheduled => drop(machine.scheduled_action.replace(scheduled.map(|(count, action)| (count - 1, action)))),
+    }
+    if machine.is_killed.get() {
+        return Err(io::Error::other("the process is killed"));
+    }
+    match machine.failing_step_count.replace(machine.failing_step_count.get().saturating_sub(1)) {
+        0 => Ok(()),
+        _ => Err(io::ErrorKind::StorageFull.into()),
+    }
+}
+
+impl Machine {
+    pub fn run_process<T>(self: &Rc<Self>, run: impl FnOnce() -> T) -> T {
+        CURRENT_MACHINE.set(Some(self.clone()));
+        let output = run();
+        CURRENT_MACHINE.set(None);
+        output
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        Timestamp::from_system_time(UNIX_EPOCH + self.time.get())
+    }
+
+    /// The simulated users set each file's time from the simulated clock. As on FAT, there is no separate change time.
+    pub fn get_fingerprint(&self, metadata: &Metadata) -> Fingerprint {
+        let mut modified = Timestamp { seconds: metadata.mtime(), nanoseconds: metadata.mtime_nsec() as u32 };
+        if metadata.is_dir() {
+            modified = self.get_time();
+        }
+        if self.has_coarse_times {
+            modified = Timestamp { seconds: modified.seconds & !1, nanoseconds: 0 };
+        }
+        Fingerprint { inode: metadata.ino(), size: metadata.len(), modified, changed: modified }
+    }
+
+    pub fn get_mount_id(&self, path: &Path) -> u64 {
+        self.mount_point.borrow().as_ref().is_some_and(|mount_point| path.starts_with(mount_point)).into()
+    }
+}

@@ -1,0 +1,90 @@
+//! What the users did, and what must follow from it. It sees only their actions and the final directories.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// The text of each file, or `None` for a directory, and the mode, by relative path.
+pub(super) type Listing = BTreeMap<String, (Option<String>, u32)>;
+
+/// Lists `root` without the staging directories.
+pub(super) fn list_tree(root: &Path) -> Listing {
+    let (mut listing, mut directories) = (Listing::new(), vec![root.to_owned()]);
+    while let Some(directory) = directories.pop() {
+        for entry in directory.read_dir().into_iter().flatten().map(Result::unwrap) {
+            let (path, metadata) = (entry.path(), entry.metadata().unwrap());
+            if !entry.file_name().to_str().unwrap().starts_with('.') {
+                let text = metadata.is_file().then(|| fs::read_to_string(&path).unwrap());
+                listing
+                    .insert(path.strip_prefix(root).unwrap().to_str().unwrap().into(), (text, metadata.mode() & 0o777));
+                directories.extend(metadata.is_dir().then_some(path));
+            }
+        }
+    }
+    listing
+}
+
+/// Each edit writes a text that no other edit writes.
+#[derive(Default)]
+pub(super) struct Oracle {
+    /// The texts that no user has overwritten or deleted.
+    required_texts: BTreeSet<String>,
+    /// The pairs of a path and a text that a user has overwritten, deleted or renamed.
+    removed_files: BTreeSet<(String, String)>,
+    /// How often users have put a text at a path. Another than the first is a new edit.
+    creation_counts: BTreeMap<(String, String), usize>,
+}
+
+impl Oracle {
+    pub fn record_write(&mut self, path: &str, text: &str) {
+        self.required_texts.insert(text.into());
+        self.creation_counts.insert((path.into(), text.into()), 1);
+    }
+
+    pub fn record_removal(&mut self, path: &str, text: &str) {
+        self.required_texts.remove(text);
+        self.removed_files.insert((path.into(), text.into()));
+    }
+
+    pub fn record_rename(&mut self, source: &str, destination: &str, text: &str) {
+        self.removed_files.insert((source.into(), text.into()));
+        // A conflict created the file if no user did.
+        self.creation_counts.entry((source.into(), text.into())).or_insert(1);
+        *self.creation_counts.entry((destination.into(), text.into())).or_default() += 1;
+    }
+
+    /// The import of an older archive is the owner's request to restore its files. It abandons the later entries, so
+    /// only the texts in the archive and on the devices remain.
+    pub fn record_rollback(&mut self, archive: &Listing, devices: &[Listing]) {
+        let texts = devices.iter().chain([archive]).flat_map(Listing::values).filter_map(|(text, _)| text.as_ref());
+        let texts: BTreeSet<&String> = texts.collect();
+        self.required_texts.retain(|text| texts.contains(text));
+        // New conflicts reuse the abandoned version numbers in their names.
+        self.removed_files.retain(|(path, _)| !path.contains("(conflict"));
+        // Each device stores its files again, unless the archive has them.
+        for (path, (text, _)) in devices.iter().chain([archive]).flatten() {
+            let Some(file) = text.clone().map(|text| (path.clone(), text)) else { continue };
+            self.removed_files.remove(&file);
+            if archive.get(path).is_none_or(|(archived, _)| archived != text) {
+                *self.creation_counts.entry(file).or_insert(1) += 1;
+            }
+        }
+    }
+
+    pub fn check_result(&self, listing: &Listing) -> Result<(), String> {
+        let files = listing.iter().filter_map(|(path, (text, _))| Some((path.clone(), text.clone()?)));
+        let files: Vec<(String, String)> = files.collect();
+        if let Some(text) = self.required_texts.iter().find(|text| !files.iter().any(|file| file.1 == **text)) {
+            return Err(format!("lost edit: {text} is not in {files:?}"));
+        }
+        // Two devices that have moved one text to one path may each move it on to the same conflict copy.
+        let count_creations = |(path, text): &(String, String)| -> usize {
+            let paths =
+                BTreeSet::from([path.as_str(), path.rsplit_once(" (conflict local").map_or(path, |parts| parts.0)]);
+            paths.into_iter().filter_map(|path| self.creation_counts.get(&(path.into(), text.clone()))).sum()
+        };
+        let has_returned = |file: &&_| self.removed_files.contains(*file) && count_creations(file) <= 1;
+        files.iter().find(has_returned).map_or(Ok(()), |file| Err(format!("returned file: {file:?}")))
+    }
+}

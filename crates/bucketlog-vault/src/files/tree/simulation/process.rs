@@ -1,0 +1,108 @@
+//! One command on one device. It runs only while the scheduler steps it.
+
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
+
+use futures::future::{FutureExt, LocalBoxFuture};
+use tokio::runtime::{Builder, Runtime};
+
+use super::machine::Machine;
+use super::network::Connection;
+use crate::files::error::Result;
+use crate::files::{GarbageOptions, SyncReport, SyncSession, Vault, VaultOptions, VaultPath};
+use crate::{Keys, RecoveryPhrase};
+
+/// The names of the synchronized directory and of the profile in a device's home directory.
+pub(super) const DIRECTORY_NAME: &str = "notes";
+const PROFILE_NAME: &str = "profile";
+/// More than any command sends.
+pub(super) const ALL_MESSAGES: usize = 100_000;
+
+static KEYS: LazyLock<Keys> = LazyLock::new(|| Keys::derive(&RecoveryPhrase::generate()));
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Program {
+    Sync { is_continuous: bool },
+    Put,
+    Get,
+    CollectGarbage,
+    Remove(VaultPath),
+}
+
+pub(super) struct Process {
+    pub program: Program,
+    pub connection: Arc<Connection>,
+    machine: Rc<Machine>,
+    /// The tasks that the command spawns are on its own runtime, and so end with it.
+    task: Option<(LocalBoxFuture<'static, Result<SyncReport>>, Runtime)>,
+}
+
+impl Process {
+    /// `import_count` selects the metadata cache, since each bucket has its own.
+    pub fn start(
+        program: Program,
+        machine: &Rc<Machine>,
+        connection: Arc<Connection>,
+        home: &Path,
+        remote: &VaultPath,
+        import_count: usize,
+    ) -> Self {
+        let (directory, profile, remote) = (home.join(DIRECTORY_NAME), home.join(PROFILE_NAME), remote.clone());
+        let options = VaultOptions {
+            state_directory: Some(profile.join(import_count.to_string())),
+            tree_state_directory: Some(profile.join("trees")),
+            ..VaultOptions::default()
+        };
+        let (log, command) = (connection.clone(), program.clone());
+        let run_command = async move {
+            let vault = Vault::open(log, &KEYS, &KEYS.derive_owner_access(), options).await?;
+            match command {
+                Program::Sync { is_continuous } => {
+                    return SyncSession::new(&vault, &directory, &remote, is_continuous)
+                        .run_sync()
+                        .await?
+                        .into_result();
+                }
+                Program::Put => vault.put_tree(&directory, &remote).await.map(drop)?,
+                Program::Get => vault.get_tree(&remote, &directory, None).await.map(drop)?,
+                Program::CollectGarbage => {
+                    let options =
+                        GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..Default::default() };
+                    vault.collect_garbage(&options).await.map(drop)?;
+                }
+                Program::Remove(path) => vault.delete_tree(&path).await.map(drop)?,
+            }
+            Ok(SyncReport::default())
+        };
+        machine.is_killed.set(false);
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        Self { program, connection, machine: machine.clone(), task: Some((run_command.boxed_local(), runtime)) }
+    }
+
+    /// Delivers up to `message_count` messages. Returns the command's result if it has ended.
+    pub fn run_steps(&mut self, message_count: usize) -> Option<Result<SyncReport>> {
+        let (command, runtime) = self.task.as_mut().unwrap();
+        self.connection.permits.add_permits(message_count);
+        self.connection.blocked.notified().now_or_never();
+        let run_command = async {
+            tokio::select! {
+                biased;
+                result = command => Some(result),
+                () = self.connection.blocked.notified() => None,
+                // The paused clock advances only when all tasks wait, here for permits that earlier messages took.
+                () = tokio::time::sleep(std::time::Duration::from_millis(1)) => None,
+            }
+        };
+        self.machine.run_process(|| runtime.block_on(run_command))
+    }
+}
+
+/// It is SIGKILL if [`Machine::is_killed`] is set, and otherwise a cancellation as by SIGTERM.
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.machine.scheduled_action.take();
+        self.machine.run_process(|| self.task = None);
+        self.machine.failing_step_count.set(0);
+    }
+}
