@@ -135,9 +135,11 @@ def run_restic(options: argparse.Namespace, source: Path, directory: Path) -> It
 
         time_restic("owner", "init")
         yield "store", time_restic("owner", "backup", source)
+        yield "store, then flush", time_command(["sync", "--file-system", directory])
         yield "store unchanged", time_restic("owner", "backup", source)
         yield "list", time_restic("lister", "ls", "latest")
         yield "restore", time_restic("restorer", "restore", f"latest:{source.parent}", "--target", directory / "copy")
+        yield "restore, then flush", time_command(["sync", "--file-system", directory])
         check_and_remove_copy(source, directory / "copy" / source.name)
 
 
