@@ -7,6 +7,7 @@ mod collapse;
 mod commands;
 mod deletion;
 mod deployment;
+mod descriptors;
 mod disputes;
 mod evidence;
 mod faults;
