@@ -7,6 +7,7 @@ mod evidence;
 mod faults;
 mod findings;
 mod history;
+mod links;
 mod load;
 mod migration;
 mod monitor;
@@ -32,6 +33,7 @@ use clap::{Parser, Subcommand};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
+use crate::links::LinkOptions;
 use crate::node::NodeCommand;
 use crate::options::{CommonOptions, RunOptions};
 use crate::plan::Plan;
@@ -67,6 +69,8 @@ enum Command {
     Scenario(Box<ScenarioOptions>),
     /// Measure reads, subscriptions, uploads and restores, and their effect on small writes
     Reads(Box<ReadOptions>),
+    /// Measure one device on slow links, against plain TLS
+    Links(Box<LinkOptions>),
     /// Measure the providers' memory and CPU time per connection and per request
     Transport(Box<TransportOptions>),
     #[command(subcommand, hide = true)]
@@ -82,6 +86,7 @@ fn main() -> ExitCode {
         Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
         Command::Reads(options) => return get_exit_code(run_reads(&options, json)),
         Command::Transport(options) => return get_exit_code(run_transport(&options, json)),
+        Command::Links(options) => return get_exit_code(run_links(&options, json)),
         Command::Run(options) => (Plan::from_options(*options), None),
         Command::Scenario(options) => (options.build_plan(), Some(*options)),
     };
@@ -103,6 +108,15 @@ fn run_reads(options: &ReadOptions, is_json: bool) -> Result<u8> {
     let measure = async |available_cpus: &[usize]| reads::measure_reads(options, available_cpus).await;
     let reports = run_on_generator_cpus(&options.common, measure)?;
     let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { reads::format_reports(&reports) };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
+    Ok(0)
+}
+
+/// Returns the exit code.
+fn run_links(options: &LinkOptions, is_json: bool) -> Result<u8> {
+    let measure = async |available_cpus: &[usize]| links::measure_links(options, available_cpus).await;
+    let reports = run_on_generator_cpus(&options.common, measure)?;
+    let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { links::format_reports(&reports) };
     std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
     Ok(0)
 }

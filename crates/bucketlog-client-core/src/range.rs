@@ -1,7 +1,9 @@
 //! The verification of a read's entries.
 
+use std::sync::Arc;
+
 use bucketlog_proof::error::check_limit;
-use bucketlog_proof::{Checkpoint, EntryHeader, LogRange, VerifiedCheckpoint, VerifyError};
+use bucketlog_proof::{Checkpoint, CollapsedRun, EntryHeader, LogRange, RangeEntry, VerifiedCheckpoint, VerifyError};
 use bytes::Bytes;
 
 use crate::{Prefix, Query};
@@ -17,8 +19,17 @@ pub struct LogEntry {
     pub blob: Bytes,
     /// The sequence number of a delete entry that is verified to have released the blob.
     pub deleted_by: Option<u64>,
+    /// Set if a collapse entry, which `deleted_by` then names, has removed the entry. Its `header` is then all zeros.
+    pub collapsed_run: Option<Arc<CollapsedRun>>,
     /// A checkpoint that is verified to contain the entry.
     pub checkpoint: Checkpoint,
+}
+
+impl LogEntry {
+    /// Converts an entry of a range that was verified against `checkpoint`.
+    pub fn new(RangeEntry { sequence, entry, deleted_by, collapsed_run }: RangeEntry, checkpoint: Checkpoint) -> Self {
+        Self { sequence, header: entry.header, blob: entry.blob, deleted_by, collapsed_run, checkpoint }
+    }
 }
 
 /// Verifies a range that must not be empty, and adds the trees at both of its ends to `prefixes`.
@@ -28,7 +39,7 @@ pub(crate) fn verify_range(
     query: Query,
     prefixes: &mut Vec<Prefix>,
 ) -> Result<Vec<LogEntry>, VerifyError> {
-    let range = range.filter(|range| !range.entries.is_empty()).ok_or_else(|| VerifyError::Malformed {
+    let range = range.filter(|range| !range.is_empty()).ok_or_else(|| VerifyError::Malformed {
         format: "read response",
         reason: format!("entry {} is missing", query.first_sequence),
     })?;
@@ -36,15 +47,6 @@ pub(crate) fn verify_range(
     let end = range.verify(verified, query.first_sequence)?;
     prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
     let checkpoint = *verified.checkpoint();
-    let deleting_sequences = range.list_deleting_sequences();
-    let entries = range.entries.into_iter().zip(deleting_sequences).zip(query.first_sequence..);
-    Ok(entries
-        .map(|((entry, deleted_by), sequence)| LogEntry {
-            sequence,
-            header: entry.header,
-            blob: entry.blob,
-            deleted_by,
-            checkpoint,
-        })
-        .collect())
+    let entries = range.into_entries(query.first_sequence..query.first_sequence.saturating_add(query.max_count));
+    Ok(entries.into_iter().map(|entry| LogEntry::new(entry, checkpoint)).collect())
 }

@@ -119,7 +119,10 @@ impl ResponseChecker<'_> {
         }
         check_field("consistency path count", self.known.len(), response.consistency_paths.len())?;
         for (known, path) in self.known.iter().zip(&response.consistency_paths) {
-            verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+            // No path exists from a size that lies inside a collapsed run.
+            if !verified.as_ref().is_some_and(|verified| verified.has_collapsed_size(known.size, &response.collapses)) {
+                verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+            }
             prefixes.push(Prefix { size: known.size, root: known.root });
         }
         let has_entries = query.max_count > 0 && query.first_sequence < checkpoint.size;

@@ -11,16 +11,18 @@ use bucketlog_proof::{
 };
 use bytes::Bytes;
 
-use crate::append::{Submission, start_appends};
+use crate::append::Submission;
 use crate::client::Shared;
-use crate::provider::Provider;
 use crate::state::BucketState;
-use crate::{AppendObserver, Client, Error, InputError, PendingAppend, Saved};
+use crate::{AppendObserver, Client, Error, InputError, PendingAppend, Saved, UnavailableCause};
+
+/// The number of checkpoints without a consistency proof at which appends are refused.
+const MAX_UNLINKED_COUNT: usize = 1024;
 
 /// Returns a new write ID, which consists of the current time and 40 random bits.
 pub fn generate_write_id() -> WriteId {
     let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    WriteId::from_time(unix_time.as_micros() as u64, rand::random())
+    WriteId::from_time(unix_time.as_micros() as u64, bucketlog_proof::random::generate_bytes())
 }
 
 /// One key's access to one bucket. It has no task, timer or connection of its own, and its clones share its state.
@@ -30,9 +32,7 @@ pub struct Bucket {
     pub(crate) key: SigningKey,
     pub(crate) state: Arc<BucketState>,
     /// The only primary that serves this handle's reads.
-    pub(crate) pinned_provider: Option<Arc<Provider>>,
-    /// Selects which of the available primaries a read tries first, so that pages spread over all of them.
-    pub(crate) read_rotation: u8,
+    pub(crate) pinned_provider: Option<ProviderId>,
 }
 
 impl Bucket {
@@ -43,18 +43,18 @@ impl Bucket {
 
     /// Returns the bucket's owner, and its primaries in the latest epoch that this handle knows.
     pub fn record(&self) -> BucketRecord {
-        self.state.get_record()
+        self.state.verified.get_record()
     }
 
     /// Returns the highest checkpoint that this handle has verified. Every later read extends it.
     pub fn get_known_checkpoint(&self) -> Checkpoint {
-        self.state.known.lock().highest()
+        self.state.verified.get_checkpoint()
     }
 
     /// Returns a handle that reads entries and proofs from `provider` only, without failover.
     pub fn pin_provider(&self, provider: ProviderId) -> Result<Self, Error> {
         check_primary(&provider, &self.record())?;
-        Ok(Self { pinned_provider: Some(self.shared().directory.get_provider(&provider)), ..self.clone() })
+        Ok(Self { pinned_provider: Some(provider), ..self.clone() })
     }
 
     /// Appends `blob` under a new write ID, and returns once it is saved.
@@ -94,7 +94,7 @@ impl Bucket {
         let appender = &self.shared().appender;
         let permit = appender.acquire_permits(appender.get_permit_count(&entry)).await?;
         let (pending, observer) = PendingAppend::new(self.client.clone());
-        start_appends(self.shared(), &self.state, [Submission { entry, observer, permit }]);
+        self.start_appends([Submission { entry, observer, permit }]);
         Ok(pending)
     }
 
@@ -105,7 +105,7 @@ impl Bucket {
         self.check_submission(&entry)?;
         let appender = &self.shared().appender;
         let permit = appender.try_acquire_permits(appender.get_permit_count(&entry))?;
-        start_appends(self.shared(), &self.state, [Submission { entry, observer: Box::new(observer), permit }]);
+        self.start_appends([Submission { entry, observer: Box::new(observer), permit }]);
         Ok(())
     }
 
@@ -159,7 +159,7 @@ impl Bucket {
             (pending, Submission { entry, observer, permit })
         };
         let (pending, submissions): (_, Vec<_>) = entries.into_iter().map(build_submission).unzip();
-        start_appends(self.shared(), &self.state, submissions);
+        self.start_appends(submissions);
         Ok(pending)
     }
 
@@ -167,7 +167,12 @@ impl Bucket {
         check_field("bucket", self.id(), entry.entry.header.bucket).map_err(Error::from_input)?;
         check_limit("blob length", entry.entry.blob.len(), MAX_BLOB_BYTES).map_err(Error::from_input)?;
         check_limit("signature path length", entry.signature.inclusion.path.len(), 32).map_err(Error::from_input)?;
-        self.check_unlinked_checkpoints()
+        match self.state.verified.count_unlinked_checkpoints() {
+            count @ MAX_UNLINKED_COUNT.. => {
+                Err(UnavailableCause::UnlinkedCheckpoints { bucket: self.id(), count }.into())
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -1,22 +1,18 @@
 //! The state that all buckets of a process share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use bucketlog_proof::{
-    BucketRecord, CachingVerifier, DirectVerifier, Genesis, NetworkId, SignatureVerifier, SignedDigest, VerifyError,
-};
-use bucketlog_protocol::leader::rank_primaries;
-use bucketlog_rpc::{LedgerClient, TlsIdentity};
-use tokio::sync::Semaphore;
+use bucketlog_proof::{CachingVerifier, Genesis, NetworkId};
+use bucketlog_rpc::{DeviceConnector, LedgerClient, TlsIdentity};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::append::Appender;
+use crate::directory::Directory;
 use crate::disputes::Watcher;
-use crate::epoch::MAX_SPECULATIVE_CHECKS;
+use crate::driver::Driver;
 use crate::open::OpenBuckets;
-use crate::provider::{Directory, Provider, run_directory_refresh};
 use crate::state::Persistence;
 use crate::{ClientConfig, Error, InputError, StateStore};
 
@@ -48,7 +44,7 @@ pub struct ClientStatistics {
 }
 
 impl Client {
-    /// Creates a client, which connects to each node on first use.
+    /// Creates a client, which has no task and no connection until its first operation.
     ///
     /// # Panics
     ///
@@ -59,27 +55,24 @@ impl Client {
             return Err(InputError::NoLedgerNodes.into());
         }
         let network = genesis.network_id();
-        let identity = TlsIdentity::generate(network);
-        let (appender, appender_tasks) = Appender::new(&config);
         let shared = Arc::new(Shared {
-            ledger: LedgerClient::with_connector(config.connector.clone(), &identity, &genesis)
-                .with_timeout(config.read_timeout),
-            signature_cache: CachingVerifier::new(config.signature_cache_capacity),
-            persistence: Persistence::start(store, network),
+            genesis: Arc::new(genesis),
+            network,
+            runtime: tokio::runtime::Handle::current(),
+            tls: config.tls_sessions.clone().unwrap_or_else(|| DeviceConnector::new(network)),
+            ledger: OnceLock::new(),
+            driver: Driver::new(config.verifier_task_count),
             directory: Directory::default(),
+            appender: Appender::new(&config),
+            signature_cache: Arc::new(CachingVerifier::new(config.signature_cache_capacity)),
+            persistence: Persistence::new(store, network),
             open_buckets: OpenBuckets::default(),
-            speculative_checks: Arc::new(Semaphore::new(MAX_SPECULATIVE_CHECKS)),
+            is_link_fast: AtomicBool::new(false),
             watcher: Watcher::default(),
             statistics: Counters::default(),
             shutdown: CancellationToken::new(),
-            genesis,
-            network,
             config,
-            identity,
-            appender,
         });
-        appender_tasks.spawn_tasks(&shared);
-        shared.spawn_task(run_directory_refresh(shared.clone()));
         Ok(Self(Arc::new(Handle { _shutdown_guard: Some(shared.shutdown.clone().drop_guard()), shared })))
     }
 
@@ -95,7 +88,7 @@ impl Client {
 
     /// Returns the client of the ledger, for calls that the SDK does not wrap.
     pub fn ledger(&self) -> &LedgerClient {
-        &self.shared().ledger
+        self.shared().get_ledger()
     }
 
     /// Returns the client's counters.
@@ -122,18 +115,22 @@ impl Client {
 
 /// What the client's tasks hold. Unlike a [`Client`], it does not keep them running.
 pub(crate) struct Shared {
-    pub genesis: Genesis,
+    pub genesis: Arc<Genesis>,
     pub network: NetworkId,
     pub config: ClientConfig,
-    /// A random session key, which read grants name.
-    pub identity: TlsIdentity,
-    pub ledger: LedgerClient,
+    /// Lets a caller outside the runtime start a task.
+    runtime: tokio::runtime::Handle,
+    pub tls: DeviceConnector,
+    /// Created by the first call that needs the ledger, other than a lookup.
+    ledger: OnceLock<LedgerClient>,
+    pub driver: Driver,
     pub directory: Directory,
     pub appender: Appender,
-    pub signature_cache: CachingVerifier,
-    pub persistence: Persistence,
+    pub signature_cache: Arc<CachingVerifier>,
+    pub persistence: Arc<Persistence>,
     pub open_buckets: OpenBuckets,
-    pub speculative_checks: Arc<Semaphore>,
+    /// True while downloads are so fast that one provider may limit them.
+    pub is_link_fast: AtomicBool,
     pub watcher: Watcher,
     pub statistics: Counters,
     pub shutdown: CancellationToken,
@@ -149,13 +146,22 @@ pub(crate) struct Counters {
 impl Shared {
     /// Runs `task` until it ends or the client shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
     }
 
-    /// Returns the bucket's primaries in the current leader order.
-    pub fn rank_providers(&self, record: &BucketRecord) -> [Arc<Provider>; 3] {
-        let ranking = rank_primaries(&self.genesis.window, &record.bucket, &record.primaries, get_unix_ms());
-        ranking.map(|provider| self.directory.get_provider(&provider))
+    pub fn get_ledger(&self) -> &LedgerClient {
+        self.ledger.get_or_init(|| self.create_ledger_client())
+    }
+
+    /// Returns a ledger client that disconnects when it is dropped, unless the application uses the ledger anyway.
+    pub fn get_transient_ledger(&self) -> LedgerClient {
+        self.ledger.get().cloned().unwrap_or_else(|| self.create_ledger_client())
+    }
+
+    fn create_ledger_client(&self) -> LedgerClient {
+        let (_context, identity) = (self.runtime.enter(), TlsIdentity::anonymous(self.network));
+        LedgerClient::with_connector(self.config.connector.clone(), &identity, &self.genesis)
+            .with_timeout(self.config.read_timeout)
     }
 
     /// Decides whether a new operation is verified without the signature cache.
@@ -166,22 +172,8 @@ impl Shared {
         }
         is_uncached
     }
-
-    pub fn get_verifier(&self, is_uncached: bool) -> OperationVerifier<'_> {
-        OperationVerifier { cache: (!is_uncached).then_some(&self.signature_cache) }
-    }
 }
 
 pub(crate) fn get_unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
-pub(crate) struct OperationVerifier<'a> {
-    cache: Option<&'a CachingVerifier>,
-}
-
-impl SignatureVerifier for OperationVerifier<'_> {
-    fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
-        self.cache.map_or_else(|| DirectVerifier.verify_signature(signed), |cache| cache.verify_signature(signed))
-    }
 }

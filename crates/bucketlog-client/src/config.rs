@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_client_core::CoreConfig;
+use bucketlog_client_core::timing::IDLE_CONNECTION_TIMEOUT;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_rpc::{Connector, DirectConnector};
+use bucketlog_rpc::{Connector, DeviceConnector, DirectConnector};
 
 use crate::{Error, InputError};
 
@@ -13,7 +15,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Timeouts and limits. None of them affects which answers are accepted.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// The time after which an unsaved append ends with [`Error::Unavailable`].
+    /// The time without progress after which an unsaved append ends with [`Error::Unavailable`].
     pub append_timeout: Duration,
     /// The same for one read request or ledger call.
     pub read_timeout: Duration,
@@ -21,6 +23,16 @@ pub struct ClientConfig {
     pub migration_timeout: Duration,
     /// The shortest wait for a primary before the next one is tried. The wait grows with measured latency.
     pub min_failover_timeout: Duration,
+    /// The time between the fresh reads with which a subscription detects a primary that withholds entries.
+    pub subscription_check_interval: Duration,
+    /// Connects to each new leader, instead of having the connected primary forward appends.
+    ///
+    /// It saves the forwarding hop, and is off because it costs a handshake per leader window and up to three
+    /// connections. Turn it on for a server that writes steadily. See journal/client-routing.md.
+    pub is_following_leader: bool,
+    /// The TLS session tickets to resume. By default a client has its own. Pass one value to the successive clients
+    /// of one device, and not to those of different users, whom a provider could then link.
+    pub tls_sessions: Option<DeviceConnector>,
     /// The most appends in flight.
     pub max_pending_appends: usize,
     /// The most blob bytes in flight.
@@ -32,7 +44,7 @@ pub struct ClientConfig {
     /// It is 0 by default because the cache accepts the same signatures at a lower cost. A load generator, whose
     /// simulated users share one cache, sets it to check that. See journal/client-append-pipeline.md.
     pub uncached_verification_fraction: f64,
-    /// The number of tasks that verify append replies. Fewer tasks form larger signature batches.
+    /// The most tasks that send requests and verify answers. Each serves a share of the buckets on its own connections.
     pub verifier_task_count: usize,
     /// Opens the TCP connections to providers and ledger nodes.
     pub connector: Arc<dyn Connector>,
@@ -45,6 +57,9 @@ impl Default for ClientConfig {
             read_timeout: Duration::from_secs(10),
             migration_timeout: Duration::from_secs(60),
             min_failover_timeout: Duration::from_millis(180),
+            subscription_check_interval: Duration::from_secs(60),
+            is_following_leader: false,
+            tls_sessions: None,
             max_pending_appends: 65_536,
             max_pending_bytes: 128 << 20,
             signature_cache_capacity: 32_768,
@@ -57,11 +72,25 @@ impl Default for ClientConfig {
 }
 
 impl ClientConfig {
+    pub(crate) fn to_core_config(&self) -> CoreConfig {
+        let Self { append_timeout, read_timeout, min_failover_timeout, subscription_check_interval, .. } = *self;
+        let is_following_leader = self.is_following_leader;
+        CoreConfig {
+            append_timeout,
+            read_timeout,
+            min_failover_timeout,
+            subscription_check_interval,
+            is_following_leader,
+        }
+    }
+
     pub(crate) fn validate(&self) -> Result<(), Error> {
         check_range("append_timeout", self.append_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("read_timeout", self.read_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("migration_timeout", self.migration_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         check_range("min_failover_timeout", self.min_failover_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
+        let check_interval = self.subscription_check_interval;
+        check_range("subscription_check_interval", check_interval, Duration::from_millis(1), IDLE_CONNECTION_TIMEOUT)?;
         check_range("max_pending_appends", self.max_pending_appends, 1, 1 << 24)?;
         check_range("max_pending_bytes", self.max_pending_bytes, MAX_BLOB_BYTES, u32::MAX as usize)?;
         check_range("signature_cache_capacity", self.signature_cache_capacity, 1, 1 << 24)?;

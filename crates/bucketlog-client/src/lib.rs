@@ -34,37 +34,37 @@ mod bucket;
 mod client;
 mod config;
 mod delete;
+mod directory;
 mod disputes;
+mod driver;
 mod epoch;
 mod error;
-mod failure;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod market;
 mod migration;
 mod open;
 mod policy;
-mod provider;
 mod read;
 mod state;
 mod transaction;
 
-pub use append::{AppendObserver, PendingAppend, Saved};
+pub use append::{AppendObserver, PendingAppend};
 pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
+pub use bucketlog_client_core::{Failure, LogEntry, ProviderFailures, Saved, VerifiedHead};
 pub use bucketlog_protocol::api::Refusal;
-pub use bucketlog_rpc::Connector;
+pub use bucketlog_rpc::{Connector, DeviceConnector};
 pub use client::{Client, ClientStatistics};
 pub use config::ClientConfig;
+pub use directory::ProviderInfo;
 pub use disputes::ReceiptOutcome;
 pub use error::{
     DestinationConflict, Error, ErrorKind, InputError, MigrationStall, Source, StoreError, UnavailableCause,
     VerificationCause,
 };
-pub use failure::{Failure, ProviderFailures};
-pub use market::{Goal, MigrationPlan, ProviderSet};
+pub use market::*;
 pub use migration::Migrated;
-pub use provider::ProviderInfo;
-pub use read::{EntryStream, LogEntry, VerifiedHead};
+pub use read::EntryStream;
 pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bucketlog_client_core::{Answer, Failure, Query, Task};
 use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
 use bucketlog_proof::migration::{
     AbortReason, MAX_MIGRATIONS_PER_TRANSACTION, MigrationOperation, MigrationRecord, MigrationRequest,
@@ -13,7 +14,6 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::failure::Failure;
 use crate::{
     Bucket, Client, CopyProgress, Error, ErrorKind, InputError, MigrationStall, UnavailableCause, VerificationCause,
 };
@@ -229,11 +229,10 @@ impl Bucket {
 
     /// Returns the numbers of entries and bytes that `provider` claims to hold, or `None` if it does not say.
     async fn fetch_copied_counts(&self, provider: ProviderId) -> Option<(u64, u64)> {
-        let provider = self.shared().directory.get_provider(&provider);
-        match timeout(PROGRESS_TIMEOUT, self.fetch_checkpoint(provider)).await.ok()? {
-            Ok(checkpoint) => Some((checkpoint.size, checkpoint.byte_count)),
+        match timeout(PROGRESS_TIMEOUT, self.run_task_once(Task::Read(Query::default()), provider)).await.ok()? {
+            Ok(Answer::Read(head, _)) => Some((head.checkpoint.size, head.checkpoint.byte_count)),
             Err(Failure::Refused(Refusal::Copying { size, byte_count })) => Some((size, byte_count)),
-            Err(_) => None,
+            _ => None,
         }
     }
 }

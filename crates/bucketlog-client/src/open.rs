@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use bucketlog_client_core::KnownCheckpoints;
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -10,8 +11,10 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::client::Shared;
+use crate::directory::report_statuses;
 use crate::disputes::watch_receipt;
-use crate::state::{BucketState, KnownCheckpoints};
+use crate::state::BucketState;
+use crate::state::stored::StoredBucket;
 use crate::{Bucket, Client, Error, InputError};
 
 /// The number of bucket creation transactions in flight.
@@ -22,7 +25,7 @@ const CREATION_PIPELINE_DEPTH: usize = 4;
 pub(crate) struct OpenBuckets(Mutex<HashMap<BucketId, Weak<BucketState>>>);
 
 impl OpenBuckets {
-    fn get_state(&self, bucket: &BucketId) -> Option<Arc<BucketState>> {
+    pub fn get_state(&self, bucket: &BucketId) -> Option<Arc<BucketState>> {
         self.0.lock().get(bucket)?.upgrade()
     }
 
@@ -106,13 +109,8 @@ impl Client {
         }
         let stored = match shared.persistence.load_bucket(bucket).await? {
             Some(stored) => stored,
-            None => {
-                let record_proof = self.ledger().prove_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
-                let record = shared.verify_bucket_record(bucket, &record_proof)?;
-                // The addresses are stored first, so a stored bucket is always usable without the ledger.
-                shared.directory.refresh_records(shared).await?;
-                shared.persistence.insert_bucket(record, record_proof).await?
-            }
+            // Boxed, because the future of a ledger call is large and most openings make none.
+            None => Box::pin(self.look_up_bucket(bucket)).await?,
         };
         let receipts: Vec<_> = stored.receipts.values().flat_map(|by_proposer| by_proposer.values()).cloned().collect();
         let state = shared.open_buckets.insert_state(stored.into_state(key.clone())?);
@@ -125,7 +123,21 @@ impl Client {
     /// `known` is an earlier handle's [`Bucket::get_known_checkpoint`]. Each attached handle acts as its own device.
     pub fn attach_bucket(&self, record: BucketRecord, key: SigningKey, known: Option<Checkpoint>) -> Bucket {
         let known = KnownCheckpoints::new(known.unwrap_or_else(|| Checkpoint::initial(record.bucket)));
-        self.build_handle(Arc::new(BucketState::new(record, key.clone(), known, false)), key)
+        let verified = bucketlog_client_core::BucketState::new(record, known, None, false);
+        self.build_handle(Arc::new(BucketState::new(verified, key.clone())), key)
+    }
+
+    /// Gets the records of `bucket` and of its primaries with one call to the ledger, and stores them.
+    async fn look_up_bucket(&self, bucket: BucketId) -> Result<StoredBucket, Error> {
+        let shared = self.shared();
+        let lookup =
+            shared.get_transient_ledger().lookup_bucket(bucket).await?.ok_or(Error::BucketNotFound { bucket })?;
+        let (record, providers) =
+            lookup.verify(&bucket, &shared.genesis, &*shared.signature_cache).map_err(Error::from_ledger_proof)?;
+        report_statuses(shared.get_core(&bucket), &providers);
+        // The addresses are stored first, so a stored bucket is always usable without the ledger.
+        shared.persistence.apply_changes(bucket, Vec::from_iter(shared.directory.apply_lookup(&lookup))).await?;
+        shared.persistence.insert_bucket(record, lookup.bucket).await
     }
 
     /// Returns a handle for one of the client's own tasks.
@@ -134,6 +146,6 @@ impl Client {
     }
 
     fn build_handle(&self, state: Arc<BucketState>, key: SigningKey) -> Bucket {
-        Bucket { client: self.clone(), key, state, pinned_provider: None, read_rotation: 0 }
+        Bucket { client: self.clone(), key, state, pinned_provider: None }
     }
 }

@@ -1,13 +1,14 @@
 //! Grants and revocations, which are entries of the bucket's own log.
 
+use bucketlog_client_core::{Answer, Target, Task};
+use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId, PublicKey, WriteId, encode};
+use bucketlog_proof::random::generate_bytes;
+use bucketlog_proof::{EntryKind, Policy, PublicKey, WriteId, encode};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_rpc::provider::PolicyRequest;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
-use tokio::time::timeout;
 
-use crate::{Bucket, Error, Saved, UnavailableCause, VerificationCause};
+use crate::{Bucket, Error, Saved, UnavailableCause, VerificationCause, VerifiedHead};
 
 /// How often a change is applied again because another device changed the policy concurrently.
 const MAX_CHANGE_ATTEMPTS: usize = 8;
@@ -46,12 +47,12 @@ impl Bucket {
     }
 
     /// Appends the next version. Primaries refuse it if another device has appended that version meanwhile.
-    async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
+    pub(crate) async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
         let is_owner = self.key.public_key() == self.record().owner;
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             let (mut policy, version) = self.fetch_policy().await?;
             update(&mut policy);
-            let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), rand::random()));
+            let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
             Policy::from_blob(&blob).map_err(Error::from_input)?;
             match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
                 Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => {}
@@ -62,22 +63,32 @@ impl Bucket {
     }
 
     /// Returns a fresh policy and its version.
-    async fn fetch_policy(&self) -> Result<(Policy, u64), Error> {
-        let Checkpoint { size, round, .. } = self.head().await?.checkpoint;
-        match timeout(self.shared().config.read_timeout, self.query_policy(round)).await {
-            Ok(Some(policy)) => Ok(policy),
-            _ => self.find_policy(size).await,
+    pub(crate) async fn fetch_policy(&self) -> Result<(Policy, u64), Error> {
+        let VerifiedHead { checkpoint, policy_hash, .. } = self.head().await?;
+        let is_current = |(policy, version): &(Policy, u64)| policy_hash == Some(hash_policy(policy, *version));
+        let mut current = Some((Policy::default(), 0)).filter(is_current);
+        if current.is_none() && policy_hash.is_some() {
+            current = self.request_policy(checkpoint.round, Target::Primaries).await.filter(is_current);
         }
+        if current.is_none() {
+            current = self.query_policy(checkpoint.round).await;
+        }
+        match current {
+            Some(policy) => Ok(policy),
+            None => self.find_policy(checkpoint.size).await,
+        }
+    }
+
+    /// Returns one primary's unverified policy at `min_round` or later.
+    async fn request_policy(&self, min_round: u64, target: Target) -> Option<(Policy, u64)> {
+        let answer = self.run_task(Task::GetPolicy { min_round }, target).await.ok()?;
+        let Answer::Policy(policy, version) = answer else { unreachable!("the task asks for a policy") };
+        Some((policy, version))
     }
 
     /// Returns the policy that two primaries report at `min_round` or later. One of the two is honest.
     async fn query_policy(&self, min_round: u64) -> Option<(Policy, u64)> {
-        let shared = self.shared();
-        let query_primary = |provider: ProviderId| async move {
-            let connections = shared.directory.get_provider(&provider).get_connections(shared).await.ok()?;
-            let request = PolicyRequest { bucket: self.id(), grant: self.get_read_grant(), min_round };
-            connections.read.get_policy(request).await.ok()
-        };
+        let query_primary = |provider| self.request_policy(min_round, Target::Once(provider));
         let mut answers = FuturesUnordered::from_iter(self.record().primaries.0.map(query_primary));
         let mut policies = Vec::new();
         while let Some(answer) = answers.next().await {

@@ -1,47 +1,19 @@
-//! The append pipeline. It has one stream per provider, a few verifier tasks and one timer, whatever the load.
-//!
-//! A caller signs an entry and inserts it in the [`table`], which queues it on a provider's [`stream`]. The [`replies`]
-//! tasks verify answers in batches and complete the append's [`job`]. The [`timer`] retries appends that are late.
+//! Appends as the caller sees them: capacity, receipts and results. The core sends, retries and verifies them.
 
-mod failover;
 mod job;
-mod replies;
-mod slow;
-mod stream;
-mod sweep;
-mod table;
-mod timer;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
-use bucketlog_proof::{EntryHeader, EntryProof, Receipt, SignedEntry, VerifiedCheckpoint};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use bucketlog_client_core::{Target, Task};
+use bucketlog_proof::{Receipt, SignedEntry};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use self::job::Job;
-pub(crate) use self::stream::AppendStream;
-pub(crate) use self::sweep::reroute_appends;
-use self::table::Table;
-use crate::client::Shared;
-use crate::state::BucketState;
-use crate::{Client, ClientConfig, Error, UnavailableCause};
-
-/// The most reply messages that wait for one verifier task. A full queue stops reading from the providers.
-const REPLY_QUEUE_CAPACITY: usize = 256;
-
-/// The verified proof that an entry is saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Saved {
-    /// The entry's index in the log.
-    pub sequence: u64,
-    /// The entry's header.
-    pub header: EntryHeader,
-    /// A checkpoint that contains the entry, co-signed by two primaries.
-    pub checkpoint: VerifiedCheckpoint,
-    /// The entry's path to the checkpoint's root.
-    pub proof: EntryProof,
-}
+pub(crate) use self::job::Job;
+use crate::driver::Handler;
+use crate::{Bucket, Client, ClientConfig, Error, Saved, UnavailableCause};
 
 /// Receives the events of one append. Its methods run on the client's tasks and must not block.
 pub trait AppendObserver: Send + 'static {
@@ -116,43 +88,24 @@ pub(crate) struct Submission {
 }
 
 pub(crate) struct Appender {
-    table: Table,
-    sweeps: sweep::SweepQueue,
     /// One permit per pending blob byte.
     capacity: Arc<Semaphore>,
     /// The fewest permits that an append takes, which bounds the number of appends.
     min_permit_count: usize,
-    reply_senders: Vec<mpsc::Sender<replies::ReplyMessage>>,
-}
-
-/// The appender's tasks, which can start once the [`Shared`] that contains it exists.
-pub(crate) struct AppenderTasks(Vec<mpsc::Receiver<replies::ReplyMessage>>);
-
-impl AppenderTasks {
-    pub fn spawn_tasks(self, shared: &Arc<Shared>) {
-        self.0.into_iter().for_each(|receiver| shared.spawn_task(replies::run_verifier(shared.clone(), receiver)));
-        shared.spawn_task(slow::watch_slow_appends(shared.clone()));
-        shared.spawn_task(sweep::run_sweeps(shared.clone()));
-        tokio::spawn(timer::run_timer(shared.clone()));
-    }
+    pending_count: Arc<AtomicUsize>,
 }
 
 impl Appender {
-    pub fn new(config: &ClientConfig) -> (Self, AppenderTasks) {
-        let (reply_senders, receivers) =
-            (0..config.verifier_task_count).map(|_| mpsc::channel(REPLY_QUEUE_CAPACITY)).unzip();
-        let appender = Self {
-            table: Table::default(),
-            sweeps: sweep::SweepQueue::default(),
+    pub fn new(config: &ClientConfig) -> Self {
+        Self {
             capacity: Arc::new(Semaphore::new(config.max_pending_bytes)),
             min_permit_count: (config.max_pending_bytes / config.max_pending_appends).max(1),
-            reply_senders,
-        };
-        (appender, AppenderTasks(receivers))
+            pending_count: Arc::default(),
+        }
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.table.get_pending_count()
+        self.pending_count.load(Ordering::Relaxed)
     }
 
     /// Returns the share of `max_pending_bytes` that `entry` takes.
@@ -173,14 +126,19 @@ impl Appender {
     }
 }
 
-/// Sends `submissions` to one primary of `bucket`, in order.
-pub(crate) fn start_appends(
-    shared: &Arc<Shared>,
-    bucket: &Arc<BucketState>,
-    submissions: impl IntoIterator<Item = Submission>,
-) {
-    let jobs = submissions.into_iter().map(|Submission { entry, observer, permit }| {
-        Job::new(entry, bucket.clone(), shared.sample_uncached(), observer, permit)
-    });
-    table::insert_jobs(shared, &bucket.get_record(), jobs);
+impl Bucket {
+    /// Sends `submissions` to one primary, in order.
+    pub(crate) fn start_appends(&self, submissions: impl IntoIterator<Item = Submission>) {
+        let (shared, mut previous_id) = (self.shared(), None);
+        let build_append = |Submission { entry, observer, permit }| {
+            let (id, pending_count) = (shared.driver.allocate_operation_id(), shared.appender.pending_count.clone());
+            let job = Job::new(entry.entry.header.clone(), self.state.clone(), (observer, permit), pending_count);
+            let task = Task::Append { entry, predecessor: previous_id.replace(id) };
+            (id, self.build_operation(task, Target::Primaries), Handler::Append(Box::new(job)))
+        };
+        let appends: Vec<_> = submissions.into_iter().map(build_append).collect();
+        shared.get_core(&self.id()).send_input(move |task, now| {
+            appends.into_iter().for_each(|(id, operation, handler)| task.start_operation(id, operation, handler, now));
+        });
+    }
 }

@@ -61,7 +61,10 @@ impl Copies {
         found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.checkpoint().round));
         let highest = found.first().ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?.0.clone();
         copies.connections.extend(found.into_iter().map(|(_, connection)| connection));
-        Ok((copies, VerifiedHead { checkpoint: *highest.checkpoint(), signed: Some(highest.into_signed()) }))
+        Ok((
+            copies,
+            VerifiedHead { policy_hash: None, checkpoint: *highest.checkpoint(), signed: Some(highest.into_signed()) },
+        ))
     }
 
     /// Returns entries of `checkpoint` from `first_sequence` on, from the first copy that has them.

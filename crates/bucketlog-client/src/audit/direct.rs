@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
+use bucketlog_client_core::timing::get_backoff;
+use bucketlog_client_core::{Answer, Failure, Query, Task};
 use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, MAX_SAMPLE_COUNT};
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
-use bucketlog_rpc::provider::SampleRequest;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::AuditScope;
 use crate::Bucket;
-use crate::failure::{Failure, get_backoff};
-use crate::read::Query;
 
 /// How long a request is repeated before the primary has failed. It covers a restart.
 const RETRY_PERIOD: Duration = Duration::from_secs(4);
@@ -71,16 +70,15 @@ impl<'a> DirectCheck<'a> {
     }
 
     async fn check_samples(&self) -> Result<u64, CheckFailure> {
-        let (shared, bytes) = (self.bucket.shared(), ByteRange::from_checkpoint(&self.checkpoint.checkpoint));
+        let bytes = ByteRange::from_checkpoint(&self.checkpoint.checkpoint);
         let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
         let request =
             ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0, vote: None };
         let challenge = Challenge { request, primaries: self.primaries, seed: Digest(generate_bytes()) };
         let request_samples = || async {
-            let connections = shared.directory.get_provider(&provider).get_connections(shared).await?;
-            let request = SampleRequest { grant: self.bucket.get_read_grant(), challenge: challenge.clone() };
-            let answer = connections.read.sample(request).await?;
-            Ok(answer.verify(&challenge, &shared.network, &shared.get_verifier(false))? as u64)
+            let answer = self.bucket.run_task_once(Task::Sample(Box::new(challenge.clone())), provider).await?;
+            let Answer::Samples(count) = answer else { unreachable!("the task asks for samples") };
+            Ok(count)
         };
         self.retry_request(request_samples).await.map_err(|cause| {
             // Fresh positions would probably miss a small loss, so the ledger is asked for these.
@@ -94,23 +92,23 @@ impl<'a> DirectCheck<'a> {
 
     async fn check_next_entries(&mut self) -> Result<(), CheckFailure> {
         let (first_sequence, checkpoint) = (self.verified_count, &self.checkpoint.checkpoint);
-        let read_entries = |max_count| {
-            let provider = self.bucket.shared().directory.get_provider(&self.provider);
-            self.bucket.fetch_answer(
-                provider,
-                Query { first_sequence, max_count, min_round: checkpoint.round, is_fresh: false },
-            )
+        let (bucket, provider) = (self.bucket, self.provider);
+        let read_entries = |max_count| async move {
+            let task = Task::Read(Query { first_sequence, max_count, min_round: checkpoint.round });
+            let answer = bucket.run_task_once(task, provider).await?;
+            let Answer::Read(_, entries) = answer else { unreachable!("the task is a read") };
+            Ok(entries)
         };
         let max_count = MAX_RANGE_ENTRIES.min(checkpoint.size - first_sequence);
         // A primary may refuse a whole page for one entry, which single reads then find.
-        let result = match self.limit_request(read_entries(max_count)).await {
+        let result = match read_entries(max_count).await {
             Err(_) => self.retry_request(|| read_entries(1)).await,
             result => result,
         };
         let cause = match result {
-            Ok(answer) => {
-                self.verified_count += answer.entries.len() as u64;
-                self.byte_offset += answer.entries.iter().map(|entry| u64::from(entry.header.blob_length)).sum::<u64>();
+            Ok(entries) => {
+                self.verified_count += entries.len() as u64;
+                self.byte_offset += entries.iter().map(|entry| u64::from(entry.header.blob_length)).sum::<u64>();
                 return Ok(());
             }
             Err(cause) => cause,
@@ -127,18 +125,11 @@ impl<'a> DirectCheck<'a> {
     ) -> Result<T, Failure> {
         let (deadline, mut retry_index) = (Instant::now() + RETRY_PERIOD, 0);
         loop {
-            match self.limit_request(request()).await {
+            match request().await {
                 Err(_) if Instant::now() < deadline => sleep(get_backoff(retry_index, &self.bucket.id())).await,
                 result => return result,
             }
             retry_index += 1;
         }
-    }
-
-    async fn limit_request<T>(&self, request: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-        let limit = self.bucket.shared().config.read_timeout;
-        timeout(limit, request)
-            .await
-            .unwrap_or_else(|_| Err(Failure::Unreachable(format!("no answer within {limit:?}"))))
     }
 }

@@ -9,8 +9,7 @@ use bucketlog_protocol::api::Refusal;
 use futures::future::join_all;
 
 use self::direct::{CheckFailure, DirectCheck};
-use crate::failure::Failure;
-use crate::{Bucket, Error, UnavailableCause};
+use crate::{Bucket, Error, Failure, UnavailableCause};
 
 /// How much of a bucket an audit checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

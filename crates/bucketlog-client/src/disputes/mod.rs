@@ -4,9 +4,10 @@ mod equivocation;
 mod watcher;
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_client_core::Target;
+use bucketlog_client_core::timing::SLOW_APPEND_DELAY;
 use bucketlog_proof::dispute::{
     ANSWER_TIMEOUT_MS, DISPUTE_WINDOW_MS, DismissalReason, Dispute, DisputeOperation, DisputeRecord,
 };
@@ -14,15 +15,14 @@ use bucketlog_proof::file::{Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Operation, Record, RecordProof, SigningKey};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_rpc::provider::EntryKey;
+use bucketlog_protocol::device::EntryKey;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::equivocation::Witness;
-pub(crate) use self::watcher::{WATCH_DELAY, Watcher, watch_receipt};
+pub(crate) use self::equivocation::LatestSignatures;
+pub(crate) use self::watcher::{Watcher, watch_receipt};
 use crate::client::get_unix_ms;
-use crate::failure::Failure;
-use crate::provider::Provider;
 use crate::state::Change;
 use crate::{Bucket, Client, Error, KeptReceipt};
 
@@ -132,19 +132,26 @@ impl Bucket {
     /// Returns `Ok` if a primary proves that the entry of `kept` was saved in time.
     async fn confirm_honored(&self, kept: &KeptReceipt) -> Result<(), Error> {
         let proposal = &kept.receipt.proposal;
-        let confirm = |provider: Arc<Provider>| async move {
-            let (provider, response) = self.fetch_proof(provider, EntryKey::Id(kept.header.id())).await?;
-            // The primaries of a later epoch cannot show when an entry was saved, and the ledger does not ask them to.
-            if !kept.is_overdue() || self.record().epoch != proposal.epoch {
+        let key = EntryKey::Id(kept.header.id());
+        let (first_provider, response) = self.fetch_proof(key, self.get_read_target()).await?;
+        let record = self.record();
+        // The primaries of a later epoch cannot show when an entry was saved, and the ledger does not ask them to.
+        if !kept.is_overdue() || record.epoch != proposal.epoch {
+            return Ok(());
+        }
+        let deadline_ms = proposal.time_ms.saturating_add(RECEIPT_DEADLINE_MS);
+        let others = record.primaries.0.into_iter().filter(|provider| *provider != first_provider);
+        let others = FuturesUnordered::from_iter(others.map(|provider| self.fetch_proof(key, Target::Once(provider))));
+        let mut proofs = stream::iter([Ok((first_provider, response))]).chain(others);
+        while let Some(result) = proofs.next().await {
+            let Ok((provider, response)) = result else { continue };
+            let anchor = self.fetch_anchor(provider, response.anchor, &response.checkpoint).await;
+            if anchor.is_some_and(|anchor| anchor.record.time_ms <= deadline_ms) {
                 return Ok(());
             }
-            let deadline_ms = proposal.time_ms.saturating_add(RECEIPT_DEADLINE_MS);
-            match self.fetch_anchor(provider, response.anchor, &response.checkpoint).await {
-                Some(anchor) if anchor.record.time_ms <= deadline_ms => Ok(()),
-                _ => Err(Failure::Refused(Refusal::Invalid("the entry has no anchor within its deadline".into()))),
-            }
-        };
-        self.query_primaries(confirm).await
+        }
+        let refusal = Refusal::Invalid("the entry has no anchor within its deadline".into());
+        Err(Error::Refused { bucket: self.id(), refusal })
     }
 
     async fn build_evidence(&self, kept: &KeptReceipt, verdict: RecordProof) -> Result<EvidenceFile, Error> {
@@ -174,12 +181,6 @@ impl KeptReceipt {
         get_unix_ms().saturating_sub(self.received_ms)
     }
 
-    /// Returns true if half of the dispute window had passed when the receipt arrived. It then counts as no receipt,
-    /// or a provider could date its receipts so that they can never be disputed.
-    pub(crate) fn is_backdated(&self) -> bool {
-        self.received_ms.saturating_sub(self.receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2
-    }
-
     pub(crate) fn is_overdue(&self) -> bool {
         self.get_age_ms() > RECEIPT_DEADLINE_MS
     }
@@ -188,7 +189,7 @@ impl KeptReceipt {
     fn get_search_delay(&self) -> Duration {
         let is_post_dated = self.receipt.proposal.time_ms > self.received_ms.saturating_add(CLOCK_TOLERANCE_MS);
         let delay =
-            if is_post_dated { WATCH_DELAY } else { Duration::from_millis(RECEIPT_DEADLINE_MS) - SEARCH_TIMEOUT };
+            if is_post_dated { SLOW_APPEND_DELAY } else { Duration::from_millis(RECEIPT_DEADLINE_MS) - SEARCH_TIMEOUT };
         delay.saturating_sub(Duration::from_millis(self.get_age_ms()))
     }
 }

@@ -7,7 +7,7 @@ use bucketlog_proof::ProviderId;
 use bucketlog_proof::file::EvidenceFile;
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -16,8 +16,6 @@ use crate::client::Shared;
 use crate::state::BucketState;
 use crate::{Client, Error, ErrorKind, KeptReceipt};
 
-/// An append that is saved within this time costs the watcher nothing.
-pub(crate) const WATCH_DELAY: Duration = Duration::from_secs(3);
 /// The most receipts that are watched. Further ones stay in the store until the bucket is opened again.
 const MAX_WATCHED_RECEIPTS: usize = 1 << 17;
 /// The most receipts that have a request in flight.
@@ -33,6 +31,8 @@ pub(crate) struct Watcher {
     handler: Mutex<Option<EvidenceHandler>>,
     /// The providers whose equivocation this client has reported.
     reported: Mutex<HashSet<ProviderId>>,
+    /// Each report that the ledger does not have yet holds a receiver.
+    pub(super) pending_reports: watch::Sender<()>,
 }
 
 impl Default for Watcher {
@@ -42,6 +42,7 @@ impl Default for Watcher {
             requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             handler: Mutex::default(),
             reported: Mutex::default(),
+            pending_reports: watch::Sender::new(()),
         }
     }
 }
@@ -53,6 +54,11 @@ impl Watcher {
 
     pub(super) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
         self.requests.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Returns once the ledger has every report of an equivocation.
+    pub async fn wait_for_reports(&self) {
+        self.pending_reports.closed().await;
     }
 
     /// Returns false if `provider` was marked before.

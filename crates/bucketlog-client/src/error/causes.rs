@@ -18,7 +18,7 @@ pub enum UnavailableCause {
     AppendTimeout { timeout: Duration, failures: ProviderFailures },
     #[error("no verified answer for bucket {bucket:.12} within {timeout:?}{failures:#}")]
     ReadTimeout { bucket: BucketId, timeout: Duration, failures: ProviderFailures },
-    /// A request to one named provider failed.
+    /// Requests to named providers failed.
     #[error("{0}")]
     Provider(ProviderFailures),
     #[error(transparent)]

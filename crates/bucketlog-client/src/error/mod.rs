@@ -4,6 +4,7 @@ mod causes;
 
 use std::path::PathBuf;
 
+use bucketlog_client_core::{Fork, OperationError, ProviderFailures};
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, Checkpoint, VerifyError};
 use bucketlog_protocol::api::Refusal;
@@ -104,6 +105,24 @@ impl Error {
         }
     }
 
+    /// Converts the error of an operation on `bucket`. `describe_timeout` names the deadline that applied.
+    pub(crate) fn from_operation(
+        error: OperationError,
+        bucket: BucketId,
+        describe_timeout: impl FnOnce(ProviderFailures) -> UnavailableCause,
+    ) -> Self {
+        match error {
+            OperationError::Timeout(failures) => describe_timeout(failures).into(),
+            OperationError::Invalid(failures) => VerificationCause::Providers(failures).into(),
+            OperationError::Refused(refusal) => Self::Refused { bucket, refusal },
+            OperationError::Fork(fork) => fork.into(),
+            OperationError::NotPrimary { provider, epoch } => InputError::NotPrimary { provider, bucket, epoch }.into(),
+            OperationError::Attempt(provider, failure) => {
+                UnavailableCause::Provider(ProviderFailures(vec![(provider, *failure)])).into()
+            }
+        }
+    }
+
     pub(crate) fn from_input(error: VerifyError) -> Self {
         InputError::Format(error).into()
     }
@@ -114,6 +133,12 @@ impl Error {
 
     pub(crate) fn from_shutdown() -> Self {
         UnavailableCause::Shutdown.into()
+    }
+}
+
+impl From<Fork> for Error {
+    fn from(Fork { known, received }: Fork) -> Self {
+        Self::Fork { known, received }
     }
 }
 

@@ -68,10 +68,11 @@ impl Client {
         let mut candidates: Vec<Candidate> = listings.iter().filter_map(build_candidate).collect();
         candidates.sort_by_key(|candidate| candidate.monthly_cost);
         let median_cost = candidates.get(candidates.len() / 2).map_or(Credits::ZERO, |median| median.monthly_cost);
+        let health = self.get_provider_health().await;
         candidates.shuffle(&mut rand::rng());
         candidates.sort_by_cached_key(|candidate| {
-            let is_healthy = self.shared().directory.get_provider(&candidate.listing.id()).get_health().is_available();
-            (!is_healthy, candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR)
+            let is_avoided = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
+            (is_avoided, candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR)
         });
         Ok(select_set(&candidates)?.primaries)
     }

@@ -1,16 +1,12 @@
 //! Proof files and receipt files, which a third party verifies with the genesis file alone.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::error::check_field;
+use bucketlog_client_core::{Answer, Target, Task};
 use bucketlog_proof::file::{AnchorProof, ProofFile, ReceiptFile};
 use bucketlog_proof::{ProviderId, SignedCheckpoint};
-use bucketlog_rpc::provider::{AnchorPath, EntryKey, ProveRequest, ProveResponse};
+use bucketlog_protocol::device::{AnchorPath, EntryKey, ProveResponse};
 
-use super::answer::Query;
-use crate::failure::Failure;
-use crate::provider::Provider;
 use crate::{Bucket, Error, KeptReceipt};
 
 /// How long a proof waits for the ledger's record of its anchor. The proof is valid without it.
@@ -22,13 +18,11 @@ impl Bucket {
     /// It contains the checkpoint's anchor if there is one yet and the ledger answers within 500 ms.
     pub async fn prove(&self, sequence: u64) -> Result<ProofFile, Error> {
         self.confirm_entry(sequence).await?;
-        let (provider, response) =
-            self.query_primaries(|provider| self.fetch_proof(provider, EntryKey::Sequence(sequence))).await?;
+        let (provider, response) = self.fetch_proof(EntryKey::Sequence(sequence), self.get_read_target()).await?;
         let ProveResponse { header, proof, checkpoint, anchor } = response;
-        self.record_checkpoint(checkpoint.checkpoint, Vec::new()).await?;
         let link_checkpoint = async {
-            let is_linked = self.state.known.lock().unlinked_count() == 0;
-            if is_linked { Ok(()) } else { self.read_answer(Query::default()).await.map(drop) }
+            let is_linked = self.state.verified.count_unlinked_checkpoints() == 0;
+            if is_linked { Ok(()) } else { self.read_any_head().await.map(drop) }
         };
         let anchor = async { Ok(self.fetch_anchor(provider, anchor, &checkpoint).await) };
         let ((), anchor, record_proof) =
@@ -56,24 +50,12 @@ impl Bucket {
 
     pub(crate) async fn fetch_proof(
         &self,
-        provider: Arc<Provider>,
         entry: EntryKey,
-    ) -> Result<(ProviderId, ProveResponse), Failure> {
-        let shared = self.shared();
-        let connections = provider.get_connections(shared).await?;
-        let (grant, min_round) = (self.get_read_grant(), self.get_known_checkpoint().round);
-        // The earliest checkpoint is the first to be anchored, and proves the earliest time.
-        let request = ProveRequest { bucket: self.id(), grant, entry, is_earliest: true, min_round };
-        let response = connections.read.prove(request).await?;
-        self.resolve_epoch(response.checkpoint.checkpoint.epoch).await?;
-        let verifier = shared.get_verifier(shared.sample_uncached());
-        let checkpoint = self.state.verify_checkpoint(response.checkpoint.clone(), &shared.network, &verifier)?;
-        match entry {
-            EntryKey::Sequence(sequence) => check_field("sequence", sequence, response.proof.sequence)?,
-            EntryKey::Id(entry_id) => check_field("entry ID", entry_id, response.header.id())?,
-        }
-        response.proof.verify(&response.header, &checkpoint)?;
-        Ok((provider.id, response))
+        target: Target,
+    ) -> Result<(ProviderId, ProveResponse), Error> {
+        let answer = self.run_task(Task::Prove(entry), target).await?;
+        let Answer::Proof(provider, response) = answer else { unreachable!("the task asks for a proof") };
+        Ok((provider, *response))
     }
 
     pub(crate) async fn fetch_anchor(

@@ -1,63 +1,31 @@
 //! Verified reads. Each answer must extend every checkpoint that the handle has seen.
 
-mod answer;
 mod evidence;
-mod fresh;
-mod query;
 mod range;
 mod subscription;
 
-use std::sync::Arc;
-
-use bucketlog_proof::{Checkpoint, CollapsedRun, EntryHeader, RangeEntry, SignedCheckpoint};
-use bytes::Bytes;
+use bucketlog_client_core::{Answer, Prefix, Query, Target, Task};
+use bucketlog_proof::Checkpoint;
 use futures::stream::BoxStream;
 
-use self::answer::Answer;
-pub(crate) use self::answer::Query;
 pub(crate) use self::range::{flatten_pages, resolve_bounds};
-use crate::{Bucket, Error};
+use crate::state::Change;
+use crate::{Bucket, Error, LogEntry, VerifiedHead};
 
 /// Consecutive verified entries. The stream ends at its first error.
 pub type EntryStream = BoxStream<'static, Result<LogEntry, Error>>;
 
-/// An entry that is verified to be saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LogEntry {
-    /// The entry's index in the log.
-    pub sequence: u64,
-    /// The entry's header, whose `kind` distinguishes ciphertext from policies and deletions.
-    pub header: EntryHeader,
-    /// The bytes that were appended, or none if the entry is deleted.
-    pub blob: Bytes,
-    /// The sequence number of a delete entry that is verified to have released the blob.
-    pub deleted_by: Option<u64>,
-    /// Set if a collapse entry, which `deleted_by` then names, has removed the entry. Its `header` is then all zeros.
-    pub collapsed_run: Option<Arc<CollapsedRun>>,
-    /// A checkpoint that is verified to contain the entry.
-    pub checkpoint: Checkpoint,
-}
-
-impl LogEntry {
-    /// Converts an entry of a range that was verified against `checkpoint`.
-    pub fn new(RangeEntry { sequence, entry, deleted_by, collapsed_run }: RangeEntry, checkpoint: Checkpoint) -> Self {
-        Self { sequence, header: entry.header, blob: entry.blob, deleted_by, collapsed_run, checkpoint }
-    }
-}
-
-/// A verified checkpoint of a bucket, which may be empty.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VerifiedHead {
-    /// The log's size and root.
-    pub checkpoint: Checkpoint,
-    /// The same with its co-signatures, or `None` before the bucket's first round.
-    pub signed: Option<SignedCheckpoint>,
-}
-
 impl Bucket {
+    /// Returns a checkpoint that includes every write that any device saw saved before this call.
+    ///
+    /// One primary relays the statements of all 3, or of 2 and the ledger. A pinned handle also uses any of them.
+    pub async fn head(&self) -> Result<VerifiedHead, Error> {
+        Ok(self.run_read(Task::FreshRead(Query::default()), Target::Primaries).await?.0)
+    }
+
     /// Returns entry `sequence`. [`Error::EntryNotFound`] rests on a fresh [`Self::head`].
     pub async fn read(&self, sequence: u64) -> Result<LogEntry, Error> {
-        Ok(self.read_page(sequence, 1).await?.swap_remove(0))
+        Ok(self.read_page(sequence, 1, self.get_read_target()).await?.swap_remove(0))
     }
 
     /// Returns one primary's checkpoint. It includes every write that this handle saw, but may lack the latest writes
@@ -74,7 +42,7 @@ impl Bucket {
 
     /// Returns one primary's checkpoint, even if the handle has seen none.
     pub(crate) async fn read_any_head(&self) -> Result<VerifiedHead, Error> {
-        Ok(self.read_answer(Query::default()).await?.head)
+        Ok(self.run_read(Task::Read(Query::default()), self.get_read_target()).await?.0)
     }
 
     /// Returns the last entry of a checkpoint as recent as [`Self::read_head`], or `None` if the bucket is empty.
@@ -95,9 +63,10 @@ impl Bucket {
     }
 
     /// Returns from 1 to `max_count` entries, starting with `first_sequence`.
-    async fn read_page(&self, first_sequence: u64, max_count: u64) -> Result<Vec<LogEntry>, Error> {
+    async fn read_page(&self, first_sequence: u64, max_count: u64, target: Target) -> Result<Vec<LogEntry>, Error> {
         loop {
-            let entries = self.read_answer(Query { first_sequence, max_count, ..Query::default() }).await?.entries;
+            let (_, entries) =
+                self.run_read(Task::Read(Query { first_sequence, max_count, min_round: 0 }), target).await?;
             if !entries.is_empty() {
                 return Ok(entries);
             }
@@ -115,9 +84,17 @@ impl Bucket {
         if sequence < size { Ok(()) } else { Err(Error::EntryNotFound { sequence, size }) }
     }
 
-    async fn read_answer(&self, query: Query) -> Result<Answer, Error> {
-        let mut answer = self.query_primaries(|provider| self.fetch_answer(provider, query)).await?;
-        self.record_answer(&mut answer).await?;
-        Ok(answer)
+    /// Adds a checkpoint that was verified outside the core to extend `prefixes`, and returns once that is durable.
+    pub(crate) async fn record_checkpoint(&self, checkpoint: Checkpoint, prefixes: Vec<Prefix>) -> Result<(), Error> {
+        self.state.verified.insert_checkpoint(checkpoint, &prefixes)?;
+        let change = self.state.is_stored.then_some(Change::InsertCheckpoint(checkpoint, prefixes));
+        self.shared().persistence.apply_changes(self.id(), Vec::from_iter(change)).await
+    }
+
+    async fn run_read(&self, task: Task, target: Target) -> Result<(VerifiedHead, Vec<LogEntry>), Error> {
+        let Answer::Read(head, entries) = self.run_task(task, target).await? else {
+            unreachable!("the task is a read")
+        };
+        Ok((head, entries))
     }
 }

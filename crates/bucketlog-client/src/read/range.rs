@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use bucketlog_client_core::Target;
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
@@ -13,14 +15,13 @@ use crate::{Bucket, Error};
 
 /// The most pages in flight, apart from the remainder of a page that arrived short.
 const MAX_PIPELINE_DEPTH: usize = 12;
-const INITIAL_PIPELINE_DEPTH: usize = 2;
-/// The pipeline deepens while a page takes less than this fraction of `read_timeout`, so a slow link causes no timeout.
-const MAX_PAGE_TIME_FRACTION: f64 = 0.02;
-/// A multiple of every possible number of available primaries.
-const ROTATION_PERIOD: u8 = 6;
+/// Pages spread over the primaries from when a large one arrives within this time until one takes `SLOW_PAGE_TIME`.
+/// On a slower link, further connections would only compete with the first.
+const FAST_PAGE_TIME: Duration = Duration::from_millis(60);
+const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
+const LARGE_PAGE_BYTES: usize = 512 << 10;
 
-/// A page's entries, and the time that it took.
-type PageTask = AbortOnDropHandle<(Result<Vec<LogEntry>, Error>, Duration)>;
+type PageTask = AbortOnDropHandle<Result<Vec<LogEntry>, Error>>;
 
 impl Bucket {
     /// Returns the verified entries of `range` in order, policy entries included. The stream ends at its first error.
@@ -67,12 +68,13 @@ struct RangeReader {
     bucket: Bucket,
     unrequested: Range<u64>,
     page_length: u64,
-    depth: usize,
+    /// Selects the primary of the next page on a fast link.
+    page_index: u64,
     pages: VecDeque<(Range<u64>, PageTask)>,
 }
 
 impl RangeReader {
-    async fn start(mut bucket: Bucket, start: u64, end: Option<u64>) -> Result<Self, Error> {
+    async fn start(bucket: Bucket, start: u64, end: Option<u64>) -> Result<Self, Error> {
         let end = match end {
             None => bucket.head().await?.checkpoint.size,
             Some(end) if end > start => bucket.confirm_entry(end - 1).await.map(|()| end)?,
@@ -83,23 +85,18 @@ impl RangeReader {
         let average_blob_length = known.byte_count.checked_div(known.size).unwrap_or(0).max(1);
         let page_length = (MAX_RANGE_BYTES as u64 / 2 / average_blob_length).clamp(1, MAX_RANGE_ENTRIES);
         // Concurrent ranges of one page each, as a file restore requests, also spread over the primaries.
-        bucket.read_rotation = (start % u64::from(ROTATION_PERIOD)) as u8;
-        Ok(Self { bucket, unrequested: start..end, page_length, depth: INITIAL_PIPELINE_DEPTH, pages: VecDeque::new() })
+        Ok(Self { bucket, unrequested: start..end, page_length, page_index: start, pages: VecDeque::new() })
     }
 
     async fn read_next_page(mut self) -> Result<Option<(Vec<LogEntry>, Self)>, Error> {
-        while self.pages.len() < self.depth && !self.unrequested.is_empty() {
+        while self.pages.len() < MAX_PIPELINE_DEPTH && !self.unrequested.is_empty() {
             let Range { start, end } = self.unrequested;
             self.unrequested.start = start.saturating_add(self.page_length).min(end);
             let page = self.request_page(start..self.unrequested.start);
             self.pages.push_back(page);
         }
         let Some((range, task)) = self.pages.pop_front() else { return Ok(None) };
-        let (entries, duration) = task.await.map_err(|_| Error::from_shutdown())?;
-        let entries = entries?;
-        let is_fast = duration < self.bucket.shared().config.read_timeout.mul_f64(MAX_PAGE_TIME_FRACTION);
-        self.depth =
-            if is_fast { self.depth + 1 } else { self.depth - 1 }.clamp(INITIAL_PIPELINE_DEPTH, MAX_PIPELINE_DEPTH);
+        let entries = task.await.map_err(|_| Error::from_shutdown())??;
         let remainder = range.start + entries.len() as u64..range.end;
         if !remainder.is_empty() {
             let page = self.request_page(remainder);
@@ -111,12 +108,23 @@ impl RangeReader {
     /// Spawns the request, so that pages are verified in parallel and arrive while the consumer is busy.
     fn request_page(&mut self, range: Range<u64>) -> (Range<u64>, PageTask) {
         let (bucket, page) = (self.bucket.clone(), range.clone());
-        self.bucket.read_rotation = (self.bucket.read_rotation + 1) % ROTATION_PERIOD;
-        let started_at = Instant::now();
-        let task =
-            tokio::spawn(
-                async move { (bucket.read_page(page.start, page.end - page.start).await, started_at.elapsed()) },
-            );
+        self.page_index += 1;
+        let target = match bucket.get_read_target() {
+            Target::Primaries if bucket.shared().is_link_fast.load(Ordering::Relaxed) => {
+                Target::StartingAt(bucket.record().primaries.0[(self.page_index % 3) as usize])
+            }
+            target => target,
+        };
+        let task = tokio::spawn(async move {
+            let started_at = Instant::now();
+            let entries = bucket.read_page(page.start, page.end - page.start, target).await?;
+            let is_large = entries.iter().map(|entry| entry.blob.len()).sum::<usize>() >= LARGE_PAGE_BYTES;
+            let is_fast = is_large && started_at.elapsed() < FAST_PAGE_TIME;
+            if is_fast || started_at.elapsed() > SLOW_PAGE_TIME {
+                bucket.shared().is_link_fast.store(is_fast, Ordering::Relaxed);
+            }
+            Ok(entries)
+        });
         (range, AbortOnDropHandle::new(task))
     }
 }

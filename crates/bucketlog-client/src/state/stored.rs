@@ -1,21 +1,19 @@
-//! The format of stored state, and the task that writes it with group commit.
+//! The format of stored state, and the changes to it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_client_core::{KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, Digest, EntryHeader, NetworkId, ProviderId, ProviderRecord, Receipt,
-    RecordProof, SigningKey, decode, encode,
+    BucketRecord, Checkpoint, Digest, EntryHeader, ProviderId, ProviderRecord, Receipt, Record, RecordProof,
+    SignedCheckpoint, SigningKey, decode, encode,
 };
-use tokio::sync::{mpsc, oneshot};
 
-use super::epochs::MAX_EARLIER_EPOCH_COUNT;
-use super::{BucketState, KnownCheckpoints, Prefix};
+use super::BucketState;
 use crate::client::get_unix_ms;
-use crate::{Error, Source, StateStore, StoreError};
+use crate::{Error, StoreError};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// The most entries per bucket whose receipts are kept.
 const MAX_KEPT_ENTRY_COUNT: usize = 1 << 17;
 
@@ -37,20 +35,57 @@ impl KeptReceipt {
     }
 }
 
+type Epochs = BTreeMap<u32, (BucketRecord, RecordProof)>;
+/// By entry ID, then by proposer.
+type Receipts = BTreeMap<Digest, BTreeMap<ProviderId, KeptReceipt>>;
+
 /// Everything that a client stores about one bucket.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredBucket {
     /// The latest epochs, and those of `receipts`.
-    pub epochs: BTreeMap<u32, (BucketRecord, RecordProof)>,
+    pub epochs: Epochs,
     pub known: KnownCheckpoints,
-    /// By entry ID, then by proposer.
-    pub receipts: BTreeMap<Digest, BTreeMap<ProviderId, KeptReceipt>>,
+    pub receipts: Receipts,
+    /// The highest checkpoint whose signatures were seen. Version 1 ends before this field.
+    pub signed: Option<SignedCheckpoint>,
+}
+
+/// The addresses of providers. Version 1 is a list of [`ProviderRecord`]s.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Addresses(pub BTreeMap<ProviderId, Address>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Address {
+    /// `host:port`.
+    pub text: String,
+    /// The index of its record in the ledger's history. The ledger's list of current providers has none.
+    pub record_index: Option<u64>,
+}
+
+impl Addresses {
+    /// Adopts each of `addresses` unless its record is older than the known one. Returns true if anything changed.
+    pub fn merge_addresses(&mut self, addresses: &Self) -> bool {
+        let mut is_changed = false;
+        for (provider, Address { text, record_index }) in &addresses.0 {
+            let known_index = self.0.get(provider).and_then(|known| known.record_index);
+            if record_index.is_none() || *record_index > known_index {
+                let address = Address { text: text.clone(), record_index: record_index.or(known_index) };
+                is_changed |= self.0.insert(*provider, address.clone()) != Some(address);
+            }
+        }
+        is_changed
+    }
 }
 
 /// Changes are applied to the stored value, so they merge with those of other processes.
 pub(crate) enum Change {
+    /// Changes the network's [`Addresses`], and not the bucket.
+    InsertAddresses(Addresses),
     InsertCheckpoint(Checkpoint, Vec<Prefix>),
-    InsertEpoch(Box<(BucketRecord, RecordProof)>),
+    /// Keeps the signatures of a checkpoint if it is the highest.
+    KeepSignatures(Box<SignedCheckpoint>),
+    /// The verified proof of a bucket record.
+    InsertEpoch(Box<RecordProof>),
     KeepReceipt(Box<KeptReceipt>),
     /// Releases the receipts of an entry that has just been seen saved, unless their deadline has passed.
     ReleaseReceipts {
@@ -63,25 +98,37 @@ pub(crate) enum Change {
 }
 
 impl StoredBucket {
+    pub fn new(record: BucketRecord, proof: RecordProof) -> Self {
+        let known = KnownCheckpoints::new(Checkpoint::initial(record.bucket));
+        Self { epochs: [(record.epoch, (record, proof))].into(), known, receipts: BTreeMap::new(), signed: None }
+    }
+
     pub fn into_state(self, key: SigningKey) -> Result<BucketState, Error> {
         let mut records = self.epochs.values().map(|(record, _)| *record);
         let current = records.next_back().ok_or_else(|| StoreError::Missing { key: "epochs".to_owned() })?;
-        let state = BucketState::new(current, key, self.known, true);
-        records.for_each(|record| _ = state.insert_record(record));
-        Ok(state)
+        let state = bucketlog_client_core::BucketState::new(current, self.known, self.signed, true);
+        records.filter(|record| record.bucket == current.bucket).for_each(|record| _ = state.insert_record(record));
+        Ok(BucketState::new(state, key))
     }
 
     pub fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
         match change {
+            Change::InsertAddresses(_) => {}
             Change::InsertCheckpoint(checkpoint, prefixes) => {
-                self.known.insert_checkpoint(*checkpoint, prefixes)?;
+                _ = self.known.insert_checkpoint(*checkpoint, prefixes)?
             }
-            Change::InsertEpoch(epoch) => {
+            Change::KeepSignatures(signed) => {
+                if self.known.highest() == signed.checkpoint {
+                    self.signed = Some((**signed).clone());
+                }
+            }
+            Change::InsertEpoch(proof) => {
+                let Record::Bucket(record) = proof.record else { unreachable!("the proof is verified") };
                 let receipts = self.receipts.values().flat_map(BTreeMap::values);
                 let mut kept: BTreeSet<u32> = receipts.map(|kept| kept.receipt.proposal.epoch).collect();
                 kept.extend(self.epochs.keys().rev().take(MAX_EARLIER_EPOCH_COUNT));
                 self.epochs.retain(|epoch, _| kept.contains(epoch));
-                self.epochs.entry(epoch.0.epoch).or_insert_with(|| (**epoch).clone());
+                self.epochs.entry(record.epoch).or_insert_with(|| (record, (**proof).clone()));
             }
             Change::KeepReceipt(_) if self.receipts.len() >= MAX_KEPT_ENTRY_COUNT => {
                 return Err(StoreError::TooManyReceipts { limit: MAX_KEPT_ENTRY_COUNT }.into());
@@ -107,153 +154,44 @@ impl StoredBucket {
     }
 }
 
-struct Update {
-    changes: Vec<Change>,
-    handle_result: Box<dyn FnOnce(Result<(), Error>) + Send>,
-}
+/// A value of the store. Its encoding is `BLAKE3(body) || body`, where `body` is the version and the Borsh encoding.
+pub(crate) trait StoredValue: BorshSerialize + BorshDeserialize {
+    type Version1: BorshDeserialize;
 
-/// Typed, non-blocking access to the state of one network in a [`StateStore`].
-#[derive(Clone)]
-pub(crate) struct Persistence {
-    namespace: Namespace,
-    /// Each queued update belongs to a pending append or a waiting read, which bounds the queue.
-    updates: mpsc::UnboundedSender<(BucketId, Update)>,
-}
+    fn from_version_1(value: Self::Version1) -> Self;
 
-#[derive(Clone)]
-struct Namespace {
-    store: Arc<dyn StateStore>,
-    network: NetworkId,
-}
-
-impl Persistence {
-    /// Starts the writer task, which ends when all clones are dropped and its queue is empty.
-    pub fn start(store: Arc<dyn StateStore>, network: NetworkId) -> Self {
-        let namespace = Namespace { store, network };
-        let (updates, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_writer(namespace.clone(), receiver));
-        Self { namespace, updates }
+    fn encode_value(&self) -> Vec<u8> {
+        let mut value = encode(&([0u8; blake3::OUT_LEN], FORMAT_VERSION, self));
+        let (checksum, body) = value.split_at_mut(blake3::OUT_LEN);
+        checksum.copy_from_slice(blake3::hash(body).as_bytes());
+        value
     }
 
-    pub async fn load_bucket(&self, bucket: BucketId) -> Result<Option<StoredBucket>, Error> {
-        self.namespace.run_blocking(move |namespace| namespace.load_value(&namespace.get_bucket_key(&bucket))).await
-    }
-
-    /// Stores a bucket unless another process already has, and returns the stored state.
-    pub async fn insert_bucket(&self, record: BucketRecord, record_proof: RecordProof) -> Result<StoredBucket, Error> {
-        let known = KnownCheckpoints::new(Checkpoint::initial(record.bucket));
-        let epochs = BTreeMap::from([(record.epoch, (record, record_proof))]);
-        let mut value = encode_value(&StoredBucket { epochs, known, receipts: BTreeMap::new() });
-        let insert = move |namespace: &Namespace| {
-            let key = namespace.get_bucket_key(&record.bucket);
-            namespace.store.update_value(&key, &mut |current| {
-                value = current.unwrap_or(&value).to_vec();
-                Ok(value.clone())
-            })?;
-            decode_value(&key, &value)
+    fn decode_value(key: &str, value: &[u8]) -> Result<Self, Error> {
+        let body = value.split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
+        let result = match body.and_then(|(_, body)| body.split_first()) {
+            Some((1, body)) => decode(body).map(Self::from_version_1),
+            Some((&FORMAT_VERSION, body)) => decode(body),
+            Some((&version, _)) => return Err(StoreError::Version { key: key.to_owned(), version }.into()),
+            None => return Err(StoreError::Checksum { key: key.to_owned() }.into()),
         };
-        self.namespace.run_blocking(insert).await
-    }
-
-    /// Queues `changes`, and calls `handle_result` once they are durable. Updates of one bucket keep their order.
-    pub fn queue_changes(
-        &self,
-        bucket: BucketId,
-        changes: Vec<Change>,
-        handle_result: impl FnOnce(Result<(), Error>) + Send + 'static,
-    ) {
-        let update = Update { changes, handle_result: Box::new(handle_result) };
-        // The writer outlives every sender unless the runtime has shut down, and then no caller is waiting.
-        let _ = self.updates.send((bucket, update));
-    }
-
-    /// Returns once `changes` are durable.
-    pub async fn apply_changes(&self, bucket: BucketId, changes: Vec<Change>) -> Result<(), Error> {
-        let (sender, receiver) = oneshot::channel();
-        self.queue_changes(bucket, changes, |result| drop(sender.send(result)));
-        receiver.await.map_err(|_| Error::from_shutdown())?
-    }
-
-    pub async fn load_providers(&self) -> Result<Option<Vec<ProviderRecord>>, Error> {
-        self.namespace.run_blocking(|namespace| namespace.load_value(&namespace.get_providers_key())).await
-    }
-
-    pub async fn save_providers(&self, records: &[ProviderRecord]) -> Result<(), Error> {
-        let value = encode_value(&records);
-        let save = move |namespace: &Namespace| {
-            namespace.store.update_value(&namespace.get_providers_key(), &mut |_| Ok(value.clone()))
-        };
-        self.namespace.run_blocking(save).await
+        result.map_err(|error| StoreError::Malformed { key: key.to_owned(), error }.into())
     }
 }
 
-impl Namespace {
-    fn get_bucket_key(&self, bucket: &BucketId) -> String {
-        format!("{:.16}-bucket-{bucket}", self.network)
-    }
+impl StoredValue for StoredBucket {
+    type Version1 = (Epochs, KnownCheckpoints, Receipts);
 
-    fn get_providers_key(&self) -> String {
-        format!("{:.16}-providers", self.network)
-    }
-
-    async fn run_blocking<T: Send + 'static>(
-        &self,
-        function: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        let namespace = self.clone();
-        let result = tokio::task::spawn_blocking(move || function(&namespace)).await;
-        result.map_err(|error| StoreError::Application(Source::new(error)))?
-    }
-
-    fn load_value<T: BorshDeserialize>(&self, key: &str) -> Result<Option<T>, Error> {
-        self.store.read_value(key)?.map(|value| decode_value(key, &value)).transpose()
-    }
-
-    /// Applies `updates` with one write, and reports each one's result.
-    fn write_updates(&self, bucket: &BucketId, updates: Vec<Update>) {
-        let key = self.get_bucket_key(bucket);
-        let mut results = vec![Ok(()); updates.len()];
-        let write_result = self.store.update_value(&key, &mut |value| {
-            let value = value.ok_or_else(|| StoreError::Missing { key: key.clone() })?;
-            let mut stored: StoredBucket = decode_value(&key, value)?;
-            for (update, result) in updates.iter().zip(&mut results) {
-                *result = update.changes.iter().try_for_each(|change| stored.apply_change(change));
-            }
-            Ok(encode_value(&stored))
-        });
-        for (update, result) in updates.into_iter().zip(results) {
-            (update.handle_result)(write_result.clone().and(result));
-        }
+    fn from_version_1((epochs, known, receipts): Self::Version1) -> Self {
+        Self { epochs, known, receipts, signed: None }
     }
 }
 
-async fn run_writer(namespace: Namespace, mut receiver: mpsc::UnboundedReceiver<(BucketId, Update)>) {
-    let mut queued = Vec::new();
-    while receiver.recv_many(&mut queued, usize::MAX).await > 0 {
-        let mut groups = HashMap::<BucketId, Vec<Update>>::new();
-        queued.drain(..).for_each(|(bucket, update)| groups.entry(bucket).or_default().push(update));
-        let write = |namespace: &Namespace| {
-            groups.into_iter().for_each(|(bucket, updates)| namespace.write_updates(&bucket, updates));
-            Ok(())
-        };
-        if let Err(error) = namespace.run_blocking(write).await {
-            tracing::warn!(%error, "cannot write client state");
-        }
-    }
-}
+impl StoredValue for Addresses {
+    type Version1 = Vec<ProviderRecord>;
 
-/// Returns `BLAKE3(body) || body`, where `body` is the version and the value.
-pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
-    let body = encode(&(FORMAT_VERSION, value));
-    [blake3::hash(&body).as_bytes(), body.as_slice()].concat()
-}
-
-pub(crate) fn decode_value<T: BorshDeserialize>(key: &str, value: &[u8]) -> Result<T, Error> {
-    let body = value.split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
-    let key = key.to_owned();
-    match body.and_then(|(_, body)| body.split_first()) {
-        Some((&FORMAT_VERSION, body)) => decode(body).map_err(|error| StoreError::Malformed { key, error }.into()),
-        Some((&version, _)) => Err(StoreError::Version { key, version }.into()),
-        None => Err(StoreError::Checksum { key }.into()),
+    fn from_version_1(records: Self::Version1) -> Self {
+        let convert = |record: ProviderRecord| (record.provider, Address { text: record.address, record_index: None });
+        Self(records.into_iter().map(convert).collect())
     }
 }

@@ -26,7 +26,7 @@ async fn append_yields_receipt_and_saved_result_from_the_leader() {
     assert_eq!(pending.wait_for_receipt().await.unwrap().proposal.proposer, world.get_provider_id(0));
     let saved = pending.await.unwrap();
     assert_eq!((saved.sequence, *saved.checkpoint.checkpoint()), (0, bucket.get_known_checkpoint()));
-    assert_eq!(*world.append_requests.lock(), [(0, false)]);
+    assert_eq!(*world.append_indexes.lock(), [0]);
     assert_eq!(client.get_statistics(), ClientStatistics { uncached_verification_count: 1, ..Default::default() });
 }
 
@@ -50,7 +50,7 @@ async fn blob_length_is_limited() {
 }
 
 #[tokio::test]
-async fn faulty_leader_causes_a_takeover_and_no_duplicate() {
+async fn faulty_leader_causes_a_failover_and_no_duplicate() {
     let refusals = [Refusal::Unauthorized, Refusal::UnknownBucket, Refusal::Invalid("x".into()), Refusal::Overloaded];
     let faults =
         [Behavior::Down, Behavior::Paused, Behavior::Corrupting, Behavior::Withholding, Behavior::LosingReplies];
@@ -60,7 +60,6 @@ async fn faulty_leader_causes_a_takeover_and_no_duplicate() {
         world.set_behavior(0, behavior.clone());
         let saved = bucket.append(build_blob(0)).await.unwrap();
         assert_eq!(world.log.lock().checkpoints, [saved.checkpoint.into_signed()], "{behavior:?}");
-        assert!(world.append_requests.lock().iter().all(|(index, is_takeover)| *index == 0 || *is_takeover));
     }
 }
 
@@ -70,7 +69,7 @@ async fn paused_leader_is_avoided_until_it_recovers() {
     let (client, bucket) = world.create_device(build_config(LONG_TIMEOUT)).await;
     let is_leader_healthy = async || client.list_providers().await.unwrap()[0].is_healthy;
     world.set_behavior(0, Behavior::Paused);
-    let count_first_attempts = || world.append_requests.lock().iter().filter(|request| **request == (0, false)).count();
+    let count_first_attempts = || world.append_indexes.lock().iter().filter(|index| **index == 0).count();
     let mut delayed_count = 0;
     while is_leader_healthy().await {
         bucket.append(build_blob(0)).await.unwrap();
@@ -131,7 +130,7 @@ async fn overload_is_retried_with_backoff() {
     world.set_all_behaviors(Behavior::Refusing(Refusal::Overloaded));
     assert_eq!(bucket.append(build_blob(0)).await.unwrap_err().kind(), ErrorKind::Unavailable);
     // The shortest backoffs sum to 2 s after 9 retries, and each primary can be late once.
-    let request_count = world.append_requests.lock().len();
+    let request_count = world.append_indexes.lock().len();
     assert!(request_count <= 16, "{request_count} requests");
 }
 

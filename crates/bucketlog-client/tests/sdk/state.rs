@@ -88,7 +88,7 @@ async fn only_receipts_of_saved_entries_are_released() {
         let entry = bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap();
         headers.push(entry.entry.header.clone());
         bucket.submit(entry).await.unwrap().wait_for_receipt().await.unwrap();
-        wait_until(|| world.append_requests.lock().len() >= 3 * headers.len()).await;
+        wait_until(|| world.append_indexes.lock().len() >= 3 * headers.len()).await;
     }
     assert_eq!(bucket.release_saved_receipts().await, Ok(1));
     assert!(bucket.list_receipts().await.unwrap().iter().any(|kept| kept.header == headers[1]));

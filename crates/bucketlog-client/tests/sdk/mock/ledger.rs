@@ -15,6 +15,7 @@ use super::log::POSITION;
 impl World {
     /// Returns `value`, or never returns if the ledger is paused.
     async fn answer_call<T>(&self, value: T) -> Result<T, LedgerError> {
+        self.ledger_call_count.fetch_add(1, Ordering::SeqCst);
         if self.is_ledger_paused.load(Ordering::SeqCst) {
             std::future::pending::<()>().await;
         }
@@ -28,6 +29,13 @@ impl World {
     fn sign_provider_record(&self, provider: ProviderId) -> Option<RecordProof> {
         let record = self.provider_records.iter().find(|record| record.provider == provider)?;
         Some(self.sign_record(Record::Provider(record.clone())))
+    }
+
+    pub(super) fn build_lookup(&self, bucket: BucketId) -> Option<BucketLookup> {
+        self.find_bucket(bucket).map(|record| BucketLookup {
+            bucket: self.sign_record(Record::Bucket(record)),
+            providers: record.primaries.0.map(|provider| self.sign_provider_record(provider).unwrap()),
+        })
     }
 
     fn sign_record(&self, record: Record) -> RecordProof {
@@ -74,11 +82,7 @@ impl LedgerService for World {
     }
 
     async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
-        let build_lookup = |record: BucketRecord| BucketLookup {
-            bucket: self.sign_record(Record::Bucket(record)),
-            providers: record.primaries.0.map(|provider| self.sign_provider_record(provider).unwrap()),
-        };
-        self.answer_call(self.find_bucket(bucket).map(build_lookup)).await
+        self.answer_call(self.build_lookup(bucket)).await
     }
 
     async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {

@@ -14,7 +14,6 @@ use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::*;
 use bucketlog_protocol::leader::rank_primaries;
 use bucketlog_rpc::ledger::create_ledger_server;
-use bucketlog_rpc::proto::provider_server::ProviderServer;
 use bucketlog_rpc::{Routes, TlsIdentity, bind_listener, serve};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -22,7 +21,6 @@ use tokio::net::TcpListener;
 
 pub use self::log::Log;
 pub use self::provider::Behavior;
-use self::provider::MockProvider;
 
 /// For operations that are expected to succeed, also on a loaded machine.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -39,8 +37,11 @@ pub struct World {
     pub is_growing_on_read: AtomicBool,
     /// The latest round that the ledger decided, or 0.
     pub decided_round: AtomicU64,
-    /// The provider index and `is_takeover` of each append request.
-    pub append_requests: Mutex<Vec<(usize, bool)>>,
+    /// The provider index of each append request.
+    pub append_indexes: Mutex<Vec<usize>>,
+    /// The provider index of each connection.
+    pub connection_indexes: Mutex<Vec<usize>>,
+    pub ledger_call_count: AtomicU64,
     /// The provider index of each subscription.
     pub subscription_indexes: Mutex<Vec<usize>>,
     network: NetworkId,
@@ -82,15 +83,16 @@ impl World {
             is_ledger_paused: AtomicBool::default(),
             is_growing_on_read: AtomicBool::default(),
             decided_round: AtomicU64::default(),
-            append_requests: Mutex::default(),
+            append_indexes: Mutex::default(),
+            connection_indexes: Mutex::default(),
+            ledger_call_count: AtomicU64::default(),
             subscription_indexes: Mutex::default(),
             behaviors: Mutex::default(),
             record: Mutex::default(),
         });
         world.spawn_server(ledger_listener, &world.ledger_key, Routes::new(create_ledger_server(world.clone())));
         for (index, listener) in listeners.into_iter().enumerate() {
-            let routes = Routes::new(ProviderServer::new(MockProvider { world: world.clone(), index }));
-            world.spawn_server(listener, &world.provider_keys[index], routes);
+            tokio::spawn(world.clone().serve_devices(index, listener));
         }
         world
     }
@@ -149,7 +151,13 @@ impl World {
 }
 
 pub fn build_config(timeout: Duration) -> ClientConfig {
-    ClientConfig { append_timeout: timeout, read_timeout: timeout, ..ClientConfig::default() }
+    let subscription_check_interval = Duration::from_millis(400);
+    ClientConfig {
+        append_timeout: timeout,
+        read_timeout: timeout,
+        subscription_check_interval,
+        ..ClientConfig::default()
+    }
 }
 
 /// Returns a configuration in which a provider is never late, so that a test can assert which one is used.

@@ -1,31 +1,30 @@
 //! A provider with a selectable fault.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_client::Refusal;
+use bucketlog_proof::fresh::{FreshStatement, FreshnessProof, SignedFreshStatement, hash_policy};
 use bucketlog_proof::mmr::hash_leaf;
-use bucketlog_proof::{Canonical, EntryKind, InclusionPath, Policy};
-use bucketlog_protocol::api::AppendReply;
-use bucketlog_rpc::provider::{
-    AnchorPath, AppendRequest, AppendResponse, EntryKey, ProveRequest, ProveResponse, ReadRequest, ReadResponse,
-    encode_refusal,
-};
-use bucketlog_rpc::{Status, Wire, encode_bytes, proto, take_append_batches};
-use futures::stream::{self, BoxStream, StreamExt};
-use tonic::{Request, Response, Streaming};
+use bucketlog_proof::*;
+use bucketlog_protocol::device::*;
+use bucketlog_rpc::{TlsIdentity, accept_device};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::World;
-use super::log::sign_receipt;
+use super::log::{sign_receipt, sign_statement};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Behavior {
     #[default]
     Honest,
-    /// Fails every call.
+    /// Closes a connection that has a request.
     Down,
-    /// Accepts calls and never answers.
+    /// Accepts requests and never answers.
     Paused,
     Refusing(Refusal),
     /// Changes blobs and proofs, and claims that unsaved entries are saved.
@@ -38,25 +37,115 @@ pub enum Behavior {
     LosingReplies,
 }
 
-pub struct MockProvider {
-    pub world: Arc<World>,
-    pub index: usize,
-}
-
-type Reply<T> = Result<Response<T>, Status>;
+/// The next request and the credit of each subscription of a connection.
+type Subscriptions = BTreeMap<u64, (ReadRequest, u16)>;
 
 impl World {
-    fn handle_append(&self, index: usize, request: AppendRequest) -> Vec<AppendReply> {
-        self.append_requests.lock().push((index, request.is_takeover));
-        let entry = request.entry.entry;
-        let receipt = AppendReply::Acknowledged(sign_receipt(&entry.header, &self.provider_keys[index], &self.network));
+    pub(super) async fn serve_devices(self: Arc<Self>, index: usize, listener: TcpListener) {
+        let identity = TlsIdentity::new(&self.provider_keys[index], self.network);
+        while let Ok((stream, _)) = listener.accept().await {
+            self.connection_indexes.lock().push(index);
+            tokio::spawn(self.clone().serve_connection(index, identity.clone(), stream));
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        index: usize,
+        identity: TlsIdentity,
+        stream: TcpStream,
+    ) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let mut stream = accept_device(&identity, stream).await?;
+        let (mut decoder, mut encoder) = (FrameDecoder::new(MAX_REQUEST_BYTES), FrameEncoder::default());
+        let (mut subscriptions, mut buffer) = (Subscriptions::new(), vec![0; 1 << 16]);
+        loop {
+            let mut input = match tokio::time::timeout(Duration::from_millis(10), stream.read(&mut buffer)).await {
+                Ok(Ok(0) | Err(_)) => return Ok(()),
+                Ok(Ok(length)) => &buffer[..length],
+                Err(_) => &[],
+            };
+            let behavior = self.get_behavior(index);
+            if behavior == Behavior::Down && !(input.is_empty() && subscriptions.is_empty()) {
+                return Ok(());
+            }
+            let (previous_count, mut responses) = (decoder.count_chunk_bytes(), Vec::new());
+            while let Some(decoded) = decoder.decode_next(&mut input).unwrap() {
+                if let Decoded::Message { id, message } = decoded {
+                    let new_responses = self.handle_request(index, (id, message), &mut subscriptions);
+                    responses.extend(new_responses.into_iter().map(|response| (id, response)));
+                }
+            }
+            if behavior == Behavior::Paused {
+                continue;
+            }
+            if decoder.count_chunk_bytes() > previous_count {
+                responses.push((0, Response::Received { chunk_byte_count: decoder.count_chunk_bytes() }));
+            }
+            for (id, (query, credit)) in &mut subscriptions {
+                if *credit > 0 && query.first_sequence < self.get_size(index) {
+                    responses.push((*id, self.push_entries(index, query, credit)));
+                }
+            }
+            let mut output = Vec::new();
+            for (id, response) in responses {
+                encoder.push_message(id, &response);
+                encoder.write_frames(&mut output, usize::MAX);
+            }
+            stream.write_all(&output).await?;
+            stream.flush().await?;
+        }
+    }
+
+    fn handle_request(
+        &self,
+        index: usize,
+        (id, request): (u64, Request),
+        subscriptions: &mut Subscriptions,
+    ) -> Vec<Response> {
+        match request {
+            Request::Append(_) => self.append_indexes.lock().push(index),
+            Request::Subscribe { .. } => self.subscription_indexes.lock().push(index),
+            Request::Credit(count) => subscriptions.get_mut(&id).into_iter().for_each(|(_, credit)| *credit += count),
+            Request::Cancel => drop(subscriptions.remove(&id)),
+            _ => {}
+        }
+        let response = match (request, self.get_behavior(index)) {
+            (Request::Credit(_) | Request::Cancel | Request::Checkpoint(_), _)
+            | (_, Behavior::Down | Behavior::Paused) => return vec![],
+            (Request::Ping, _) => Response::Pong,
+            (_, Behavior::Refusing(Refusal::Overloaded)) => {
+                Response::Overloaded(Overload { cause: OverloadCause::AppendQueue, retry_after_ms: 0 })
+            }
+            (_, Behavior::Refusing(refusal)) => Response::Refused(refusal),
+            (Request::Append(signed), _) => return self.handle_append(index, signed.entry),
+            (Request::Read { query, .. }, _) => Response::Read(self.read_range(index, &query, &[index])),
+            (Request::FreshRead { query, nonce, .. }, _) => self.relay_fresh_read(index, &query, nonce),
+            (Request::Subscribe { query, credit, .. }, _) => {
+                let (query, credit) = subscriptions.entry(id).or_insert((query, credit));
+                self.push_entries(index, query, credit)
+            }
+            (Request::Prove(request), _) => self.prove_entry(index, request.entry),
+            // A corrupting provider reports the first policy instead of the last.
+            (Request::GetPolicy(_), behavior) => {
+                let (policy, version) = self.get_policy(behavior == Behavior::Corrupting);
+                Response::Policy { policy, version }
+            }
+            (Request::Locate { bucket, epoch }, _) => {
+                Response::Location(self.build_lookup(bucket).filter(|_| epoch.unwrap_or(0) == 0).map(Box::new))
+            }
+            (Request::Sample(_), _) => panic!("audits are tested against real providers"),
+        };
+        vec![response]
+    }
+
+    fn handle_append(&self, index: usize, entry: Entry) -> Vec<Response> {
+        let receipt = Response::Acknowledged(sign_receipt(&entry.header, &self.provider_keys[index], &self.network));
         let append_to = |log: &mut super::Log| {
             let sequence = log.append_entry(entry.clone(), self.get_signers(), &self.network);
             log.prove_entry(sequence, log.size())
         };
         match self.get_behavior(index) {
-            Behavior::Down | Behavior::Paused => vec![],
-            Behavior::Refusing(refusal) => vec![AppendReply::Refused(refusal)],
             Behavior::Withholding => vec![receipt],
             Behavior::LosingReplies => {
                 append_to(&mut self.log.lock());
@@ -65,121 +154,94 @@ impl World {
             Behavior::Corrupting => {
                 let (mut checkpoint, proof) = append_to(&mut self.log.lock().clone());
                 checkpoint.signatures[1].signature.0[0] ^= 1;
-                vec![AppendReply::Saved { checkpoint, proof }]
+                vec![Response::Saved { checkpoint, proof }]
             }
-            Behavior::Honest | Behavior::RolledBack(_) => {
-                let mut log = self.log.lock();
-                let policy = log.entries.iter().rfind(|stored| stored.header.kind == EntryKind::Policy);
-                let version = policy.map_or(0, |policy| policy.header.get_policy_version());
+            _ => {
+                let ((_, version), mut log) = (self.get_policy(false), self.log.lock());
                 if entry.header.is_outdated_policy(version) && !log.entries.contains(&entry) {
-                    return vec![AppendReply::Refused(Refusal::Unauthorized)];
+                    return vec![Response::Refused(Refusal::Unauthorized)];
                 }
                 let (checkpoint, proof) = append_to(&mut log);
-                vec![receipt, AppendReply::Saved { checkpoint, proof }]
+                vec![receipt, Response::Saved { checkpoint, proof }]
             }
         }
     }
 
-    /// Applies the faults that all reads share, and returns the size of the provider's log.
-    async fn admit_read(&self, index: usize) -> Result<u64, Status> {
-        match self.get_behavior(index) {
-            Behavior::Down => Err(Status::unavailable("down")),
-            Behavior::Paused => std::future::pending().await,
-            Behavior::Refusing(refusal) => Err(encode_refusal(refusal)),
-            Behavior::RolledBack(size) => Ok(size),
-            _ => Ok(self.log.lock().size()),
-        }
+    fn get_size(&self, index: usize) -> u64 {
+        if let Behavior::RolledBack(size) = self.get_behavior(index) { size } else { self.log.lock().size() }
     }
 
-    async fn handle_read(&self, index: usize, request: &ReadRequest) -> Result<ReadResponse, Status> {
+    fn get_policy(&self, is_first: bool) -> (Policy, u64) {
+        let log = self.log.lock();
+        let mut policies = log.entries.iter().filter(|entry| entry.header.kind == EntryKind::Policy);
+        let entry = if is_first { policies.next() } else { policies.next_back() };
+        entry
+            .map(|entry| (Policy::from_blob(&entry.blob).unwrap(), entry.header.get_policy_version()))
+            .unwrap_or_default()
+    }
+
+    /// Answers for provider `index` from the longest log of the providers `source_indexes`.
+    fn read_range(&self, index: usize, query: &ReadRequest, source_indexes: &[usize]) -> Box<ReadResponse> {
         self.append_entries(self.is_growing_on_read.load(Ordering::SeqCst).into());
-        let size = self.admit_read(index).await?;
-        let mut response = self.log.lock().read_range(request, size);
+        let size = source_indexes.iter().map(|source| self.get_size(*source)).max().unwrap();
+        let mut response = self.log.lock().read_range(query, size);
         if let (Behavior::Corrupting, Some(range)) = (self.get_behavior(index), &mut response.range) {
             range.entries[0].blob = vec![0xff; range.entries[0].blob.len()].into();
         }
-        Ok(response)
+        Box::new(response)
     }
-}
 
-#[tonic::async_trait]
-impl proto::provider_server::Provider for MockProvider {
-    type AppendStream = BoxStream<'static, Result<proto::AppendReplyBatch, Status>>;
-    type SubscribeStream = BoxStream<'static, Result<proto::ReadResponse, Status>>;
+    fn push_entries(&self, index: usize, query: &mut ReadRequest, credit: &mut u16) -> Response {
+        let response = self.read_range(index, query, &[index]);
+        query.first_sequence += response.range.as_ref().map_or(0, |range| range.entries.len() as u64);
+        query.known_sizes = vec![response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size)];
+        *credit -= 1;
+        Response::Read(response)
+    }
 
-    async fn append(&self, request: Request<Streaming<proto::AppendBatch>>) -> Reply<Self::AppendStream> {
-        let (world, index) = (self.world.clone(), self.index);
-        let handle_batch = move |batch: Result<proto::AppendBatch, Status>| {
-            if world.get_behavior(index) == Behavior::Down {
-                return Err(Status::unavailable("down"));
-            }
-            let mut responses = Vec::new();
-            for request in batch?.requests {
-                let request_id = request.request_id;
-                let replies = world.handle_append(index, Wire::from_proto(request).unwrap());
-                responses.extend(replies.into_iter().map(|reply| AppendResponse { request_id, reply }.into_proto()));
-            }
-            Ok(proto::AppendReplyBatch { responses })
+    /// Relays whatever statements the providers and the ledger give, also if they prove nothing.
+    fn relay_fresh_read(&self, index: usize, query: &ReadRequest, nonce: ReadNonce) -> Response {
+        let is_answering = |signer: &usize| {
+            !matches!(self.get_behavior(*signer), Behavior::Down | Behavior::Paused | Behavior::Refusing(_))
         };
-        Ok(Response::new(take_append_batches(&request)?.map(handle_batch).boxed()))
-    }
-
-    async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
-        let Ok(request) = Wire::from_proto(request.into_inner()) else {
-            self.world.admit_read(self.index).await?;
-            return Err(encode_refusal(Refusal::Invalid("the request names no bucket".to_owned())));
+        let signers = Vec::from_iter((0..3).filter(is_answering));
+        let sign_fresh_statement = |signer: usize| {
+            let checkpoint = match self.get_size(signer) as usize {
+                0 => Checkpoint::initial(query.bucket),
+                size => self.log.lock().checkpoints[size - 1].checkpoint,
+            };
+            let (policy, version) = self.get_policy(self.get_behavior(signer) == Behavior::Corrupting);
+            let statement = FreshStatement { nonce, checkpoint, policy_hash: hash_policy(&policy, version) };
+            let signature = sign_statement(Statement::Fresh(statement), &self.provider_keys[signer], &self.network);
+            SignedFreshStatement { statement, signature }
         };
-        Ok(Response::new(self.world.handle_read(self.index, &request).await?.into_proto()))
+        let proof = match signers[..] {
+            [_, _, _] => FreshnessProof::Primaries([0, 1, 2].map(sign_fresh_statement)),
+            [first, second] if !self.is_ledger_paused.load(Ordering::SeqCst) => {
+                let progress = BucketProgress { epoch: 0, decided_round: self.decided_round.load(Ordering::SeqCst) };
+                let answer = (ProgressQuery { nonce, bucket: query.bucket }, progress);
+                let signed = SignedProgress::sign_batch(&[answer], &self.ledger_key, 0, &self.network).remove(0);
+                FreshnessProof::Ledger([first, second].map(sign_fresh_statement), signed)
+            }
+            _ => return Response::Refused(Refusal::NoQuorum),
+        };
+        Response::FreshRead { response: self.read_range(index, query, &signers), proof: Box::new(proof) }
     }
 
-    /// A corrupting provider reports the first policy instead of the last.
-    async fn get_policy(&self, _: Request<proto::PolicyRequest>) -> Reply<proto::PolicyResponse> {
-        self.world.admit_read(self.index).await?;
-        let is_corrupting = self.world.get_behavior(self.index) == Behavior::Corrupting;
-        let log = self.world.log.lock();
-        let mut policies = log.entries.iter().filter(|entry| entry.header.kind == EntryKind::Policy);
-        let entry = if is_corrupting { policies.next() } else { policies.next_back() };
-        let policy = entry.map_or_else(|| encode_bytes(&Policy::default()), |entry| entry.blob.clone());
-        let version = entry.map_or(0, |entry| entry.header.get_policy_version());
-        Ok(Response::new(proto::PolicyResponse { policy, version }))
-    }
-
-    async fn sample(&self, _: Request<proto::SampleRequest>) -> Result<Response<proto::SampleResponse>, Status> {
-        Err(Status::unimplemented("audits are tested against real providers"))
-    }
-
-    async fn prove(&self, request: Request<proto::ProveRequest>) -> Reply<proto::ProveResponse> {
-        let ProveRequest { entry, .. } = Wire::from_proto(request.into_inner()).unwrap();
-        self.world.admit_read(self.index).await?;
-        let find_entry = |id| self.world.log.lock().entries.iter().position(|entry| entry.header.id() == id);
-        let mut sequence = match entry {
+    fn prove_entry(&self, index: usize, key: EntryKey) -> Response {
+        let log = self.log.lock();
+        let sequence = match key {
             EntryKey::Sequence(sequence) => sequence,
-            EntryKey::Id(id) => {
-                find_entry(id).ok_or_else(|| encode_refusal(Refusal::Invalid("no such entry".into())))? as u64
-            }
+            EntryKey::Id(id) => match log.entries.iter().position(|entry| entry.header.id() == id) {
+                Some(sequence) => sequence as u64,
+                None => return Response::Refused(Refusal::Invalid("no such entry".into())),
+            },
         };
-        if self.world.get_behavior(self.index) == Behavior::Corrupting {
-            sequence ^= 1;
-        }
-        let log = self.world.log.lock();
+        let sequence = sequence ^ u64::from(self.get_behavior(index) == Behavior::Corrupting);
         let (checkpoint, proof) = log.prove_entry(sequence, sequence + 1);
         let inclusion = InclusionPath { index: 0, size: 1, path: [].into() };
         let anchor = Some(AnchorPath { root: hash_leaf(&checkpoint.digest().0), inclusion });
         let header = log.entries[sequence as usize].header.clone();
-        Ok(Response::new(ProveResponse { header, proof, checkpoint, anchor }.into_proto()))
-    }
-
-    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
-        let (world, index) = (self.world.clone(), self.index);
-        world.subscription_indexes.lock().push(index);
-        let request: ReadRequest = Wire::from_proto(request.into_inner()).unwrap();
-        let responses = stream::try_unfold((world, request), move |(world, mut request)| async move {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            let response = world.handle_read(index, &request).await?;
-            request.first_sequence += response.range.as_ref().map_or(0, |range| range.entries.len() as u64);
-            request.known_sizes = vec![response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size)];
-            Ok(Some((response.into_proto(), (world, request))))
-        });
-        Ok(Response::new(responses.boxed()))
+        Response::Proof(Box::new(ProveResponse { header, proof, checkpoint, anchor }))
     }
 }

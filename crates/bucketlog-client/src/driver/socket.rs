@@ -1,0 +1,128 @@
+//! The task that opens one TLS connection and moves its bytes.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bucketlog_client_core::ConnectionId;
+use bucketlog_proof::ProviderId;
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufRead, AsyncWrite, BufReader};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::CoreHandle;
+use crate::client::Shared;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// rustls reads at most 4 KiB per system call by itself.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The core gets at most about this many bytes at a time, and has at most `MAX_QUEUED_READS` of them waiting. That
+/// bounds the memory and the share of the core that one provider can take.
+const MAX_READ_BYTES: usize = 256 << 10;
+const MAX_QUEUED_READS: usize = 4;
+
+/// Dropping it closes the connection.
+pub(super) struct Socket {
+    /// The core bounds the bytes of uploads by its window, and closes a connection that takes no bytes.
+    sender: mpsc::UnboundedSender<Vec<u8>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Socket {
+    pub fn spawn(shared: Arc<Shared>, core: CoreHandle, id: ConnectionId, provider: ProviderId) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            // Boxed, so that an open connection does not keep the memory of the handshake's future.
+            let reason = match Box::pin(open_stream(&shared, provider)).await {
+                Ok(stream) => {
+                    core.send_input(move |task, now| task.core.handle_opened(id, now));
+                    let Err(error) = tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &core, id));
+                    format!("the connection ended: {}", error.kind())
+                }
+                Err(reason) => reason,
+            };
+            core.send_input(move |task, now| task.core.handle_closed(id, reason, now));
+        });
+        Self { sender, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn queue_bytes(&self, bytes: Vec<u8>) {
+        _ = self.sender.send(bytes);
+    }
+}
+
+async fn open_stream(
+    shared: &Arc<Shared>,
+    provider: ProviderId,
+) -> Result<Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<>>>, String> {
+    let address = match shared.resolve_address(&provider).await {
+        Ok(address) => address.ok_or("its address is unknown: it is not registered")?,
+        Err(error) => return Err(format!("its address is unknown: {error}")),
+    };
+    let handshake = async {
+        let stream = shared.config.connector.open_stream(&address).await?;
+        stream.set_nodelay(true)?;
+        shared.tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider).await
+    };
+    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    result.map(|stream| Box::new(Mutex::new(stream))).map_err(|error| format!("cannot connect to {address}: {error}"))
+}
+
+async fn write_bytes(
+    stream: &Mutex<impl AsyncWrite + Unpin>,
+    mut receiver: mpsc::UnboundedReceiver<Vec<u8>>,
+) -> io::Result<Infallible> {
+    loop {
+        let bytes = receiver.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        let mut unsent = &bytes[..];
+        while !unsent.is_empty() {
+            match poll_fn(|context| Pin::new(&mut *stream.lock()).poll_write(context, unsent)).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                length => unsent = &unsent[length..],
+            }
+        }
+        poll_fn(|context| Pin::new(&mut *stream.lock()).poll_flush(context)).await?;
+    }
+}
+
+async fn read_bytes(
+    stream: &Mutex<impl AsyncBufRead + Unpin>,
+    core: &CoreHandle,
+    id: ConnectionId,
+) -> io::Result<Infallible> {
+    let permits = Arc::new(Semaphore::new(MAX_QUEUED_READS));
+    loop {
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let bytes = poll_fn(|context| poll_available_bytes(Pin::new(&mut *stream.lock()), context)).await?;
+        core.send_input(move |task, now| {
+            task.core.handle_bytes(id, &bytes, now);
+            drop(permit);
+        });
+    }
+}
+
+/// Returns the bytes that `stream` has now. An error that follows some bytes is returned by the next call.
+fn poll_available_bytes(
+    mut stream: Pin<&mut impl AsyncBufRead>,
+    context: &mut Context<'_>,
+) -> Poll<io::Result<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    while bytes.len() < MAX_READ_BYTES {
+        match stream.as_mut().poll_fill_buf(context) {
+            Poll::Ready(Ok(chunk @ [_, ..])) => {
+                let length = chunk.len();
+                bytes.extend_from_slice(chunk);
+                stream.as_mut().consume(length);
+            }
+            _ if !bytes.is_empty() => break,
+            poll => return poll.map(|result| result.and(Err(io::ErrorKind::UnexpectedEof.into()))),
+        }
+    }
+    Poll::Ready(Ok(bytes))
+}
