@@ -1,0 +1,48 @@
+# Keeping damage to one bucket, and salvage
+
+## Problem
+
+Any damaged journal record made a provider recover every bucket, and recovery needs one primary that has not lost state. So one
+flipped bit on each of three primaries, in any bucket's record, stopped all their common buckets for good. So did starting all three
+once without their volumes. The copies were intact, but a recovering primary refused reads, so nobody could export them.
+
+## Attribution
+
+| Option | Result |
+|---|---|
+| List each batch's buckets in its commit record | Covers a lost sector, but not data of version 1, and names every bucket of the batch. Not built. |
+| Correct single bits from the CRC-32 | Covers one kind of damage only. Not built. |
+| **Read the bucket from the damaged record** | Chosen. It needs no format change. |
+
+A header has its own keyed checksum, so with a damaged body the kind and the length are still known. The body starts with a 256-bit bucket
+ID. If that is a known bucket, it is the right one; if not, the known ID that agrees in 16 of 32 bytes is. A damaged header is
+recomputed from the body and confirmed by its other half. Damage that spans a header and a body, or hits the provider's metadata, still
+affects every bucket.
+
+The provider still registers a new incarnation, because the damaged bucket's forgotten votes must be refused. The other buckets keep their
+ballots: an incarnation only restricts which signatures count, so a primary that remembers everything stays safe. Rewinding the feed was
+the first draft. It would have applied old limits to buckets that are voting, and dropped the promise to refuse peers' old incarnations. The
+feed is now replayed for the damaged buckets alone.
+
+## A volume that returns
+
+A higher incarnation on the ledger used to mean a rollback. Now the test is the ordinary one: does the disk cover every position that a witness has seen,
+in any incarnation since the disk's own? The first version failed its test, because the empty disk's heartbeats had replaced the
+ledger's position. Ignoring such a position would have let an old backup pass. So an empty disk claims position 0, and the ledger keeps
+the previous one.
+
+An empty mount point among the extra directories was taken for a new disk, after which the real one was refused until it was emptied. It
+is now refused at startup.
+
+## Salvage
+
+A flag on the ordinary read would have run through every check that salvage has to skip, and through a client that insists on its known checkpoint.
+It is a separate service of 70 lines that needs only the store. Only the owner may call it, since an old copy's policy may lack a revocation.
+
+Trusting the provider's word on who the primaries were would let a new device salvage without the ledger. That was rejected: one provider could
+then forge a policy entry, which `import` would sign with the owner's key.
+
+## Released logs
+
+Extracting a proof for each recent entry at the release would write about 1 KB per entry. Keeping the log's index rows and updates writes nothing,
+and keeps about 2% of a bucket of 60 KB blobs for 7 days. Blobs are freed at once.
