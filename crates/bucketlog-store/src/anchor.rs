@@ -11,7 +11,7 @@ use bucketlog_proof::{Canonical, Digest, InclusionPath, MerkleTree, SignedCheckp
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
 
-use crate::index::Key;
+use crate::index::{Key, Table, decode_row};
 use crate::journal::Appender;
 use crate::journal::frame::{Location, RecordKind};
 use crate::record::{AnchorChunk, AnchorRecord};
@@ -22,6 +22,7 @@ use crate::{Store, StoredCheckpoint};
 const CHUNK_LEAF_COUNT: usize = 256;
 /// An anchor is sealed without a request when it reaches this many chunks.
 const MAX_CHUNK_COUNT: usize = 4096;
+const REMOVAL_STEP_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Anchor {
@@ -55,7 +56,7 @@ impl Store {
         self.shared.state.global.read().summary.anchors.unconfirmed.clone()
     }
 
-    /// Records that the ledger has the anchor with `root`.
+    /// Records that the ledger has the anchor with `root`, and all earlier ones.
     pub fn confirm_anchor(&self, root: &Digest) -> Result<(), StorageError> {
         let mut state = self.shared.state.global.write();
         self.shared.journal.start_append()?.append_record(RecordKind::AnchorConfirmation, root);
@@ -63,7 +64,7 @@ impl Store {
         Ok(())
     }
 
-    /// Proves that `checkpoint` is in an anchor. Returns `None` if that anchor is not sealed yet, or was lost.
+    /// Proves that `checkpoint` is in an anchor. Returns `None` if that anchor is not sealed yet, has expired, or was lost.
     pub fn prove_anchor(&self, checkpoint: &StoredCheckpoint) -> Result<Option<AnchorProof>, StorageError> {
         match self.build_anchor_proof(checkpoint) {
             Err(StorageError::Damaged(reason)) if self.get_failure().is_none() => {
@@ -97,8 +98,45 @@ impl Store {
 }
 
 impl Shared {
+    /// Removes some of the anchors that are older than `dispute_retention`, and returns false if there were none. Only
+    /// the holder of the compaction lock calls it.
+    pub fn remove_expired_anchors(&self) -> Result<bool, StorageError> {
+        let (keys, mut locations) = {
+            let state = self.state.global.read();
+            let anchors = &state.summary.anchors;
+            let end = anchors.unconfirmed.first().map_or(u64::MAX, |_| anchors.confirmed_end);
+            let end = end.min(state.summary.get_expired_position());
+            if end <= anchors.removed_end {
+                return Ok(false);
+            }
+            let keys = Key::for_anchor(anchors.removed_end)..=Key::for_anchor(end - 1);
+            let rows = state.memtables.list_rows(Table::Anchors as usize).filter(|row| keys.contains(&row.0));
+            let locations = rows.map(|(_, value)| decode_row(value)).collect::<Result<Vec<Location>, _>>()?;
+            (keys, locations)
+        };
+        for row in self.tree.list_rows(&keys).take(REMOVAL_STEP_COUNT) {
+            locations
+                .push(row.and_then(|(_, value)| decode_row(&value)).map_err(|error| self.handle_index_error(error))?);
+        }
+        locations.sort_unstable_by_key(|location| location.position);
+        locations.dedup();
+        for &location in locations.iter().take(REMOVAL_STEP_COUNT) {
+            let record = self.journal.read_record::<AnchorRecord>(RecordKind::Anchor, location);
+            let state = &mut *self.state.global.write();
+            for part in record.iter().flat_map(|record| &record.chunks).map(|chunk| chunk.location).chain([location]) {
+                state.summary.usage.release_bytes(&self.journal.segments, part.position, part.length);
+            }
+            state.memtables.active.delete_row(Key::for_anchor(location.position));
+            state.summary.anchors.removed_end = location.get_end();
+        }
+        Ok(!locations.is_empty())
+    }
+
     /// Returns the location of the first anchor after `position`.
     pub fn find_anchor(&self, position: u64) -> Result<Option<Location>, StorageError> {
+        if position < self.state.global.read().summary.anchors.removed_end {
+            return Ok(None);
+        }
         let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
         let unflushed_row = self.state.global.read().memtables.find_first_location(&later_anchors)?;
         self.find_first_location(&later_anchors, unflushed_row)
@@ -110,13 +148,26 @@ pub(crate) struct AnchorState {
     /// The position of the latest anchor.
     pub last_position: u64,
     /// The leaves since the last chunk.
-    pub open_leaves: Vec<Digest>,
+    open_leaves: Vec<Digest>,
     /// The chunks since the last anchor.
     open_chunks: Vec<AnchorChunk>,
     unconfirmed: Vec<Anchor>,
+    /// The end of the latest confirmed anchor.
+    confirmed_end: u64,
+    /// The anchors before this position have expired and have no rows.
+    pub removed_end: u64,
 }
 
 impl GlobalState {
+    pub fn add_anchor_leaf(&mut self, leaf: Digest) {
+        let leaves = &mut self.summary.anchors.open_leaves;
+        // Replay meets this many in a row only if their anchors have expired.
+        if leaves.len() == 2 * CHUNK_LEAF_COUNT {
+            leaves.drain(..CHUNK_LEAF_COUNT);
+        }
+        leaves.push(leaf);
+    }
+
     /// Journals the open leaves if they fill a chunk.
     pub fn write_full_chunk(&mut self, appender: &mut Appender<'_>) {
         let leaves = &mut self.summary.anchors.open_leaves;
@@ -149,7 +200,12 @@ impl GlobalState {
     }
 
     pub fn apply_anchor_confirmation(&mut self, root: &Digest) {
-        self.summary.anchors.unconfirmed.retain(|anchor| anchor.root != *root);
+        let AnchorState { unconfirmed, confirmed_end, .. } = &mut self.summary.anchors;
+        // Compaction may have removed the confirmations of earlier anchors before those anchors.
+        if let Some(index) = unconfirmed.iter().position(|anchor| anchor.root == *root) {
+            *confirmed_end = unconfirmed[index].sequence;
+            unconfirmed.drain(..=index);
+        }
     }
 
     fn write_anchor(&mut self, appender: &mut Appender<'_>) -> Option<Anchor> {

@@ -4,6 +4,7 @@
 //! state. A record is removed only after the record that supersedes it is durable.
 
 use std::fs;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -11,18 +12,20 @@ use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
 
 use crate::Store;
-use crate::journal::compacted::CompactedWriter;
+use crate::journal::compacted::{CompactedWriter, MIN_FILE_BYTES};
 use crate::journal::frame::{HEADER_BYTES, Header, Location};
-use crate::journal::scan::{ScanItem, scan_segment};
+use crate::journal::scan::{ScanItem, scan_journal};
 use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
 use crate::pack::get_unix_seconds;
-use crate::progress::{is_data_unreadable, is_disk_full};
+use crate::progress::is_disk_full;
 use crate::retention::Retention;
 use crate::store::Shared;
 
 /// Lets a burst of deletions finish before compaction starts.
 const START_DELAY: Duration = Duration::from_millis(250);
+/// A compacted file up to this length is merged when a neighbor is compacted, so that its tables take little space.
+const MAX_MERGED_FILE_BYTES: u64 = 8 * MIN_FILE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct JournalCompactor {
@@ -60,7 +63,7 @@ impl Shared {
         let journal = &self.journal;
         journal.progress.check_failure()?;
         self.update_time_marks()?;
-        if self.release_deleted_entries()? {
+        if self.release_deleted_entries()? || self.remove_expired_anchors()? {
             return Ok(true);
         }
         if let Some((log_end, log)) = self.find_expired_log() {
@@ -81,27 +84,33 @@ impl Shared {
             Some(next_start) => journal.block_until_durable(next_start + 1)?,
             None => journal.end_segment()?,
         }
-        let earlier_usage = self.state.global.read().summary.usage.get_usage(start);
-        let file_bytes = match self.compact_segment(start) {
-            Ok(file_bytes) => file_bytes,
-            Err(StorageError::Io(error)) if is_data_unreadable(&error) => {
-                tracing::error!(start, %error, "a journal segment is unreadable, and is not compacted");
-                positions.end - start
-            }
-            Err(error) => return Err(error),
+        let end = journal.segments.find_next_start(start).expect("a later segment exists");
+        // A file that cannot be opened is left as it is, because the error may be temporary.
+        let is_readable = |positions: &Range<u64>| {
+            let starts = std::iter::successors(Some(positions.start), |&start| journal.segments.find_next_start(start));
+            starts.take_while(|start| *start < positions.end).all(|start| journal.segments.open_reader(start).is_ok())
         };
-        self.state.global.write().summary.usage.record_compaction(start, earlier_usage, file_bytes);
+        let merged = journal.segments.add_small_neighbors(start..end, MAX_MERGED_FILE_BYTES);
+        let positions = Some(merged).filter(is_readable).unwrap_or(start..end);
+        let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
+        let file_bytes = if is_readable(&positions) {
+            self.compact_segments(positions.clone())?
+        } else {
+            tracing::error!(start, "a journal segment is unreadable, and is not compacted");
+            end - start
+        };
+        self.state.global.write().summary.usage.record_compaction(positions, earlier_usage, file_bytes);
         Ok(true)
     }
 
-    /// Replaces the segment at `start`, and returns the length of its new file.
-    fn compact_segment(&self, start: u64) -> Result<u64, StorageError> {
-        let (journal, path) = (&self.journal, self.journal.segments.get_temporary_path(start));
+    /// Replaces the segments at `positions`, and returns the length of their new file.
+    fn compact_segments(&self, positions: Range<u64>) -> Result<u64, StorageError> {
+        let (journal, path) = (&self.journal, self.journal.segments.get_temporary_path(positions.start));
         let writer = CompactedWriter::new(self.config.file_layer.create_segment(&path)?);
-        let result = self.copy_needed_records(start, writer).and_then(|file_bytes| {
+        let result = self.copy_needed_records(positions.clone(), writer).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
-            journal.segments.install_compacted(start, file_bytes)?;
+            journal.segments.install_compacted(positions, file_bytes)?;
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)
         });
@@ -109,17 +118,22 @@ impl Shared {
         result.inspect_err(|_| _ = fs::remove_file(&path))
     }
 
-    fn copy_needed_records(&self, start: u64, mut writer: CompactedWriter) -> Result<u64, StorageError> {
+    fn copy_needed_records(
+        &self,
+        Range { start, end }: Range<u64>,
+        mut writer: CompactedWriter,
+    ) -> Result<u64, StorageError> {
         let (seed, mut retention) = (self.journal.seed, Retention::new(self));
-        let end = scan_segment(&self.journal.segments, seed, start, &mut |item| {
+        scan_journal(&self.journal.segments, seed, start..end, |item| {
             self.journal.progress.check_failure()?;
             let (kind, location, body) = match item {
                 ScanItem::Record { kind, location, body } => (kind, location, body),
                 // A later replay must find the gap too, and needs its bytes to attribute it to a bucket.
                 ScanItem::Gap(range) => {
                     retention.handle_replay_start();
-                    let length = (range.end - range.start).min(MAX_EXAMINED_BYTES) as u32;
-                    let bytes = self.journal.read_bytes(Location { position: range.start, length })?;
+                    let location = Location { position: range.start, length: (range.end - range.start) as u32 };
+                    let is_examined = range.end - range.start <= MAX_EXAMINED_BYTES;
+                    let bytes = if is_examined { self.journal.read_bytes(location)? } else { None };
                     return Ok(writer.append_bytes(range.start - start, bytes.as_deref().unwrap_or(&[0xff]))?);
                 }
                 ScanItem::Compacted => return Ok(()),

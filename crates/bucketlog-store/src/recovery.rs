@@ -94,7 +94,7 @@ fn replay_journal<'a>(
         run_locations: None,
         segments,
     };
-    recovery.end = scan_journal(segments, seed, start, |item| {
+    recovery.end = scan_journal(segments, seed, start..u64::MAX, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
             ScanItem::Record { location, .. } => recovery.add_gap(location.position..location.get_end()),

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, EntryHeader, encode};
@@ -15,6 +16,8 @@ use crate::record::{MetadataRecord, UpdateRecord};
 use crate::runs::RunRecord;
 use crate::store::Shared;
 
+const MIN_UPDATES_PER_SNAPSHOT: usize = 256;
+
 /// What takes a record's position. It is never longer than the record.
 pub(crate) type Retained<'a> = Option<(RecordKind, Cow<'a, [u8]>)>;
 
@@ -26,12 +29,14 @@ pub(crate) struct Retention<'a> {
     packed_updates: HashMap<u64, RangeInclusive<u64>>,
     /// The positions of the packs that have a reference since the last point at which replay can start.
     referenced_packs: HashSet<u64>,
+    /// The updates and their entries that were kept since the last index snapshot.
+    update_count: usize,
 }
 
 impl<'a> Retention<'a> {
     pub fn new(shared: &'a Shared) -> Self {
         let (examined_runs, packed_updates, referenced_packs) = Default::default();
-        Self { shared, examined_runs, packed_updates, referenced_packs }
+        Self { shared, examined_runs, packed_updates, referenced_packs, update_count: MIN_UPDATES_PER_SNAPSHOT }
     }
 
     /// Call it for the segment's records in order. A record that cannot be decoded is kept.
@@ -55,12 +60,15 @@ impl<'a> Retention<'a> {
             RecordKind::Entry => self.retain_entry(&decode_body!(), position, body)?.map(|body| (kind, body)),
             RecordKind::Update => {
                 let record = decode_body!();
-                self.retain_update(&record, position, whole_record)?
+                let retained = self.retain_update(&record, position, whole_record)?;
+                self.update_count += if retained.is_some() { 1 + record.entries.len() } else { 0 };
+                retained
             }
             RecordKind::Pack => self.retain_pack(decode_body!(), position)?.map(|body| (kind, body.into())),
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
                 self.referenced_packs.insert(pack.position);
+                self.update_count += 1;
                 let is_current = self.find_pack(&bucket, position, previous_size.0..previous_size.0 + 1)? == Some(pack)
                     || match self.shared.journal.read_record(RecordKind::Pack, pack) {
                         Err(StorageError::Damaged(_)) => false,
@@ -81,7 +89,17 @@ impl<'a> Retention<'a> {
                 let is_needed = record.iter().any(|(key, value)| value.is_none() || value.as_ref() == current.get(key));
                 whole_record.filter(|_| is_needed)
             }
+            RecordKind::Anchor | RecordKind::AnchorChunk | RecordKind::AnchorConfirmation => {
+                whole_record.filter(|_| position >= self.shared.state.global.read().summary.anchors.removed_end)
+            }
             RecordKind::IndexSnapshot => {
+                // Those before the index's own only make a rebuild flush its rows.
+                let end = position + (HEADER_BYTES + body.len()) as u64;
+                let is_old = end < self.shared.state.flushed_position.load(Ordering::Relaxed);
+                if is_old && self.update_count < MIN_UPDATES_PER_SNAPSHOT {
+                    return Ok(None);
+                }
+                self.update_count = 0;
                 self.handle_replay_start();
                 whole_record
             }

@@ -84,7 +84,7 @@ impl Recovery<'_> {
 
     fn scan_runs(&self, position: u64) -> Result<RunLocations, StorageError> {
         let mut locations = RunLocations::default();
-        scan_journal(self.segments, self.seed, position, |item| {
+        scan_journal(self.segments, self.seed, position..u64::MAX, |item| {
             if let ScanItem::Record { kind: RecordKind::Run, location, body } = item
                 && let Ok(record) = borsh::from_slice::<RunRecord>(body)
                 && let sequences = record.get_sequences()

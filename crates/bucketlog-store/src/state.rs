@@ -38,6 +38,8 @@ pub(crate) struct State {
     pub unflushed_bytes: AtomicUsize,
     /// The journal position of the last snapshot.
     pub snapshot_position: AtomicU64,
+    /// That of the last snapshot that has reached the tree.
+    pub flushed_position: AtomicU64,
     pub is_flushing: AtomicBool,
 }
 
@@ -95,6 +97,7 @@ impl State {
             global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
             unflushed_bytes: AtomicUsize::new(0),
             snapshot_position: AtomicU64::new(snapshot.id.location.get_end()),
+            flushed_position: AtomicU64::new(snapshot.id.location.get_end()),
             is_flushing: AtomicBool::new(false),
         }
     }
@@ -161,6 +164,7 @@ impl State {
     pub fn finish_flush(&self) {
         self.stripes.iter().for_each(|stripe| stripe.write().memtables.drop_frozen());
         self.global.write().memtables.drop_frozen();
+        self.flushed_position.store(self.snapshot_position.load(Ordering::Relaxed), Ordering::Relaxed);
         self.is_flushing.store(false, Ordering::Relaxed);
     }
 }

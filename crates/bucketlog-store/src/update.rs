@@ -49,8 +49,8 @@ impl<'a> PreparedUpdate<'a> {
 impl GlobalState {
     /// Applies the part of the update at `location` that must follow the journal's order across all buckets.
     pub fn add_update(&mut self, segments: &Segments, update: &PreparedUpdate<'_>, location: Location) {
+        update.anchor_leaf.into_iter().for_each(|leaf| self.add_anchor_leaf(leaf));
         let summary = &mut self.summary;
-        summary.anchors.open_leaves.extend(update.anchor_leaf);
         summary.usage.add_bytes(segments, location.position, location.length);
         // An update's entries are adjacent, so they are in one segment.
         if let Some(first_entry) = update.record.entries.first() {

@@ -79,13 +79,21 @@ impl JournalUsage {
         }
     }
 
-    pub fn get_usage(&self, start: u64) -> SegmentUsage {
-        self.0.get(&start).copied().unwrap_or_default()
+    /// Returns the sum over the segments at `positions`. A restart can bring back segments that have been merged.
+    pub fn get_usage(&self, positions: &Range<u64>) -> SegmentUsage {
+        self.0.range(positions.clone()).fold(SegmentUsage::default(), |sum, (_, usage)| SegmentUsage {
+            needed_bytes: sum.needed_bytes + usage.needed_bytes,
+            deleted_bytes: sum.deleted_bytes + usage.deleted_bytes,
+            expiring_bytes: sum.expiring_bytes + usage.expiring_bytes,
+            pack_unix_seconds: sum.pack_unix_seconds.max(usage.pack_unix_seconds),
+        })
     }
 
-    /// Records that the segment at `start` has `file_bytes` after a compaction that began at `earlier` usage.
-    pub fn record_compaction(&mut self, start: u64, earlier: SegmentUsage, file_bytes: u64) {
-        let usage = self.0.entry(start).or_default();
+    /// Records that the segments at `positions` are one of `file_bytes`, after a compaction that began at `earlier` usage.
+    pub fn record_compaction(&mut self, positions: Range<u64>, earlier: SegmentUsage, file_bytes: u64) {
+        let merged = self.get_usage(&positions);
+        self.0.extract_if(positions.clone(), |_, _| true).count();
+        let usage = self.0.entry(positions.start).or_insert(merged);
         usage.deleted_bytes = usage.deleted_bytes.saturating_sub(earlier.deleted_bytes);
         usage.needed_bytes = file_bytes.saturating_sub(usage.deleted_bytes);
     }
@@ -96,8 +104,8 @@ impl JournalUsage {
     /// segment then has at least that share, so compaction writes at most 4 bytes for each byte that it frees.
     /// The configured minimum of deleted bytes only delays the start, so it does not apply if `is_running`.
     pub fn select_segment(&self, config: &StoreConfig, sizes: &[SegmentSize], is_running: bool) -> Option<Range<u64>> {
-        let count_garbage = |size: &SegmentSize| size.1.saturating_sub(self.get_usage(size.0.start).needed_bytes);
-        let count_deleted = |size: &SegmentSize| self.get_usage(size.0.start).deleted_bytes.min(count_garbage(size));
+        let count_garbage = |size: &SegmentSize| size.1.saturating_sub(self.get_usage(&size.0).needed_bytes);
+        let count_deleted = |size: &SegmentSize| self.get_usage(&size.0).deleted_bytes.min(count_garbage(size));
         let select_by = |count_bytes: &dyn Fn(&SegmentSize) -> u64, divisor: u64, min_bytes: u64, is_started: bool| {
             let byte_count: u64 = sizes.iter().map(count_bytes).sum();
             if (byte_count < min_bytes && !is_started) || divisor * byte_count < sizes.iter().map(|size| size.1).sum() {

@@ -34,7 +34,8 @@ impl Memtables {
 
     /// Returns the row with the lowest key in `range`, which lies within one table of locations.
     pub fn find_first_location(&self, range: &RangeInclusive<Key>) -> Result<Option<(Key, Location)>, StorageError> {
-        let rows = self.list_rows(range.start().get_table_index()).filter(|row| range.contains(&row.0));
+        let rows =
+            self.list_rows(range.start().get_table_index()).filter(|row| range.contains(&row.0) && !row.1.is_empty());
         rows.min_by_key(|row| row.0).map(|(key, value)| Ok((key, decode_row(value)?))).transpose()
     }
 

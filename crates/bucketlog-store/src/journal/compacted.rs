@@ -18,27 +18,29 @@ use crate::progress::is_data_unreadable;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A page is one block: a count, the extents and a checksum.
 const PAGE_EXTENT_COUNT: usize = (BLOCK_BYTES - 8) / size_of::<Extent>();
+/// The length of a file with one small record.
+pub(crate) const MIN_FILE_BYTES: u64 = 7 * BLOCK;
 const WRITE_BYTES: usize = 1 << 20;
 
-/// A run of whole records.
+/// A run of whole records. `Offset` is `u32` in a file of version 1.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Extent {
+struct Extent<Offset = u64> {
     /// The offset in the original segment.
-    offset: u32,
+    offset: Offset,
     file_offset: u32,
     length: u32,
 }
 
 impl Extent {
     fn to_range(self) -> Range<u64> {
-        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+        self.offset..self.offset.saturating_add(self.length.into())
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Summary {
+struct Summary<Offset = u64> {
     /// The length of the original segment.
-    length: u32,
+    length: Offset,
     page_count: u32,
     /// The file offset of each copy of the table.
     table_offsets: [u32; 2],
@@ -47,20 +49,32 @@ struct Summary {
 /// Maps offsets in the original segment to offsets in the compacted file.
 pub(crate) struct ExtentTable {
     summary: Summary,
-    first_offsets: Vec<u32>,
+    first_offsets: Vec<u64>,
+    read_extents: fn(&File, [u64; 2]) -> io::Result<Vec<Extent>>,
 }
 
 impl ExtentTable {
-    pub fn load(file: &File) -> io::Result<Self> {
+    pub fn load<Offset: BorshDeserialize + Into<u64>>(file: &File) -> io::Result<Self> {
         let file_length = file.metadata()?.len();
-        let summary: Summary = read_either_copy(file, [0, file_length.saturating_sub(BLOCK)], BLOCK)?;
-        let page_count = u64::from(summary.page_count).min(file_length / BLOCK);
-        let first_offsets = read_either_copy(file, summary.locate_page(page_count), 4 * page_count + 8)?;
-        Ok(Self { summary, first_offsets })
+        let Summary::<Offset> { length, page_count, table_offsets } =
+            read_either_copy(file, [0, file_length.saturating_sub(BLOCK)], BLOCK)?;
+        let summary = Summary { length: length.into(), page_count, table_offsets };
+        let page_count = u64::from(page_count).min(file_length / BLOCK);
+        let first_offsets: Vec<Offset> =
+            read_either_copy(file, summary.locate_page(page_count), size_of::<Offset>() as u64 * page_count + 8)?;
+        let read_extents = |file: &File, offsets| {
+            let widen = |Extent::<Offset> { offset, file_offset, length }| Extent {
+                offset: offset.into(),
+                file_offset,
+                length,
+            };
+            Ok(read_either_copy::<Vec<_>>(file, offsets, BLOCK)?.into_iter().map(widen).collect())
+        };
+        Ok(Self { summary, first_offsets: first_offsets.into_iter().map(Into::into).collect(), read_extents })
     }
 
     pub fn get_length(&self) -> u64 {
-        self.summary.length.into()
+        self.summary.length
     }
 
     /// Lists the segment's offsets that hold records. A page without an intact copy is listed as one extent, whose
@@ -71,7 +85,7 @@ impl ExtentTable {
             match self.read_page(file, page_index) {
                 Err(error) if is_data_unreadable(&error) => {
                     let end = self.first_offsets.get(page_index + 1).unwrap_or(&self.summary.length);
-                    extents.push(first_offset.into()..u64::from(*end));
+                    extents.push(first_offset..*end);
                 }
                 page => extents.extend(page?.into_iter().map(Extent::to_range)),
             }
@@ -88,7 +102,7 @@ impl ExtentTable {
         file.read_exact_at(packed, parts.first().map_or(0, |part| part.file_offset.into()))?;
         let mut filled_start = bytes.len();
         for part in parts.iter().rev() {
-            let (start, length) = ((u64::from(part.offset) - offset) as usize, part.length as usize);
+            let (start, length) = ((part.offset - offset) as usize, part.length as usize);
             packed_length -= length;
             bytes.get_mut(start + length..filled_start).ok_or(io::ErrorKind::InvalidData)?.fill(0);
             bytes.copy_within(packed_length..packed_length + length, start);
@@ -107,14 +121,14 @@ impl ExtentTable {
 
     /// Lists the intersections of the extents with `range`.
     fn list_parts(&self, file: &File, range: Range<u64>) -> io::Result<Vec<Extent>> {
-        let count_pages = |end| self.first_offsets.partition_point(|&first_offset| u64::from(first_offset) < end);
+        let count_pages = |end| self.first_offsets.partition_point(|&first_offset| first_offset < end);
         let mut parts = Vec::new();
         for page_index in count_pages(range.start + 1).saturating_sub(1)..count_pages(range.end) {
             for extent in self.read_page(file, page_index)? {
-                let (start, end) = (range.start.max(extent.offset.into()), range.end.min(extent.to_range().end));
-                if let Some(offset) = u32::try_from(start).ok().filter(|_| start < end) {
-                    let file_offset = extent.file_offset.saturating_add(offset - extent.offset);
-                    parts.push(Extent { offset, file_offset, length: (end - start) as u32 });
+                let (start, end) = (range.start.max(extent.offset), range.end.min(extent.to_range().end));
+                if start < end {
+                    let file_offset = extent.file_offset.saturating_add((start - extent.offset) as u32);
+                    parts.push(Extent { offset: start, file_offset, length: (end - start) as u32 });
                 }
             }
         }
@@ -122,7 +136,7 @@ impl ExtentTable {
     }
 
     fn read_page(&self, file: &File, page_index: usize) -> io::Result<Vec<Extent>> {
-        read_either_copy(file, self.summary.locate_page(page_index as u64), BLOCK)
+        (self.read_extents)(file, self.summary.locate_page(page_index as u64))
     }
 }
 
@@ -168,7 +182,7 @@ impl CompactedWriter {
         let (file_offset, length) = (to_offset(self.get_file_length())?, to_offset(bytes.len() as u64)?);
         match self.extents.last_mut() {
             Some(last) if last.to_range().end == offset => last.length += length,
-            _ => self.extents.push(Extent { offset: to_offset(offset)?, file_offset, length }),
+            _ => self.extents.push(Extent { offset, file_offset, length }),
         }
         self.buffer.write_all(bytes)?;
         if self.buffer.as_slice().len() >= WRITE_BYTES { self.write_blocks() } else { Ok(()) }
@@ -177,7 +191,7 @@ impl CompactedWriter {
     /// Writes the table for an original segment of `length` bytes, syncs the file, and returns its length.
     pub fn finish(mut self, length: u64) -> io::Result<u64> {
         let extents = std::mem::take(&mut self.extents);
-        let first_offsets: Vec<u32> = extents.chunks(PAGE_EXTENT_COUNT).map(|page| page[0].offset).collect();
+        let first_offsets: Vec<u64> = extents.chunks(PAGE_EXTENT_COUNT).map(|page| page[0].offset).collect();
         self.buffer.pad_to_block();
         let mut table_offsets = [0; 2];
         for table_offset in &mut table_offsets {
@@ -185,7 +199,7 @@ impl CompactedWriter {
             extents.chunks(PAGE_EXTENT_COUNT).try_for_each(|page| self.write_checked(&page))?;
             self.write_checked(&first_offsets)?;
         }
-        let summary = Summary { length: to_offset(length)?, page_count: first_offsets.len() as u32, table_offsets };
+        let summary = Summary { length, page_count: first_offsets.len() as u32, table_offsets };
         self.write_checked(&summary)?;
         self.write_blocks()?;
         let file_length = std::mem::take(&mut self.buffer_offset);
@@ -218,5 +232,5 @@ impl CompactedWriter {
 }
 
 fn to_offset(offset: u64) -> io::Result<u32> {
-    offset.try_into().map_err(|_| io::Error::other(format!("segment offset {offset} exceeds 32 bits")))
+    offset.try_into().map_err(|_| io::Error::other(format!("file offset {offset} exceeds 32 bits")))
 }

@@ -33,11 +33,12 @@ pub(crate) fn sync_tail(segments: &Segments) -> io::Result<()> {
     segments.list_starts().last().map_or(Ok(()), |&start| sync_and_evict(&File::open(segments.get_path(start))?))
 }
 
-/// Visits everything from the record at `position` on, and returns the position at which the journal ends.
+/// Visits `positions`, which start at a record and end at a segment or at `u64::MAX`. Returns the position at which the
+/// records end.
 pub(crate) fn scan_journal(
     segments: &Segments,
     seed: u64,
-    mut position: u64,
+    Range { start: mut position, end: max_end }: Range<u64>,
     mut visit_item: impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
 ) -> Result<u64, StorageError> {
     for start in segments.list_starts() {
@@ -47,6 +48,9 @@ pub(crate) fn scan_journal(
         if position < start {
             visit_item(ScanItem::Gap(position..start))?;
             position = start;
+        }
+        if start >= max_end {
+            break;
         }
         position = match segments.open_reader(start) {
             // Neither copy of a compacted segment's table is intact.
@@ -61,7 +65,7 @@ pub(crate) fn scan_journal(
 }
 
 /// Visits one segment from the record at `position` on, and returns the position at which its records end.
-pub(crate) fn scan_segment(
+fn scan_segment(
     segments: &Segments,
     seed: u64,
     position: u64,
@@ -69,14 +73,14 @@ pub(crate) fn scan_segment(
 ) -> Result<u64, StorageError> {
     let (file, offset) = segments.open_reader(position)?;
     let (start, next_start) = (position - offset, segments.find_next_start(position));
-    let end = (start + file.get_length()?).min(next_start.unwrap_or(u64::MAX));
+    let end = start.saturating_add(file.get_length()?).min(next_start.unwrap_or(u64::MAX));
     let may_be_torn = next_start.is_none() && !file.is_compacted();
     if file.is_compacted() {
         visit_item(ScanItem::Compacted)?;
     }
     let mut scanner = Scanner { file: &file, seed, start, end, window: Vec::new(), window_start: start };
     for extent in file.list_extents()? {
-        let range = position.max(start + extent.start)..end.min(start + extent.end);
+        let range = position.max(start.saturating_add(extent.start))..end.min(start.saturating_add(extent.end));
         if let Some(torn_position) = scanner.scan_extent(range, may_be_torn, visit_item)? {
             return Ok(torn_position);
         }

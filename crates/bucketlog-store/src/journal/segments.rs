@@ -1,5 +1,8 @@
 //! The journal's files. Each is named after the position of its first byte, and ends where the next one starts.
+//!
+//! A compacted file can replace several segments, so its name also has its end, except in version 1.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -18,6 +21,7 @@ use super::frame::Location;
 use crate::directory::ignore_missing;
 
 const MAX_OPEN_FILES: usize = 128;
+const MAX_NEIGHBOR_COUNT: usize = 64;
 const ORIGINAL_EXTENSION: &str = "segment";
 const COMPACTED_EXTENSION: &str = "compacted";
 const TEMPORARY_EXTENSION: &str = "temporary";
@@ -35,28 +39,40 @@ struct Segment {
     directory_index: usize,
     /// The length of the file, if it is compacted.
     compacted_bytes: Option<u64>,
+    /// The end position in the file's name.
+    end: Option<u64>,
 }
 
 impl Segments {
     /// Lists the segments in `directories`, and removes the files that an interrupted compaction left.
     pub fn open(directories: Vec<PathBuf>) -> io::Result<Self> {
-        let mut segments = BTreeMap::new();
+        let mut files = Vec::new();
         for (directory_index, directory) in directories.iter().enumerate() {
+            // A compacted file's name must be durable before the files that it replaces are removed.
+            sync_directory(directory)?;
             for entry in fs::read_dir(directory)? {
                 let path = entry?.path();
-                let Some((start, extension)) = parse_file_name(&path) else { continue };
+                let Some((start, end, extension)) = parse_file_name(&path) else { continue };
                 let compacted_bytes = match extension {
                     COMPACTED_EXTENSION => Some(fs::metadata(&path)?.len()),
-                    ORIGINAL_EXTENSION if !path.with_extension(COMPACTED_EXTENSION).try_exists()? => None,
-                    ORIGINAL_EXTENSION | TEMPORARY_EXTENSION => {
-                        // The compacted file's name must be durable before the original is removed.
-                        sync_directory(directory)?;
+                    ORIGINAL_EXTENSION => None,
+                    TEMPORARY_EXTENSION => {
                         fs::remove_file(&path)?;
                         continue;
                     }
                     _ => continue,
                 };
-                segments.insert(start, Segment { directory_index, compacted_bytes });
+                files.push((start, Segment { directory_index, compacted_bytes, end }, path));
+            }
+        }
+        files.sort_by_key(|(start, segment, _)| (*start, Reverse((segment.end, segment.compacted_bytes))));
+        let (mut segments, mut next_start) = (BTreeMap::new(), 0);
+        for (start, segment, path) in files {
+            if start < next_start {
+                fs::remove_file(path)?;
+            } else {
+                next_start = segment.end.unwrap_or(0).max(start + 1);
+                segments.insert(start, segment);
             }
         }
         Ok(Self { directories, segments: RwLock::new(segments), open_files: Cache::new(MAX_OPEN_FILES) })
@@ -93,6 +109,18 @@ impl Segments {
         segments.iter().zip(ends).map(describe).collect()
     }
 
+    /// Extends `positions`, those of one segment, over the adjacent compacted segments of at most `max_bytes` each.
+    pub fn add_small_neighbors(&self, positions: Range<u64>, max_bytes: u64) -> Range<u64> {
+        let segments = self.segments.read();
+        let is_small =
+            |(_, segment): &(&u64, &Segment)| segment.compacted_bytes.is_some_and(|bytes| bytes <= max_bytes);
+        let earlier = segments.range(..positions.start).rev().take_while(is_small).take(MAX_NEIGHBOR_COUNT);
+        let later_count = segments.range(positions.end..).take_while(is_small).take(MAX_NEIGHBOR_COUNT).count();
+        let get_start = |segment: Option<(&u64, _)>, default| segment.map_or(default, |(&start, _)| start);
+        get_start(earlier.last(), positions.start)
+            ..get_start(segments.range(positions.end..).nth(later_count), positions.end)
+    }
+
     /// Returns the total length of the files, if the last segment ends at `end`.
     pub fn count_bytes(&self, end: u64) -> u64 {
         self.list_sizes(end).iter().map(|(_, byte_count)| byte_count).sum()
@@ -109,20 +137,25 @@ impl Segments {
 
     /// Registers the segment at `start`, or changes its directory before its file is created.
     pub fn add_segment(&self, start: u64, directory_index: usize) {
-        self.segments.write().insert(start, Segment { directory_index, compacted_bytes: None });
+        self.segments.write().insert(start, Segment { directory_index, ..Segment::default() });
     }
 
-    /// Durably replaces the segment's file with its temporary file, which is durable and has `byte_count` bytes.
-    pub fn install_compacted(&self, start: u64, byte_count: u64) -> io::Result<()> {
-        let path = self.get_temporary_path(start);
-        fs::rename(&path, path.with_extension(COMPACTED_EXTENSION))?;
-        path.parent().map_or(Ok(()), sync_directory)?;
+    /// Durably replaces the segments at `positions` with the first one's temporary file, which is durable and has
+    /// `byte_count` bytes.
+    pub fn install_compacted(&self, positions: Range<u64>, byte_count: u64) -> io::Result<()> {
+        let first = self.segments.read()[&positions.start];
+        let compacted = Segment { compacted_bytes: Some(byte_count), end: Some(positions.end), ..first };
+        let path = self.build_path(positions.start, compacted);
+        fs::rename(self.build_path(positions.start, first).with_extension(TEMPORARY_EXTENSION), &path)?;
         let mut segments = self.segments.write();
-        segments.entry(start).or_default().compacted_bytes = Some(byte_count);
+        let replaced: Vec<_> = segments.extract_if(positions.clone(), |_, _| true).collect();
+        segments.insert(positions.start, compacted);
         // Closing the last descriptor of a large file is slow, so it happens after the lock is released.
-        let _replaced_reader = self.open_files.remove(&start);
+        let _replaced_readers: Vec<_> = replaced.iter().map(|(start, _)| self.open_files.remove(start)).collect();
         drop(segments);
-        ignore_missing(fs::remove_file(path.with_extension(ORIGINAL_EXTENSION)))
+        sync_directory(&self.directories[first.directory_index])?;
+        let replaced_paths = replaced.into_iter().map(|(start, segment)| self.build_path(start, segment));
+        replaced_paths.filter(|other| *other != path).try_for_each(|other| ignore_missing(fs::remove_file(other)))
     }
 
     /// Removes the bytes of the last segment from position `end` on.
@@ -178,7 +211,8 @@ impl Segments {
         let reader = self.open_files.get_or_insert_with(&start, || {
             let file = File::open(self.build_path(start, segment))?;
             disable_read_ahead(&file)?;
-            let table = segment.compacted_bytes.map(|_| ExtentTable::load(&file)).transpose()?;
+            let load_table = if segment.end.is_some() { ExtentTable::load::<u64> } else { ExtentTable::load::<u32> };
+            let table = segment.compacted_bytes.map(|_| load_table(&file)).transpose()?;
             io::Result::Ok(Arc::new(SegmentReader { file, table }))
         })?;
         Ok((reader, position - start))
@@ -186,16 +220,22 @@ impl Segments {
 
     fn build_path(&self, start: u64, segment: Segment) -> PathBuf {
         let extension = if segment.compacted_bytes.is_some() { COMPACTED_EXTENSION } else { ORIGINAL_EXTENSION };
-        self.directories[segment.directory_index].join(format!("{start:016x}.{extension}"))
+        let end = segment.end.map_or_else(String::new, |end| format!("-{end:016x}"));
+        self.directories[segment.directory_index].join(format!("{start:016x}{end}.{extension}"))
     }
 }
 
-/// Returns the start position and the extension in a segment file's name.
-fn parse_file_name(path: &Path) -> Option<(u64, &str)> {
-    let (digits, extension) = path.file_name()?.to_str()?.split_once('.')?;
+/// Returns the start, the end and the extension in a segment file's name.
+fn parse_file_name(path: &Path) -> Option<(u64, Option<u64>, &str)> {
+    let (name, extension) = path.file_name()?.to_str()?.split_once('.')?;
     // Positions stay far below 2^63, so sums of positions and lengths cannot overflow.
-    let start = u64::from_str_radix(digits, 16).ok().filter(|start| digits.len() == 16 && start >> 63 == 0)?;
-    Some((start, extension))
+    let parse_position = |digits: &str| {
+        u64::from_str_radix(digits, 16).ok().filter(|position| digits.len() == 16 && position >> 63 == 0)
+    };
+    match name.split_once('-') {
+        Some((start, end)) => Some((parse_position(start)?, Some(parse_position(end)?), extension)),
+        None => Some((parse_position(name)?, None, extension)),
+    }
 }
 
 /// Reads a segment by its original offsets, whether or not it is compacted.

@@ -179,11 +179,12 @@ impl Shared {
     /// quota, any one may be the only proof that another entry did not fit.
     fn select_checkpoints(&self, candidates: &[Candidate]) -> Result<Vec<StoredCheckpoint>, StorageError> {
         let is_near_quota = candidates.iter().any(|candidate| candidate.record.is_near_quota);
+        let removed_end = self.state.global.read().summary.anchors.removed_end;
         let (mut checkpoints, mut anchor_position) = (Vec::new(), 0);
         for &Candidate { location: Location { position, .. }, ref record } in candidates {
             let Some(signed) = record.checkpoint.as_deref() else { continue };
             if position > anchor_position {
-                anchor_position = self.find_anchor(position)?.map_or(0, |anchor| anchor.position);
+                anchor_position = self.find_anchor(position)?.map_or(removed_end, |anchor| anchor.position);
             } else if !is_near_quota {
                 checkpoints.pop();
             }

@@ -1,6 +1,7 @@
 //! Collapsed runs, as the protocol plans, checks, stores and reads them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::*;
@@ -195,4 +196,34 @@ fn collapse_is_valid_only_if_it_hides_nothing_and_keeps_every_proof() {
     ] {
         assert_eq!(is_valid(&bucket, &store, write_time_us, ranges), expected, "{ranges:?}");
     }
+}
+
+#[test]
+fn journal_levels_off_under_steady_writes_and_deletions() {
+    const LIVE_COUNT: u64 = 100;
+    const BLOB_BYTES: u64 = 8000;
+    let mut disk = TestDisk::with_eager_compaction();
+    (disk.config.dispute_retention, disk.config.memtable_bytes) = (Duration::ZERO, 256 << 10);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    let mut live = std::collections::VecDeque::new();
+    let mut sizes = Vec::new();
+    for _ in 0..40 {
+        for _ in 0..LIVE_COUNT / 10 {
+            live.push_back(bucket.entries.len() as u64..bucket.entries.len() as u64 + 10);
+            let mut entries = bucket.build_entries(&[BLOB_BYTES as usize; 10]);
+            if live.len() as u64 > LIVE_COUNT / 10 {
+                entries.push(bucket.build_deletion(live.pop_front().unwrap()));
+            }
+            bucket.save_dated(&mut store, entries).unwrap();
+            store.confirm_anchor(&store.seal_anchor().unwrap().unwrap().root).unwrap();
+        }
+        while bucket.vote_collapse(&mut store).unwrap() {
+            bucket.commit_with_runs(&mut store).unwrap();
+        }
+        store.compact_journal().unwrap();
+        sizes.push(store.get_statistics().journal_file_bytes);
+    }
+    assert!(sizes[20..].iter().all(|size| 2 * size < 3 * LIVE_COUNT * BLOB_BYTES), "{sizes:?}");
+    assert!(store.list_runs(&bucket.id, 0..u64::MAX).unwrap().len() <= 11);
+    assert!(bucket.verify_ranges(&disk.reopen_without_index(store), 4096) > 4000);
 }
