@@ -67,7 +67,9 @@ impl<S: Storage> Replicas<S> {
 
     pub fn append_entry(&mut self, index: usize, id: u8, is_takeover: bool) -> Result<(), StorageError> {
         let token = RequestToken { connection_id: 0, request_id: id.into() };
-        self.step_shard(index, vec![Input::Append { token, entry: sign_entry(id), is_takeover }])
+        let message = Message::Forward { bucket: RECORD.bucket, entries: vec![sign_entry(id)] };
+        let delegation = is_takeover.then_some(Input::Message { sender: RECORD.primaries.0[(index + 1) % 3], message });
+        self.step_shard(index, delegation.into_iter().chain([Input::Append { token, entry: sign_entry(id) }]).collect())
     }
 
     pub fn deliver_packet(&mut self, Packet { sender, recipient, payload }: Packet) -> Result<(), StorageError> {
@@ -132,6 +134,7 @@ impl<S: Storage> Replicas<S> {
             Output::Reply { .. }
             | Output::Relay(_)
             | Output::Settled { .. }
+            | Output::Locate(_)
             | Output::Migrate(_)
             | Output::Committed { .. } => {}
         }

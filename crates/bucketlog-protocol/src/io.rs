@@ -30,8 +30,8 @@ pub struct RequestToken {
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Input {
-    /// A client's write, not yet verified. `is_takeover` means that the client got no answer from the leader.
-    Append { token: RequestToken, entry: SignedEntry, is_takeover: bool },
+    /// A client's write, not yet verified. A primary that does not lead forwards it.
+    Append { token: RequestToken, entry: SignedEntry },
     /// Asks for [`Output::Settled`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
     /// every round that this primary has voted in or knows to be decided.
     Settle { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },

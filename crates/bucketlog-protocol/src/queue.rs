@@ -12,8 +12,8 @@ pub(crate) struct QueuedEntry {
     pub arrival_us: u64,
     /// The bucket's latest checkpointed round at arrival.
     pub arrival_round: u64,
-    /// True if a client or peer asked this primary to propose the entry even if it is not the leader.
-    pub is_takeover: bool,
+    /// True if a peer has forwarded the entry, and so takes this primary for the leader.
+    pub is_delegated: bool,
     /// True if this primary issued a receipt for the entry. Such an entry never expires.
     pub is_promised: bool,
     /// Marks the entry for removal while a round is committed.
@@ -74,7 +74,7 @@ impl EntryQueue {
                 tokens: Vec::new(),
                 arrival_us,
                 arrival_round,
-                is_takeover: false,
+                is_delegated: false,
                 is_promised: false,
                 is_saved: false,
                 is_forwarded: [false; 3],

@@ -9,6 +9,7 @@ pub mod checker;
 pub mod client;
 mod cluster;
 pub mod collusion;
+pub mod cpu;
 mod deletion;
 pub mod disk;
 pub mod environment;

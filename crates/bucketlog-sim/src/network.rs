@@ -33,6 +33,8 @@ pub struct Network {
     pub filter: Option<Filter>,
     /// The further delay of the packets to each node.
     pub inbound_delays_us: BTreeMap<Node, u64>,
+    /// The further delay of the packets of each (sender, recipient) pair.
+    pub link_delays_us: BTreeMap<(Node, Node), u64>,
 }
 
 impl Network {
@@ -55,6 +57,7 @@ impl Network {
             false => 50 + random.draw_below(conditions.max_delay_us),
         };
         let inbound_delay_us = self.inbound_delays_us.get(&envelope.recipient).copied().unwrap_or(0);
-        (0..copy_count).map(draw_delay).map(|delay_us| delay_us + inbound_delay_us).collect()
+        let link_delay_us = self.link_delays_us.get(&(envelope.sender, envelope.recipient)).copied().unwrap_or(0);
+        (0..copy_count).map(draw_delay).map(|delay_us| delay_us + inbound_delay_us + link_delay_us).collect()
     }
 }

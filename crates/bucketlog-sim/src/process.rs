@@ -224,7 +224,10 @@ impl Process {
                 Input::Fetched { peer, request, response: Some(Box::new(response.convert_range())) }
             }
             (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
-                Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry, is_takeover }
+                if is_takeover {
+                    self.inputs.push(build_delegation(env.topology.get_provider_id(self.index), &entry));
+                }
+                Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry }
             }
             (Node::Client(client), Packet::Read { request_id, query, mode }) => {
                 self.reads.start_read(RequestToken { connection_id: client as u64, request_id }, query, mode)?
@@ -275,4 +278,11 @@ impl Process {
             Output::Committed { .. } => None,
         }
     }
+}
+
+/// Returns the input that makes a primary propose `entry` at once, as if `sender` took it for the leader.
+pub(crate) fn build_delegation(sender: ProviderId, entry: &bucketlog_proof::SignedEntry) -> Input {
+    let message =
+        bucketlog_protocol::Message::Forward { bucket: entry.entry.header.bucket, entries: vec![entry.clone()] };
+    Input::Message { sender, message }
 }

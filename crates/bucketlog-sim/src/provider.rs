@@ -2,6 +2,7 @@
 
 use bucketlog_protocol::ShardConfig;
 
+use crate::cpu::CpuCosts;
 use crate::disk::{Image, JournalRecord, SharedDisk};
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
@@ -18,11 +19,12 @@ pub struct MachineConditions {
     pub max_sync_delay_us: u64,
     /// The age that a ledger record reaches before the feed delivers it.
     pub feed_lag_ms: u64,
+    pub cpu: CpuCosts,
 }
 
 impl Default for MachineConditions {
     fn default() -> Self {
-        Self { clock_offset_ms: 0, max_sync_delay_us: 1_000, feed_lag_ms: 0 }
+        Self { clock_offset_ms: 0, max_sync_delay_us: 1_000, feed_lag_ms: 0, cpu: CpuCosts::default() }
     }
 }
 
@@ -42,6 +44,8 @@ pub struct Provider {
     tick_count: u64,
     /// The shard's deadline for which a step is scheduled.
     scheduled_step_us: Option<u64>,
+    /// The end of the latest step.
+    busy_until_us: u64,
 }
 
 impl Provider {
@@ -60,6 +64,7 @@ impl Provider {
             boot_count: 0,
             tick_count: 0,
             scheduled_step_us: None,
+            busy_until_us: 0,
         }
     }
 
@@ -129,6 +134,10 @@ impl Provider {
                 }
             }
         }
+        if self.busy_until_us > env.now_us {
+            self.schedule_step(self.busy_until_us - env.now_us, env);
+            return Vec::new();
+        }
         let can_reach_ledger = self.can_reach_ledger(ledger, env);
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return Vec::new() };
         if can_reach_ledger {
@@ -140,7 +149,11 @@ impl Provider {
             self.power_on(ledger, env);
             return Vec::new();
         }
-        let envelopes = process.run_step(self.conditions, env);
+        let input_cost_us = self.conditions.cpu.get_input_cost_us(&process.received);
+        let mut envelopes = process.run_step(self.conditions, env);
+        let cost_us = input_cost_us + self.conditions.cpu.get_output_cost_us(&envelopes);
+        envelopes.iter_mut().for_each(|(_, hold_us)| *hold_us += cost_us);
+        self.busy_until_us = env.now_us + cost_us;
         if let Some(deadline_us) = process.shard.get_deadline_us() {
             self.schedule_step(deadline_us.saturating_sub(env.now_us).max(1), env);
         }

@@ -24,10 +24,9 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         token: RequestToken,
         entry: SignedEntry,
-        is_takeover: bool,
     ) -> Result<(), StorageError> {
         let id = entry.entry.header.id();
-        match self.admit_entry(context, id, entry, is_takeover)? {
+        match self.admit_entry(context, id, entry, false)? {
             Admission::Queued => self.add_waiter(context, &id, token),
             Admission::Duplicate { sequence } => {
                 let reply = self.prove_saved(context, sequence)?;
@@ -91,7 +90,7 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         id: Digest,
         entry: SignedEntry,
-        is_takeover: bool,
+        is_delegated: bool,
     ) -> Result<Admission, StorageError> {
         if let Some(refusal) = self.get_membership_refusal() {
             return Ok(Admission::Refused(refusal));
@@ -100,19 +99,24 @@ impl Bucket {
             if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
                 return Ok(Admission::Duplicate { sequence });
             }
-            if let Err(refusal) = self.check_admission(context, &entry) {
+            if let Err(refusal) = self.check_admission(context, &entry, is_delegated) {
                 return Ok(Admission::Refused(refusal));
             }
             if self.is_invalid_collapse(context, &entry.entry)? {
                 return Ok(Admission::Refused(Refusal::Unauthorized));
             }
         }
-        self.queue.insert(id, entry, context.now_us(), self.checkpoint.round).is_takeover |= is_takeover;
+        self.queue.insert(id, entry, context.now_us(), self.checkpoint.round).is_delegated |= is_delegated;
         Ok(Admission::Queued)
     }
 
     /// Runs the cheap checks first, so that refusing a write under overload costs no signature check.
-    fn check_admission(&self, context: &Context<impl Storage>, entry: &SignedEntry) -> Result<(), Refusal> {
+    fn check_admission(
+        &self,
+        context: &Context<impl Storage>,
+        entry: &SignedEntry,
+        is_delegated: bool,
+    ) -> Result<(), Refusal> {
         if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
             return Err(Refusal::CatchingUp);
         }
@@ -134,10 +138,13 @@ impl Bucket {
         if !self.has_quorum(context) || self.list_peer_indexes().into_iter().all(is_silent) {
             return Err(Refusal::NoQuorum);
         }
+        // A peer has admitted a delegated entry already. After a refusal it would take over, and compete with this primary.
+        let (factor, has_space) =
+            if is_delegated { (2, context.storage.has_reserve()) } else { (1, context.storage.has_capacity()) };
         // A bucket's own queue counts twice, so that one bucket never takes more than half of the space.
-        if context.usage.queued_entries + self.queue.len() >= context.config.max_queued_entries
-            || context.usage.queued_bytes + self.queue.byte_count() >= context.config.max_queued_bytes
-            || !context.storage.has_capacity()
+        if context.usage.queued_entries + self.queue.len() >= factor * context.config.max_queued_entries
+            || context.usage.queued_bytes + self.queue.byte_count() >= factor * context.config.max_queued_bytes
+            || !has_space
         {
             return Err(Refusal::Overloaded);
         }

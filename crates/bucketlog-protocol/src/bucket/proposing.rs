@@ -173,7 +173,7 @@ impl Bucket {
             .get_waiting_start_us()
             .is_some_and(|start_us| context.now_us() >= start_us + self.get_takeover_timeout_us(context));
         let is_leader_active = get_recent_index(self.leadership.last_round, context.now_us()) == Some(leader_index);
-        is_leader_silent || (!is_leader_active && self.queue.iter().any(|(_, queued)| queued.is_takeover))
+        is_leader_silent || (!is_leader_active && self.queue.iter().any(|(_, queued)| queued.is_delegated))
     }
 
     /// Returns the time since which an entry has been queued and no round has finished.

@@ -35,7 +35,7 @@ pub(super) struct Device {
     pub client: usize,
     pub core: ClientCore,
     pub buckets: BTreeMap<BucketId, Arc<BucketState>>,
-    /// Sends the next append as a takeover, as a gRPC client can.
+    /// Has the recipient of the next append propose it, whether or not it leads.
     pub is_takeover: bool,
     /// The entry of each append packet, by its request ID.
     pub sent_headers: BTreeMap<u64, EntryHeader>,

@@ -1,0 +1,131 @@
+//! Many devices and buckets on providers with limited CPU, or in distant sites. All times are simulated.
+
+use bucketlog_proof::WindowConfig;
+use bucketlog_protocol::ShardConfig;
+use bucketlog_sim::Cluster;
+use bucketlog_sim::client::WriteOptions;
+use bucketlog_sim::cpu::CpuCosts;
+use bucketlog_sim::packet::Node;
+use bucketlog_sim::random::Random;
+use bucketlog_sim::topology::Topology;
+
+use crate::script::SECOND_US;
+
+const PROVIDER_COUNT: usize = 6;
+const BUCKET_COUNT: usize = 600;
+
+#[derive(Debug)]
+struct Counts {
+    entry_count: usize,
+    round_count: usize,
+    ledger_round_count: usize,
+}
+
+fn start_cluster(config: ShardConfig) -> Cluster {
+    let mut random = Random::from_seed(0);
+    let draw_members = |_| {
+        let mut indexes: Vec<usize> = (0..PROVIDER_COUNT).collect();
+        random.shuffle_items(&mut indexes);
+        [indexes[0], indexes[1], indexes[2]]
+    };
+    let memberships: Vec<_> = (0..BUCKET_COUNT).map(draw_members).collect();
+    let mut cluster =
+        Cluster::start(Topology::new(PROVIDER_COUNT, &memberships, WindowConfig::default()), config, random);
+    cluster.run_for(SECOND_US);
+    cluster
+}
+
+/// Provider `index` is in site `index % 3`. The round trips between sites take 60, 100 and 140 ms.
+fn start_three_sites() -> Cluster {
+    let mut cluster = start_cluster(ShardConfig::default());
+    for first in 0..PROVIDER_COUNT {
+        for second in (0..PROVIDER_COUNT).filter(|second| second % 3 != first % 3) {
+            let delay_us = 10_000 + 20_000 * (first % 3 + second % 3) as u64;
+            cluster.env.network.link_delays_us.insert((Node::Provider(first), Node::Provider(second)), delay_us);
+        }
+    }
+    cluster
+}
+
+fn count_rounds(cluster: &Cluster) -> [usize; 3] {
+    let histories = cluster.env.topology.buckets.iter().map(|layout| cluster.env.checker.get_history(&layout.id));
+    histories.fold([0; 3], |[entry_count, round_count, decision_count], history| {
+        [
+            entry_count + history.entries.len(),
+            round_count + history.checkpoints.len(),
+            decision_count + history.decisions.len(),
+        ]
+    })
+}
+
+/// Starts `rate` writes per second, and a fresh read with every fourth. Each bucket has its own device.
+fn run_load(cluster: &mut Cluster, rate: u64, duration_s: u64) -> Counts {
+    let before = count_rounds(cluster);
+    for index in 0..rate * duration_s {
+        let client = cluster.env.random.draw_index(BUCKET_COUNT);
+        let bucket = cluster.env.topology.buckets[client].id;
+        let entry = cluster.create_entry(bucket);
+        cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+        if index % 4 == 0 {
+            cluster.start_read(client, bucket, false);
+        }
+        cluster.run_for(SECOND_US / rate);
+    }
+    let after = count_rounds(cluster);
+    let [entry_count, round_count, ledger_round_count] = std::array::from_fn(|index| after[index] - before[index]);
+    let counts = Counts { entry_count, round_count, ledger_round_count };
+    println!("{rate} writes/s for {duration_s} s: {counts:?}");
+    counts
+}
+
+fn finish_requests(cluster: &mut Cluster, timeout_us: u64) -> bool {
+    let start_us = cluster.env.now_us;
+    let is_finished = cluster
+        .run_until(timeout_us, |cluster| cluster.clients.requests.iter().all(|request| request.outcome.is_some()));
+    println!("waited {} us for the requests", cluster.env.now_us - start_us);
+    is_finished
+}
+
+#[test]
+fn three_times_the_capacity_costs_only_the_excess() {
+    const CAPACITY: u64 = 200;
+    let mut cluster = start_cluster(ShardConfig { max_queued_entries: 32, ..ShardConfig::default() });
+    for provider in &mut cluster.providers {
+        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000 };
+    }
+    run_load(&mut cluster, CAPACITY, 4);
+    assert!(finish_requests(&mut cluster, 3 * SECOND_US));
+    let overload = run_load(&mut cluster, 3 * CAPACITY, 8);
+    assert!(overload.entry_count as u64 >= 8 * CAPACITY * 8 / 10, "{overload:?}");
+    assert!((overload.entry_count as u64) < 8 * CAPACITY * 3 / 2, "CAPACITY is too low: {overload:?}");
+    assert!(overload.ledger_round_count * 100 <= overload.round_count, "{overload:?}");
+    assert!(finish_requests(&mut cluster, 30 * SECOND_US));
+}
+
+#[test]
+fn healthy_providers_in_distant_sites_need_no_ledger() {
+    let mut cluster = start_three_sites();
+    cluster.env.network.conditions.max_delay_us = 10_000;
+    let counts = run_load(&mut cluster, 300, 5);
+    assert!(counts.round_count > 1000 && counts.ledger_round_count == 0, "{counts:?}");
+}
+
+#[test]
+fn distant_provider_is_awaited_again_after_a_pause() {
+    let mut cluster = start_three_sites();
+    for is_paused in [false, true, false] {
+        cluster.providers[0].is_paused = is_paused;
+        assert!(run_load(&mut cluster, 200, 2).ledger_round_count > 0 || !is_paused);
+    }
+    assert_eq!(run_load(&mut cluster, 200, 2).ledger_round_count, 0);
+}
+
+#[test]
+fn writes_are_saved_within_5_s_after_the_power_of_a_site_returns() {
+    let mut cluster = start_three_sites();
+    run_load(&mut cluster, 100, 1);
+    [0, 3].into_iter().for_each(|index| cluster.cut_power(index));
+    run_load(&mut cluster, 50, 20);
+    [0, 3].into_iter().for_each(|index| cluster.power_on(index));
+    assert!(finish_requests(&mut cluster, 5 * SECOND_US));
+}
