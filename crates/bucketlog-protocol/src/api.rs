@@ -79,6 +79,19 @@ impl FetchResponse {
     }
 }
 
+/// Returns the bucket's state if `caller` may copy its entries: it is a primary, or is joining the bucket.
+pub fn authorize_fetch(
+    reader: &impl LogReader,
+    caller: &bucketlog_proof::ProviderId,
+    request: &FetchRequest,
+) -> Result<Result<crate::storage::BucketState, Refusal>, StorageError> {
+    Ok(match reader.load_bucket(&request.bucket)? {
+        Some(state) if state.info.is_member(caller) => Ok(state),
+        Some(_) => Err(Refusal::Unauthorized),
+        None => Err(Refusal::UnknownBucket),
+    })
+}
+
 /// Reads the latest checkpoint and up to `max_count` entries from `first_sequence` on.
 pub fn read_range(
     reader: &impl LogReader,

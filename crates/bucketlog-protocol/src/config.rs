@@ -74,7 +74,7 @@ impl Default for ShardConfig {
             cached_bucket_count: 4096,
             max_queued_entries: 8192,
             max_queued_bytes: 64 << 20,
-            max_catch_up_count: 128,
+            max_catch_up_count: 1024,
         }
     }
 }

@@ -53,11 +53,10 @@ impl MissingRange {
         self.entry_count > self.get_stripe_length()
     }
 
-    /// Returns the expected size of one response. It is the largest possible if the log's size is unknown.
+    /// Returns the expected size of one response, or 0 if the log's size is unknown.
     pub fn count_response_bytes(&self) -> usize {
         let header_bytes = self.entry_count.saturating_mul(size_of::<Entry>() as u64);
-        let byte_count = if self.entry_count == 0 { u64::MAX } else { self.byte_count.saturating_add(header_bytes) };
-        byte_count.min(MAX_RANGE_BYTES as u64) as usize
+        self.byte_count.saturating_add(header_bytes).min(MAX_RANGE_BYTES as u64) as usize
     }
 
     /// Returns a number of entries that rarely exceeds the bytes of one response.

@@ -89,7 +89,7 @@ pub enum Output {
     Fetch {
         peer: ProviderId,
         request: FetchRequest,
-        /// An estimate of the response's size, by which the driver can limit its memory.
+        /// An estimate of the response's size, by which the driver batches fetches and limits its memory. 0 if unknown.
         expected_bytes: usize,
     },
     /// Submits a round to the ledger. The driver may drop it; the shard repeats it.

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::BucketId;
 use bucketlog_proof::audit::MAX_SAMPLE_COUNT;
-use bucketlog_proof::{BucketId, PackedRange, ProviderId};
-use bucketlog_protocol::api::{FetchRequest, Refusal, read_range};
+use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
-use bucketlog_rpc::encode_bytes;
 use bucketlog_store::Store;
-use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use crate::audit::{self, RepairMode};
@@ -77,11 +75,22 @@ impl ReadThreads {
         bucket: BucketId,
         read: impl FnOnce(&Session, BucketState) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
+        self.run_read(session, move |session| {
+            read(session, session.store.load_bucket(&bucket)?.ok_or(Refusal::UnknownBucket)?)
+        })
+        .await
+    }
+
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        session: &Arc<Session>,
+        read: impl FnOnce(&Session) -> T + Send + 'static,
+    ) -> T {
         let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
         let session = session.clone();
         run_blocking(move || {
             let _permit = permit;
-            read(&session, session.store.load_bucket(&bucket)?.ok_or(Refusal::UnknownBucket)?)
+            read(&session)
         })
         .await
     }
@@ -137,34 +146,6 @@ impl ReadThreads {
         }
         Ok(false)
     }
-}
-
-/// Returns an encoded `FetchResponse<PackedRange>` for `caller`, which must be a primary of the bucket or be joining it.
-pub(crate) async fn read_for_peer(
-    session: &Arc<Session>,
-    caller: ProviderId,
-    request: FetchRequest,
-    max_count: u64,
-    may_repair: bool,
-) -> Result<Bytes, Refusal> {
-    let max_count = audit::limit_fetch(session, caller, request, max_count).await?;
-    let read = move |session: &Session, state: BucketState| {
-        if !state.info.is_member(&caller) {
-            return Err(Refusal::Unauthorized.into());
-        }
-        let max_count = audit::limit_read(session, &state.checkpoint, request.first_sequence, max_count)?;
-        let mut response = read_range(&session.store, &request.bucket, request.first_sequence, max_count)?;
-        if let Some((hook, range)) = session.node.config.blob_hook.as_ref().zip(response.range.as_mut()) {
-            hook.intercept_range(range);
-        }
-        Ok(encode_bytes(&response.convert_range::<PackedRange>()))
-    };
-    let threads = &session.reader.peer_threads;
-    Ok(if may_repair {
-        threads.read_with_repair(session, request.bucket, read).await?
-    } else {
-        threads.read_bucket(session, request.bucket, read).await?
-    })
 }
 
 /// Returns the first sequence number whose earliest stored checkpoint is of `round` or a later one, or `log_size`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, Record};
-use bucketlog_protocol::api::{FetchRequest, read_range};
+use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage};
@@ -214,7 +214,17 @@ impl Process {
             (Node::Provider(sender), Packet::Peer(message)) => {
                 Input::Message { sender: env.topology.get_provider_id(sender), message }
             }
-            (sender, Packet::Fetch { request_id, request }) => {
+            (_, Packet::FetchRefusal { request_id }) => {
+                let Fetch { peer, request, .. } = self.fetches.remove(&request_id)?;
+                Input::Fetched { peer, request, response: None }
+            }
+            (sender @ Node::Provider(index), Packet::Fetch { request_id, request }) => {
+                if authorize_fetch(&self.disk, &env.topology.get_provider_id(index), &request)
+                    .expect(STORAGE_ERROR)
+                    .is_err()
+                {
+                    return Some((sender, Packet::FetchRefusal { request_id }, 0));
+                }
                 let response = read_range(&self.disk, &request.bucket, request.first_sequence, request.max_count);
                 let response = Box::new(response.expect(STORAGE_ERROR));
                 return Some((sender, Packet::FetchReply { request_id, response }, 0));

@@ -86,10 +86,6 @@ impl Bucket {
             if let Some(target) = self.phase.target() {
                 context.send_message(peer, Message::Checkpoint(target.clone()), true);
             }
-            // If a peer withholds its co-signature, no checkpoint exists until this primary has the entries.
-            if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
-                context.send_message(peer, Message::Request(value), true);
-            }
         }
         // A report counts only during an attempt, and a background attempt that ends is not repeated soon.
         let are_reports_due = matches!(class, AttemptClass::Background)
@@ -210,6 +206,12 @@ impl Bucket {
         let is_valid = matches!(result, Some(Ok(())));
         context.discard_invalid(result.unwrap_or(Ok(())))?;
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
+        // If a peer withholds its co-signature, no checkpoint exists until this primary has the decided proposal.
+        if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
+            for index in self.list_peer_indexes() {
+                context.send_message(self.get_primary(index), Message::Request(value), true);
+            }
+        }
         let is_reached = is_valid && self.phase.target().is_none() && self.is_copying();
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
         if !is_valid || !(is_progress || is_outdated) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bucketlog_proof::audit::RecoveryKind;
 use bucketlog_proof::{BucketId, ProviderId};
+use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::FetchRequest;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{Storage, StorageError};
@@ -76,19 +77,8 @@ pub(crate) async fn limit_fetch(
     max_count: u64,
 ) -> Result<u64, ReadError> {
     let (threads, FetchRequest { bucket, first_sequence, .. }) = (&session.reader.peer_threads, request);
-    let find_old_entry = move |session: &Session, state: BucketState| {
-        // Any other member is joining the bucket.
-        if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {
-            return Ok(None);
-        }
-        let age = get_entry_age(session, &bucket, first_sequence)?;
-        if age <= RECENT_AGE {
-            return Ok(None);
-        }
-        let byte_offset = session.store.get_entry_bytes(&bucket, first_sequence)?.start;
-        Ok(Some(OldEntry { bucket, age, byte_offset }))
-    };
-    let Some(entry) = threads.read_bucket(session, bucket, find_old_entry).await? else { return Ok(max_count) };
+    let find = move |session: &Session, state| find_old_entry(session, &state, caller, request);
+    let Some(entry) = threads.read_bucket(session, bucket, find).await? else { return Ok(max_count) };
     let Some(end_offset) = session.audits.gate.get_end_offset(session, caller, entry).await else {
         return Ok(max_count);
     };
@@ -102,6 +92,36 @@ pub(crate) async fn limit_fetch(
         session.audits.counters.refused_fetches.add(1);
     }
     Ok(count.min(max_count))
+}
+
+/// Returns true if `limit_fetch` would permit all of `request` without asking the ledger. Blocks.
+pub(crate) fn is_fetch_unrestricted(
+    session: &Session,
+    caller: ProviderId,
+    request: FetchRequest,
+) -> Result<bool, ReadError> {
+    let Some(state) = session.store.load_bucket(&request.bucket)? else { return Ok(true) };
+    let Some(entry) = find_old_entry(session, &state, caller, request)? else { return Ok(true) };
+    let Some(cached) = session.audits.gate.statuses.lock().get(&caller).cloned() else { return Ok(false) };
+    Ok(cached.try_lock().is_ok_and(|cached| cached.as_ref().is_some_and(|cached| cached.permits_entry(entry))))
+}
+
+fn find_old_entry(
+    session: &Session,
+    state: &BucketState,
+    caller: ProviderId,
+    FetchRequest { bucket, first_sequence, .. }: FetchRequest,
+) -> Result<Option<OldEntry>, ReadError> {
+    // Any other member is joining the bucket.
+    if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {
+        return Ok(None);
+    }
+    let age = get_entry_age(session, &bucket, first_sequence)?;
+    if age <= RECENT_AGE {
+        return Ok(None);
+    }
+    let byte_offset = session.store.get_entry_bytes(&bucket, first_sequence)?.start;
+    Ok(Some(OldEntry { bucket, age, byte_offset }))
 }
 
 /// Returns a lower bound of the time since this provider stored the entry. Blocks.
@@ -129,9 +149,8 @@ impl Gate {
     async fn get_end_offset(&self, session: &Session, peer: ProviderId, entry: OldEntry) -> Option<u64> {
         let cached = self.statuses.lock().entry(peer).or_default().clone();
         let mut cached = cached.lock().await;
-        let unexpired = cached.as_ref().filter(|cached| cached.expiry_time > Instant::now());
         // A refusal is never taken from the cache, because the peer retries as soon as it has declared the loss.
-        if unexpired.is_some_and(|cached| cached.get_end_offset(entry).is_none()) {
+        if cached.as_ref().is_some_and(|cached| cached.permits_entry(entry)) {
             return None;
         }
         let query = session.node.ledger.with_timeout(QUERY_TIMEOUT);
@@ -149,6 +168,10 @@ impl Gate {
 }
 
 impl CachedStatus {
+    fn permits_entry(&self, entry: OldEntry) -> bool {
+        self.expiry_time > Instant::now() && self.get_end_offset(entry).is_none()
+    }
+
     fn get_end_offset(&self, entry: OldEntry) -> Option<u64> {
         // Without the ledger a peer cannot declare a loss, and its recovery matters more than the restriction.
         let status = self.status.as_ref()?;

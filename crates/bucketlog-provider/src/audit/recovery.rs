@@ -1,6 +1,7 @@
 //! Tells the ledger what this provider lacks, so that its peers supply it and no challenge blames it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, RecoveryKind};
@@ -33,6 +34,8 @@ pub(super) struct RecoveryState {
     pub period_change: Notify,
     period: Mutex<Option<Recovery>>,
     refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
+    /// True if a peer has withheld entries since the last tick.
+    is_refused: AtomicBool,
 }
 
 struct RefusedFetch {
@@ -58,6 +61,7 @@ pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, res
     if request.first_sequence >= signed.checkpoint.size {
         return;
     }
+    session.audits.recovery.is_refused.store(true, Ordering::Relaxed);
     if let Some(refused) = refusals.get_mut(&request) {
         refused.checkpoint = (refused.first_time.elapsed() >= MAX_REFUSAL_DURATION).then(|| signed.clone());
     } else if refusals.len() < MAX_REFUSAL_COUNT {
@@ -92,10 +96,14 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_current = !is_lagging && is_same_period && session.is_ready() && session.feed.is_current();
         lagging_ticks = if is_lagging { lagging_ticks + 1 } else { 0 };
         current_ticks = if is_current { current_ticks + 1 } else { 0 };
+        let is_refused = state.is_refused.swap(false, Ordering::Relaxed);
         let operation = match period {
             // The ledger ignores this during a period, and a period may have expired since the last query.
             _ if lagging_ticks % LAG_RENEWAL_TICK_COUNT == LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),
-            None if lagging_ticks > LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),
+            // Peers refuse old entries until the lag is declared, and writes may wait for those.
+            None if lagging_ticks > LAGGING_TICK_COUNT || (is_lagging && is_refused) => {
+                Some(AuditOperation::DeclareLag)
+            }
             Some(Recovery { kind, record_index, .. })
                 if current_ticks >= CURRENT_TICK_COUNT
                     && (kind == RecoveryKind::Lag || session.list_recovering_buckets().await?.is_empty()) =>

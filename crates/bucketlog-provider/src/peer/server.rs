@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{PublicKey, decode};
+use bucketlog_proof::{PackedRange, PublicKey, decode};
+use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
-use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, get_caller};
+use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, encode_bytes, get_caller};
+use bytes::Bytes;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use super::PeerTable;
-use super::fetch::FetchCall;
-use crate::reader;
+use super::fetch::{FetchCall, MAX_BATCH_LENGTH, SLOT_BYTES};
+use crate::audit;
+use crate::reader::ReadError;
 use crate::session::Session;
 
 pub(crate) fn create_server(session: &Arc<Session>) -> InterceptedService<ReplicationServer<PeerService>, PeerService> {
@@ -47,13 +50,67 @@ impl Interceptor for PeerService {
 impl Replication for PeerService {
     async fn fetch(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let call = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let (fetch, max_count, may_repair) = match call {
-            FetchCall::Range(fetch) => (fetch, fetch.max_count, true),
-            FetchCall::Repair(fetch) => (fetch, 1, false),
-        };
-        let permits = ResponsePermits::default();
+        let (session, caller, permits) = (&self.0, get_caller(&request)?, ResponsePermits::default());
         permits.add_permit(ConnectionBudget::from_request(&request)?.reserve_response().await);
-        let result = reader::read_for_peer(&self.0, get_caller(&request)?, fetch, max_count, may_repair).await;
-        Ok(permits.build_response(Payload { data: result.map_err(encode_refusal)? }))
+        let result = match call {
+            FetchCall::Range(fetch) => serve_range(session, caller, fetch, true).await,
+            FetchCall::Repair(fetch) => {
+                serve_range(session, caller, FetchRequest { max_count: 1, ..fetch }, false).await
+            }
+            FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
+        };
+        Ok(permits.build_response(Payload { data: result.map_err(|error| encode_refusal(error.into()))? }))
     }
+}
+
+/// Answers a prefix of `requests`: the first in full, and then those that need no ledger query or repair.
+async fn serve_batch(session: &Arc<Session>, caller: PublicKey, mut requests: Vec<FetchRequest>) -> Bytes {
+    requests.truncate(MAX_BATCH_LENGTH);
+    let mut responses = Vec::new();
+    if let Some(first) = requests.first() {
+        responses.push(serve_range(session, caller, *first, true).await.ok());
+    }
+    let read_rest = move |session: &Session| {
+        let mut byte_count: usize = responses.iter().flatten().map(Bytes::len).sum();
+        for request in requests.into_iter().skip(1) {
+            if byte_count >= SLOT_BYTES {
+                break;
+            }
+            let Ok(true) = audit::is_fetch_unrestricted(session, caller, request) else { break };
+            let response = match read_packed_range(session, caller, request) {
+                Err(ReadError::Storage(_)) => break,
+                result => result.ok(),
+            };
+            byte_count += response.as_ref().map_or(0, Bytes::len);
+            responses.push(response);
+        }
+        encode_bytes(&responses)
+    };
+    session.reader.peer_threads.run_read(session, read_rest).await
+}
+
+async fn serve_range(
+    session: &Arc<Session>,
+    caller: PublicKey,
+    request: FetchRequest,
+    may_repair: bool,
+) -> Result<Bytes, ReadError> {
+    let max_count = audit::limit_fetch(session, caller, request, request.max_count).await?;
+    let read = move |session: &Session, _| read_packed_range(session, caller, FetchRequest { max_count, ..request });
+    let threads = &session.reader.peer_threads;
+    match may_repair {
+        true => threads.read_with_repair(session, request.bucket, read).await,
+        false => threads.read_bucket(session, request.bucket, read).await,
+    }
+}
+
+/// Returns an encoded `FetchResponse<PackedRange>`. Blocks.
+fn read_packed_range(session: &Session, caller: PublicKey, request: FetchRequest) -> Result<Bytes, ReadError> {
+    let state = authorize_fetch(&session.store, &caller, &request)??;
+    let max_count = audit::limit_read(session, &state.checkpoint, request.first_sequence, request.max_count)?;
+    let mut response = read_range(&session.store, &request.bucket, request.first_sequence, max_count)?;
+    if let Some((hook, range)) = session.node.config.blob_hook.as_ref().zip(response.range.as_mut()) {
+        hook.intercept_range(range);
+    }
+    Ok(encode_bytes(&response.convert_range::<PackedRange>()))
 }
