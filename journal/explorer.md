@@ -26,3 +26,16 @@ read as if no node were up.
 
 The navigation wrapped again with another font, so its gap now follows the viewport's width. The test had shown neither the overview
 nor a verdict. It now stops a primary, audits it, and checks the verdict's row and its evidence file, which adds 35 s.
+
+## Pages that misled
+
+| It showed | Cause | Now |
+|---|---|---|
+| A healthy ledger with two nodes down | Pages read only replicated state, which knows nothing of nodes. | The node already polls its peers for log retention, and every page uses those reports. |
+| An active bucket with all primaries down | "Active" described the epoch. | The badge follows the primaries' heartbeats, and not their status, in which `evicted` hides `offline`. |
+| "Valid" for invalid pasted text | The browser kept an earlier file, and the first field won. | Each field gets a result. Refusing the form was rejected, because browsers offer no way to deselect a file. |
+| A good archive as invalid | It went to the JSON verifier. | It is streamed through the archive verifier. A failed upload is "not checked", and never "not valid". |
+| A rate of 0 | Integer division over 10 s | Two decimals, over 60 s when the rate is below 1 |
+
+An evidence file for a lapsed receipt needs the receipt's signature, which verification removed before the command entered the log. Disputes now keep it.
+IDs are complete in the page and clipped by CSS, with `user-select: all`, because a copy button would need a script.

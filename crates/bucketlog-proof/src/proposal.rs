@@ -75,7 +75,7 @@ pub struct Support {
 }
 
 /// A proposer's promise that an entry will be in the log, at any position.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
     pub proposal: Proposal,

@@ -35,6 +35,20 @@ impl Node {
         }
     }
 
+    pub(super) async fn prove_record(&self, class: ReadClass, index: u64) -> Result<Option<RecordProof>, LedgerError> {
+        self.prove_immutable_record(class, move |view| Ok(view.find_record(index)?.map(|record| record.index))).await
+    }
+
+    pub(super) async fn prove_epoch(
+        &self,
+        class: ReadClass,
+        bucket: BucketId,
+        epoch: u32,
+    ) -> Result<Option<RecordProof>, LedgerError> {
+        self.prove_immutable_record(class, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
+            .await
+    }
+
     pub(super) async fn lookup_bucket(
         &self,
         class: ReadClass,

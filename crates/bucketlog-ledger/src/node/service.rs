@@ -120,8 +120,7 @@ impl LedgerService for Service {
     }
 
     async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        let find_index = move |view: View<'_, TreeStore>| Ok(view.find_record(index)?.map(|record| record.index));
-        self.0.prove_immutable_record(Report, find_index).await
+        self.0.prove_record(Report, index).await
     }
 
     async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
@@ -144,8 +143,7 @@ impl LedgerService for Service {
     }
 
     async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
-        let find_index = move |view: View<'_, TreeStore>| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index));
-        self.0.prove_immutable_record(Lookup, find_index).await
+        self.0.prove_epoch(Lookup, bucket, epoch).await
     }
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {

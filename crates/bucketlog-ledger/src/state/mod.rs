@@ -45,7 +45,7 @@ pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply};
 use self::migration::CustodyTable;
 pub use self::migration::{
-    MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
+    EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
     VerifiedMigrationRequest,
 };
 use self::providers::ProviderRow;

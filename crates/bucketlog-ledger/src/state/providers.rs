@@ -202,7 +202,7 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the uptime since the provider's last heartbeat, or 0 if it is not registered.
-    pub(super) fn get_silence_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
+    pub fn get_silence_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
         let row = PROVIDERS.get(self.store, provider)?;
         Ok(row.map_or(0, |row| self.summary.clock.uptime_ms.saturating_sub(row.heartbeat_uptime_ms)))
     }

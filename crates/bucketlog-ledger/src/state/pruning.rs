@@ -142,11 +142,12 @@ impl<S: Store> Ledger<S> {
             }
             Record::Anchor(anchor) => self.delete_anchor(anchor),
             Record::Checkpoint(checkpoint) => self.delete_posted_checkpoint(checkpoint),
-            // The receipt in this record is part of a verdict's evidence.
+            // A verdict names only its case, and this record says what was promised.
             Record::Dispute(DisputeRecord::Opened(promise)) => {
                 if !self.delete_dismissed_dispute(promise)? {
                     return Ok(Retention::Permanent);
                 }
+                self.delete_receipt(&promise.id());
             }
             Record::Dispute(DisputeRecord::Dismissed { case, .. }) => self.delete_case(case, *index)?,
             Record::Audit(AuditRecord::ChallengeStarted { case, .. }) => {

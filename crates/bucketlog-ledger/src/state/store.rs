@@ -77,6 +77,8 @@ pub(crate) enum TableId {
     PrunedNodes = 11,
     LatestRecords = 12,
     Allowances = 13,
+    Receipts = 14,
+    EpochCauses = 15,
     Migrations = 40,
     PastEpochs = 41,
     Custody = 42,

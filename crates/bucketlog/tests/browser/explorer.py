@@ -5,14 +5,16 @@ Usage: explorer.py BUCKETLOG_EXECUTABLE [SCREENSHOT_DIRECTORY]
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Page, Route, expect, sync_playwright
+from playwright.sync_api import Locator, Page, expect, sync_playwright
 
 TIMEOUT_MS = 60_000
 MARKUP = '<img src=x onerror=alert(1)>"&amp;'
@@ -48,8 +50,8 @@ class Visitor:
         page.on("request", lambda request: self.record_request(request.url))
 
     def record_console_message(self, text: str) -> None:
-        # The test provokes the 4xx statuses.
-        if "status of 4" not in text:
+        # The test provokes these statuses.
+        if "status of 4" not in text and "status of 503" not in text:
             self.problems.append(f"console: {text}")
 
     def record_request(self, url: str) -> None:
@@ -59,6 +61,13 @@ class Visitor:
     def open_section(self, name: str) -> None:
         self.page.get_by_role("navigation").get_by_role("link", name=name).click()
         expect(self.page.get_by_role("heading", level=1)).to_have_text(name)
+
+    def reload_until_visible(self, locator: Locator) -> None:
+        deadline = time.monotonic() + TIMEOUT_MS / 1000
+        while not locator.is_visible():
+            assert time.monotonic() < deadline, f"{locator} did not appear"
+            time.sleep(0.25)
+            self.page.reload()
 
     def check_layout(self, name: str) -> None:
         """Checks that the page has no injected element and fits a desktop and a phone."""
@@ -72,22 +81,18 @@ class Visitor:
                 self.page.screenshot(path=self.screenshot_directory / f"{name}-{width}.png", full_page=True)
 
 
-def remove_reload(route: Route) -> None:
-    response = route.fetch()
-    route.fulfill(response=response, body=response.text().replace('http-equiv="refresh"', ""))
-
-
 def check_overview(visitor: Visitor, client: Client) -> None:
     visitor.page.goto(visitor.base_url)
     expect(visitor.page.get_by_text("No provider has anchored")).to_be_visible()
-    for _ in range(20):
-        client.run_command("append", "-", stdin=b"note")
-    # The page reloads by itself.
-    expect(visitor.page.locator("tbody tr").first).to_be_visible()
+    client.run_command("append", "-", stdin=b"note")
+    # The page reloads by itself, and one write is enough for a rate above 0.
+    expect(visitor.page.locator("#anchors tbody tr").first).to_be_visible()
+    expect(visitor.page.locator(".statistic dd").first).to_have_text(re.compile(r"^0\.0[1-9]$"))
     expect(visitor.page.locator('rect[height="100"]').first).to_be_attached()
-    # A reload would interrupt the layout check.
-    visitor.page.route(visitor.base_url + "/", remove_reload, times=1)
-    expect(visitor.page.locator("meta[http-equiv=refresh]")).to_have_count(0)
+    visitor.page.get_by_role("link", name="Pause").click()
+    expect(visitor.page.get_by_text("Reloading is paused")).to_be_visible()
+    expect(visitor.page.locator("#nodes .badge.good")).to_have_count(5)
+    expect(visitor.page.get_by_role("status")).to_have_count(0)
     visitor.check_layout("overview")
 
 
@@ -95,12 +100,15 @@ def check_providers(visitor: Visitor, client: Client, node: Any) -> None:
     config_file = Path(node["data_directory"]).with_name("provider.toml")
     client.run_command("provider", "offer", "--config", str(config_file), "--region", MARKUP)
     visitor.open_section("Providers")
-    expect(visitor.page.locator("tbody tr")).to_have_count(4)
+    expect(visitor.page.locator("tbody tr")).to_have_count(5)
     expect(visitor.page.locator(f'[id="{node["id"]}"] bdi')).to_have_text(MARKUP)
+    visitor.page.get_by_title(node["id"]).click()
+    assert visitor.page.evaluate("getSelection().toString()") == node["id"]
     visitor.check_layout("providers")
 
 
-def check_bucket(visitor: Visitor, client: Client, providers: list[str]) -> None:
+def check_bucket(visitor: Visitor, client: Client, providers: list[str]) -> str:
+    """Returns the URL of the bucket's page."""
     page = visitor.page
     client.run_command("migrate", "--to", ",".join(providers))
     client.run_command("append", "-", stdin=b"note")
@@ -118,16 +126,24 @@ def check_bucket(visitor: Visitor, client: Client, providers: list[str]) -> None
         visitor.check_layout("bucket")
     expect(page.locator(".badge")).to_have_text(["active", "sealed"])
     expect(page.get_by_title(status["checkpoint"]["root"])).to_be_visible()
+    expect(page.locator(".cause")).to_have_text(["Migration by the owner", "Creation"])
+    return page.url
 
 
 def check_verification(visitor: Visitor, client: Client) -> None:
     page = visitor.page
     proof = client.run_command("prove", "0")
+    for _ in range(2):
+        client.run_command("append", "-", stdin=os.urandom(900_000))
+    client.run_command("export", str(client.home / "archive"))
+    archive = (client.home / "archive").read_bytes()
     visitor.open_section("Verify")
     for content, expected in [
         (proof.replace(b'"index": 0', b'"index": 1'), "The file is not valid"),
         (json.dumps({"format": MARKUP}).encode(), "<img src=x"),
-        (b"x" * ((1 << 20) + 8192), "It exceeds 1048576 bytes"),
+        (b"x" * ((1 << 20) + 8192), "exceeds the limit of 1048576"),
+        (archive, "The file is valid"),
+        (archive[:-1], "The file is not valid"),
         (b"", "Choose a file"),
         (proof, "The file is valid"),
     ]:
@@ -138,7 +154,18 @@ def check_verification(visitor: Visitor, client: Client) -> None:
     visitor.open_section("Verify")
     page.get_by_label("Or its text").fill(client.run_command("continuity").decode())
     page.get_by_role("button", name="Verify").click()
-    expect(page.get_by_role("status")).to_contain_text("The file is valid")
+    expect(page.get_by_role("status")).to_contain_text("The pasted text is valid")
+
+    page.get_by_label("File").set_input_files({"name": "file", "mimeType": "text/plain", "buffer": proof})
+    page.get_by_label("Or its text").fill(proof.decode().replace('"index": 0', '"index": 1'))
+    page.get_by_role("button", name="Verify").click()
+    expect(page.locator(".notice h2")).to_have_text(["The file is valid", "The pasted text is not valid"])
+    visitor.check_layout("verify-both")
+
+    (client.home / "archive").write_bytes(archive + bytes((64 << 20) - len(archive)))
+    page.get_by_label("File").set_input_files(client.home / "archive")
+    page.get_by_role("button", name="Verify").click()
+    expect(page.get_by_role("status")).to_contain_text("It exceeds 64 MiB")
 
 
 def check_verdict(visitor: Visitor, client: Client, provider_id: str) -> None:
@@ -148,14 +175,60 @@ def check_verdict(visitor: Visitor, client: Client, provider_id: str) -> None:
     client.run_command("cluster", "stop", provider_id)
     client.run_command("audit", "--evidence-dir", str(client.home / "evidence"), expected_code=3)
     page.reload()
-    expect(page.locator("tbody tr").filter(has_text=provider_id[:12]).first).to_contain_text("storage challenge")
+    row = page.locator("tbody tr").filter(has_text=provider_id).first
+    expect(row).to_contain_text("storage challenge")
+    expect(row).to_contain_text("It was offline")
     visitor.check_layout("verdicts")
-    visitor.open_section("Verify")
-    (evidence_file,) = (client.home / "evidence").iterdir()
-    page.get_by_label("File").set_input_files(evidence_file)
-    page.get_by_role("button", name="Verify").click()
-    expect(page.get_by_role("status")).to_contain_text(f"Provider {provider_id} failed a storage challenge")
+    with page.expect_download() as download:
+        row.get_by_role("link", name="Download").click()
+    (own_file,) = (client.home / "evidence").iterdir()
+    for evidence_file in (own_file, download.value.path()):
+        visitor.open_section("Verify")
+        page.get_by_label("File").set_input_files(evidence_file)
+        page.get_by_role("button", name="Verify").click()
+        expect(page.get_by_role("status")).to_contain_text(f"Provider {provider_id} failed a storage challenge")
     visitor.check_layout("evidence")
+    visitor.open_section("Providers")
+    expect(page.locator(f'[id="{provider_id}"]').get_by_title("It was offline")).to_be_visible()
+    visitor.check_layout("track-record")
+
+
+def check_epoch_causes(visitor: Visitor, client: Client, bucket_url: str, exiting_node: Any) -> None:
+    """One primary is stopped already."""
+    visitor.page.goto(bucket_url)
+    active_epoch = visitor.page.locator("tr", has=visitor.page.locator(".badge.good"))
+    visitor.reload_until_visible(active_epoch.filter(has_text="Repair, replacing"))
+    client.run_command("provider", "exit", "--config", exiting_node["config_file"])
+    visitor.reload_until_visible(active_epoch.filter(has_text=f"Exit of {exiting_node['id']}"))
+
+
+def check_outages(visitor: Visitor, client: Client) -> None:
+    page = visitor.page
+    primaries = client.get_json("head")["providers"]
+    for offline_count, state in enumerate(["degraded", "unavailable", "unavailable"], start=1):
+        client.run_command("cluster", "stop", primaries.pop())
+        visitor.reload_until_visible(page.get_by_text(f"{offline_count} of 3 primaries offline"))
+        expect(page.locator(".badge").first).to_have_text(state)
+    visitor.check_layout("bucket-outage")
+    page.goto(visitor.base_url + "/?paused")
+    for running_count, text in [(4, "2 more failures"), (3, "One more failure"), (2, "cannot answer now")]:
+        client.run_command("cluster", "stop", f"ledger-{running_count}")
+        visitor.reload_until_visible(page.get_by_text(f"Only {running_count} of 5 ledger nodes"))
+        visitor.reload_until_visible(page.get_by_text(text))
+        expect(page.get_by_text("unreachable")).to_have_count(5 - running_count)
+        visitor.check_layout(f"ledger-with-{running_count}-nodes")
+
+
+def start_cluster(client: Client) -> None:
+    """Starts a cluster whose repairs begin soon after a challenge's deadline. Only a new ledger reads that delay."""
+    cluster = client.get_json("cluster", "up", "--providers", "5")
+    client.run_command("cluster", "down")
+    genesis = json.loads(Path(cluster["network"]).read_text())
+    genesis["market"]["repair_delay_ms"] = 55_000
+    Path(cluster["network"]).write_text(json.dumps(genesis))
+    for node in cluster["nodes"]:
+        shutil.rmtree(node["data_directory"])
+    client.run_command("cluster", "up")
 
 
 def check_explorer(client: Client, chromium: str, screenshot_directory: Path | None) -> None:
@@ -170,9 +243,11 @@ def check_explorer(client: Client, chromium: str, screenshot_directory: Path | N
         visitor = Visitor(browser.new_page(), base_url, screenshot_directory)
         check_overview(visitor, client)
         check_providers(visitor, client, providers[0])
-        check_bucket(visitor, client, provider_ids[1:])
+        bucket_url = check_bucket(visitor, client, provider_ids[1:4])
         check_verification(visitor, client)
         check_verdict(visitor, client, provider_ids[3])
+        check_epoch_causes(visitor, client, bucket_url, providers[1])
+        check_outages(visitor, client)
         assert not visitor.problems, visitor.problems
 
 
@@ -183,7 +258,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as home:
         client = Client(sys.argv[1], Path(home))
         try:
-            client.run_command("cluster", "up", "--providers", "4", "--ledger-nodes", "1")
+            start_cluster(client)
             check_explorer(client, chromium, Path(sys.argv[2]) if len(sys.argv) > 2 else None)
         finally:
             client.run_command("cluster", "down")

@@ -18,7 +18,7 @@ use super::layout::{
 };
 use super::render_state;
 use crate::node::Node;
-use crate::state::{BucketEntry, FeedRecord, Store, StoreError, View};
+use crate::state::{BucketEntry, EpochCause, FeedRecord, HEARTBEAT_TIMEOUT_MS, Store, StoreError, View};
 
 /// The page lists this many of the latest epochs, and this many posted checkpoints.
 const MAX_ROW_COUNT: usize = 50;
@@ -73,14 +73,25 @@ fn render_bucket(
     let posted = view.list_posted_checkpoints(&active.bucket, MAX_ROW_COUNT)?.into_iter();
     let mut checkpoints: Vec<CheckpointRow> =
         posted.map(|(checkpoint, time_ms)| (checkpoint, "Posted", time_ms)).collect();
-    let mut epochs =
-        Vec::from_iter(entry.migration.target.map(|target| render_epoch(&target, "warning", "copying", html! {})));
+    let mut offline_primaries = Vec::new();
+    for provider in active.primaries.0 {
+        offline_primaries.extend((view.get_silence_ms(&provider)? > HEARTBEAT_TIMEOUT_MS).then_some(provider));
+    }
+    let (active_tone, active_state, consequence) = match offline_primaries.len() {
+        _ if agreement.is_closed => ("neutral", "deleted", None),
+        0 => ("good", "active", None),
+        1 => ("warning", "degraded", Some("Writes and fresh reads continue with the ledger's help.")),
+        2 => ("bad", "unavailable", Some("No write is saved, and no read is fresh, until one returns.")),
+        _ => ("bad", "unavailable", Some("Nothing can be read or written until they return.")),
+    };
+    let target = entry.migration.target.map(|target| render_epoch(view, &target, "warning", "copying", html! {}));
+    let mut epochs = Vec::from_iter(target.transpose()?);
     for epoch in (0..=active.epoch).rev().take(MAX_ROW_COUNT) {
         let Some((record, index)) = view.find_epoch(&active.bucket, epoch)? else { continue };
         let records = view.list_records(index..index + 2)?;
         let started = records.first().map_or(html! {}, |item| render_age(item.time_ms, now_ms));
-        let (tone, state) = if epoch == active.epoch { ("good", "active") } else { ("neutral", "sealed") };
-        epochs.push(render_epoch(&record, tone, state, started));
+        let (tone, state) = if epoch == active.epoch { (active_tone, active_state) } else { ("neutral", "sealed") };
+        epochs.push(render_epoch(view, &record, tone, state, started)?);
         if let Some(FeedRecord { record: Record::Migration(next), time_ms, .. }) = records.get(1)
             && let MigrationRecord::Activated { target, seal, first_checkpoint } = next
             && *target == record
@@ -94,9 +105,13 @@ fn render_bucket(
     let empty_text =
         "None is posted. Its checkpoints are covered by anchors; `bucketlog status --publish` posts the latest.";
     Ok(html! {
+        @if let Some(consequence) = consequence {
+            @let links = html! { @for provider in &offline_primaries { " " (render_provider_link(provider)) } };
+            (render_notice(active_tone, &format!("{} of 3 primaries offline", offline_primaries.len()), html! { (consequence) " Offline:" (links) }))
+        }
         (render_agreement(&active, agreement))
         h2 { "Epochs" }
-        (render_table(&["Epoch", "State", "Primaries", "Started"], epochs, ""))
+        (render_table(&["Epoch", "State", "Cause", "Primaries", "Started"], epochs, ""))
         h2 { "Checkpoints on the ledger" }
         (render_table(&["Recorded", "Kind", "Merkle root", "#Epoch", "#Round", "#Entries"], checkpoints, empty_text))
     })
@@ -108,7 +123,7 @@ fn render_agreement(record: &BucketRecord, agreement: &Agreement) -> Markup {
     let (state, term) = if agreement.is_paid() {
         ("Paid", format!("Until {}", format_minute(limits.paid_until_ms)))
     } else if agreement.is_closed {
-        ("Deleted", format!("Its grace period ended at {}", format_minute(*kept_until_ms)))
+        ("Deleted", "Its primaries no longer hold it".to_owned())
     } else {
         ("Read-only", format!("Unpaid, and kept until {}", format_minute(*kept_until_ms)))
     };
@@ -122,13 +137,28 @@ fn render_agreement(record: &BucketRecord, agreement: &Agreement) -> Markup {
     }
 }
 
-fn render_epoch(record: &BucketRecord, tone: &str, state: &str, started: Markup) -> Markup {
-    html! { tr {
+fn render_epoch(
+    view: &View<'_, impl Store>,
+    record: &BucketRecord,
+    tone: &str,
+    state: &str,
+    started: Markup,
+) -> Result<Markup, StoreError> {
+    Ok(html! { tr {
         td { (record.epoch) }
         td { span.badge.(tone) { (state) } }
+        td.cause { @match view.find_epoch_cause(&record.bucket, record.epoch)? {
+            Some(EpochCause::OwnerMigration) => "Migration by the owner",
+            Some(EpochCause::ManagerMigration) => "Migration by the manager",
+            Some(EpochCause::Repair(provider)) => { "Repair, replacing " (render_provider_link(&provider)) }
+            Some(EpochCause::Exit(provider)) => { "Exit of " (render_provider_link(&provider)) }
+            Some(EpochCause::Resumption) => "Resumption after a failed migration",
+            None if record.epoch == 0 => "Creation",
+            None => span.note { "Not recorded" },
+        } }
         td { @for provider in &record.primaries.0 { (render_provider_link(provider)) } }
         td { (started) }
-    } }
+    } })
 }
 
 fn render_checkpoint((checkpoint, kind, time_ms): &CheckpointRow, now_ms: u64) -> Markup {

@@ -9,6 +9,7 @@ use bucketlog_proof::ProviderId;
 use bucketlog_proof::file::format_time;
 use maud::{DOCTYPE, Markup, Render, html};
 
+use super::nodes::render_redundancy_warning;
 use crate::node::Node;
 
 const CONTENT_POLICY: &str =
@@ -17,7 +18,9 @@ const REFRESH_SECONDS: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Section {
+    /// The overview that reloads itself.
     Overview,
+    PausedOverview,
     Providers,
     Buckets,
     Verdicts,
@@ -34,6 +37,8 @@ const NAVIGATION: [(Section, &str, &str); 5] = [
 ];
 
 pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl IntoResponse + use<> {
+    let is_reloaded = section == Section::Overview;
+    let section = if section == Section::PausedOverview { Section::Overview } else { section };
     let title = NAVIGATION.iter().find(|item| item.0 == section).map_or("Page not found", |item| item.2);
     let page = html! {
         (DOCTYPE)
@@ -41,7 +46,7 @@ pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl Into
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if section == Section::Overview { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
+                @if is_reloaded { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
                 title { (title) " · Bucketlog" }
                 link rel="icon" href="data:,";
                 link rel="stylesheet" href="/style.css";
@@ -55,7 +60,11 @@ pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl Into
                         }
                     }
                 }
-                main { h1 { (title) } (content) }
+                main {
+                    h1 { (title) }
+                    @if let Some(warning) = render_redundancy_warning(node) { (warning) }
+                    (content)
+                }
                 footer {
                     "Network " (render_hash(node.network)) " · ledger node " (node.index)
                     @if node.genesis.market.is_test_network() { " · test credits" }
@@ -99,9 +108,9 @@ pub fn render_table(headings: &[&str], rows: impl IntoIterator<Item = Markup>, e
     }
 }
 
-/// Shows the first digits. The element's title holds all of them.
+/// Shows the first digits. The element holds all of them, and one click selects them.
 pub fn render_hash(hash: impl Display) -> Markup {
-    html! { code title=(hash) { (format!("{hash:.12}")) } }
+    html! { code.hash title=(hash) { (hash) } }
 }
 
 pub fn render_provider_link(provider: &ProviderId) -> Markup {

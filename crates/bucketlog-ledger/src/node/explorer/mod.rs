@@ -4,6 +4,7 @@
 
 mod bucket;
 mod layout;
+mod nodes;
 mod overview;
 mod providers;
 mod verdicts;
@@ -31,6 +32,7 @@ pub fn create_explorer(node: Arc<Node>) -> Router {
         .route("/providers", get(providers::show_providers))
         .route("/buckets", get(bucket::show_bucket))
         .route("/verdicts", get(verdicts::show_verdicts))
+        .route("/verdicts/{index}/evidence", get(verdicts::download_evidence))
         .route("/verify", verify)
         .route("/style.css", get(async || ([(header::CONTENT_TYPE, "text/css")], include_str!("style.css"))))
         .fallback(show_missing_page)
@@ -43,7 +45,10 @@ async fn render_state(node: &Node, section: Section, query: impl Query<(StatusCo
         node.query_state(ReadClass::Report, Consistency::BoundedStaleness, query).await.unwrap_or_else(|_| {
             let advice =
                 "It is catching up, has no leader, or is overloaded. Reload the page, or use another ledger node.";
-            (StatusCode::SERVICE_UNAVAILABLE, render_notice("bad", "This node cannot answer now", advice))
+            (
+                StatusCode::SERVICE_UNAVAILABLE,
+                html! { (render_notice("bad", "This node cannot answer now", advice)) (nodes::render_nodes(node)) },
+            )
         });
     (status, render_page(node, section, &content)).into_response()
 }

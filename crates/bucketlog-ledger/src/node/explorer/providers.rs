@@ -12,6 +12,7 @@ use maud::{Markup, html};
 
 use super::layout::{Section, format_count, render_hash, render_table};
 use super::render_state;
+use super::verdicts::describe_cause;
 use crate::node::Node;
 use crate::state::View;
 
@@ -54,7 +55,7 @@ fn render_listing(listing: &Listing) -> Markup {
         tr id=(record.provider) {
             td { (render_hash(record.provider)) div.note.text { (record.address) } }
             td { (render_hash(record.operator)) }
-            td { span.badge.(tone) { (record.status) } }
+            td { span.badge.(tone) { (record.status) } @if listing.faults.is_avoided() { div.note { "Avoided for its record" } } }
             @if let Some(offer) = offer {
                 td.text { bdi { (offer.region) } }
                 td.number { (offer.prices.storage_price) }
@@ -65,7 +66,14 @@ fn render_listing(listing: &Listing) -> Markup {
             }
             td.number { (format_count(listing.custody.primary_count)) }
             td.number { (format_count(finances.stake.to_whole())) }
-            td.number { (format_count(track_record.verdict_count)) }
+            td.number {
+                (format_count(track_record.verdict_count))
+                @for item in &listing.faults.causes {
+                    div.note title={ (describe_cause(item.cause)) ", in buckets shared with " (item.operator_count) " operators" } {
+                        (format_count(item.count)) " " (item.cause.to_string().replace('_', " "))
+                    }
+                }
+            }
             td.number { (format_count(track_record.outage_count)) }
         }
     }

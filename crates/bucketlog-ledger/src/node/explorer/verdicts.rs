@@ -1,22 +1,31 @@
-//! Verdicts against providers, newest first.
+//! Verdicts against providers, newest first, and their evidence files.
 
 use std::sync::Arc;
 
-use axum::extract::{Query, State};
-use axum::http::StatusCode;
-use axum::response::Response;
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use bucketlog_proof::Record;
+use bucketlog_proof::file::{
+    EquivocationEvidence, Evidence, EvidenceFile, FailedChallengeEvidence, LapsedReceiptEvidence,
+};
+use bucketlog_proof::market::Cause;
 use bucketlog_proof::verdict::{Fault, Sanction};
+use bucketlog_rpc::LedgerError;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::layout::{Section, format_count, render_age, render_hash, render_provider_link, render_table};
+use super::layout::{
+    Section, format_count, render_age, render_hash, render_notice, render_page, render_provider_link, render_table,
+};
 use super::render_state;
 use crate::node::Node;
+use crate::node::classes::ReadClass::Report;
+use crate::node::service::Consistency;
 use crate::state::{FeedRecord, View};
 
 const PAGE_LENGTH: usize = 100;
-const HEADINGS: [&str; 7] = ["Time", "Provider", "Fault", "Sanction", "#Credits paid", "Case", "#Record"];
+const HEADINGS: [&str; 8] = ["Time", "Provider", "Fault", "Sanction", "#Credits paid", "Case", "Evidence", "#Record"];
 
 #[derive(Deserialize)]
 pub struct Page {
@@ -29,7 +38,7 @@ pub async fn show_verdicts(State(node): State<Arc<Node>>, Query(page): Query<Pag
         let records = view.list_latest_verdicts(page.until.unwrap_or(u64::MAX), PAGE_LENGTH + 1)?;
         let rows = records.iter().take(PAGE_LENGTH).filter_map(|item| render_verdict(item, view.summary.clock.time_ms));
         let content = html! {
-            p.lead { "The ledger issues a verdict when a provider is shown to have broken a promise." }
+            p.lead { "The ledger issues a verdict when a promise was broken. It charges a provider only if the provider's own signature shows that it is to blame." }
             (render_table(&HEADINGS, rows, "The ledger has issued no verdict."))
             @if let Some(next) = records.get(PAGE_LENGTH) {
                 p { a href={ "/verdicts?until=" (next.index) } { "Older verdicts" } }
@@ -55,10 +64,67 @@ fn render_verdict(item: &FeedRecord, now_ms: u64) -> Option<Markup> {
     Some(html! { tr {
         td { (render_age(item.time_ms, now_ms)) }
         td { (render_provider_link(&verdict.provider)) }
-        td.sentence { (fault) }
+        td.sentence { (fault) div.note { (verdict.get_cause().map_or("A proof of a timely save may have been lost, so this counts against nobody", describe_cause)) } }
         td { span.badge.(tone) { (sanction) } }
         td.number { (verdict.amount) }
         td { (render_hash(verdict.case)) }
+        td { a href={ "/verdicts/" (item.index) "/evidence" } { "Download" } }
         td.number { (format_count(item.index)) }
     } })
+}
+
+pub fn describe_cause(cause: Cause) -> &'static str {
+    match cause {
+        Cause::WithheldEntry => "Both other primaries testified that it withheld the entry",
+        Cause::LapsedReceipt => "The entry was not saved, which need not be this provider's fault",
+        Cause::LateSave => "The entry was saved after its deadline",
+        Cause::Equivocation => "Its own signatures exclude each other",
+        Cause::Unanswered => "It was online, and did not prove data that it had signed for",
+        Cause::DeclaredLoss => "It declared that it had lost the data",
+        Cause::Offline => "It was offline",
+        Cause::DiskLoss => "It declared the loss of its disk",
+        Cause::Uncommitted => "It did not prove data that its peers may have withheld",
+        Cause::Interrupted => "It restarted before each deadline",
+        Cause::Undelivered => "It reported that it had not received saved entries",
+    }
+}
+
+pub async fn download_evidence(State(node): State<Arc<Node>>, Path(index): Path<u64>) -> Response {
+    let (status, reason) = match collect_evidence(&node, index).await {
+        Ok(Some(evidence)) => {
+            let disposition = format!("attachment; filename=\"evidence-{index}.json\"");
+            let headers = [(header::CONTENT_TYPE, "application/json"), (header::CONTENT_DISPOSITION, &disposition)];
+            return (headers, EvidenceFile::new(node.network, evidence).to_json()).into_response();
+        }
+        Ok(None) => {
+            (StatusCode::NOT_FOUND, format!("Record {index} is no verdict, or only the disputer has its receipt."))
+        }
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+    };
+    (status, render_page(&node, Section::Verdicts, &render_notice("warning", "No evidence file is available", reason)))
+        .into_response()
+}
+
+async fn collect_evidence(node: &Node, index: u64) -> Result<Option<Evidence>, LedgerError> {
+    let Some(proof) = node.prove_record(Report, index).await? else { return Ok(None) };
+    let Record::Verdict(verdict) = proof.record.clone() else { return Ok(None) };
+    let (case, provider) = (verdict.case, verdict.provider);
+    Ok(match verdict.fault {
+        Fault::Equivocation(statements) => {
+            Some(Evidence::Equivocation(EquivocationEvidence { statements: *statements, verdict: Some(proof) }.into()))
+        }
+        Fault::FailedChallenge(failed) => {
+            node.prove_record(Report, failed.bucket_record_index).await?.map(|bucket_record| {
+                Evidence::FailedChallenge(FailedChallengeEvidence { provider, bucket_record, verdict: proof }.into())
+            })
+        }
+        Fault::LapsedReceipt(_) => {
+            let found =
+                node.query_state(Report, Consistency::BoundedStaleness, move |view| view.find_disputed_receipt(&case));
+            let Some((entry, receipt)) = found.await? else { return Ok(None) };
+            node.prove_epoch(Report, receipt.proposal.bucket, receipt.proposal.epoch).await?.map(|bucket_record| {
+                Evidence::LapsedReceipt(LapsedReceiptEvidence { entry, receipt, bucket_record, verdict: proof }.into())
+            })
+        }
+    })
 }

@@ -1,25 +1,41 @@
-//! The form that checks a proof, receipt or evidence file with the verifier of `bucketlog verify`.
+//! The form that checks a proof, receipt, evidence file or archive with the verifiers of `bucketlog verify`.
 
+use std::io::{self, Read};
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::multipart::{MultipartError, MultipartRejection};
+use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
 use axum::extract::{Multipart, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use bucketlog_proof::file::archive::{is_archive, verify_archive};
 use bucketlog_proof::limits::MAX_FILE_BYTES;
-use bucketlog_proof::verify_file;
-use bytes::Bytes;
+use bucketlog_proof::{Genesis, verify_file};
+use bytes::{Buf, Bytes};
 use maud::{Markup, html};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::layout::{Section, render_notice, render_page};
 use crate::node::Node;
 
-/// A file of the largest size, and the form's own bytes.
-pub const MAX_FORM_BYTES: usize = MAX_FILE_BYTES + 4096;
+/// An archive is verified as it arrives, so this limits time and not memory.
+pub const MAX_FORM_BYTES: usize = 64 << 20;
 /// The most uploads in progress. Further ones are refused, so that visitors cannot exhaust a ledger node.
-static UPLOADS: Semaphore = Semaphore::const_new(8);
-const UPLOAD_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+static UPLOADS: Semaphore = Semaphore::const_new(4);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why the verifier could not see all of its input, which says nothing about that input's validity.
+type UploadFailure = (StatusCode, String);
+
+/// Lets a blocking thread read one field of the form.
+struct FieldReader<'a> {
+    field: Field<'a>,
+    chunk: Bytes,
+    deadline: Instant,
+    failure: Option<UploadFailure>,
+}
 
 pub async fn show_form(State(node): State<Arc<Node>>) -> impl IntoResponse {
     render_page(&node, Section::Verify, &render_form(None))
@@ -29,54 +45,92 @@ pub async fn check_file(
     State(node): State<Arc<Node>>,
     form: Result<Multipart, MultipartRejection>,
 ) -> impl IntoResponse {
-    let (status, notice) = match verify_form(node.clone(), form).await {
-        Ok(Ok(summary)) => (StatusCode::OK, render_notice("good", "The file is valid", summary)),
-        Ok(Err(reason)) => (StatusCode::UNPROCESSABLE_ENTITY, render_notice("bad", "The file is not valid", reason)),
-        Err((status, reason)) => (status, render_notice("warning", "The file was not checked", reason)),
-    };
-    (status, render_page(&node, Section::Verify, &render_form(Some(notice))))
-}
-
-/// Returns the verifier's summary or error, or else why the verifier did not run.
-async fn verify_form(
-    node: Arc<Node>,
-    form: Result<Multipart, MultipartRejection>,
-) -> Result<Result<String, String>, (StatusCode, String)> {
     let report_overload = || (StatusCode::SERVICE_UNAVAILABLE, "The node is busy. Try again.".to_owned());
-    let permit = UPLOADS.try_acquire().map_err(|_| report_overload())?;
-    let form = form.map_err(|rejection| (rejection.status(), rejection.body_text()))?;
-    let upload = tokio::time::timeout(UPLOAD_TIMEOUT, read_first_value(form)).await;
-    let upload =
-        upload.map_err(|_| (StatusCode::REQUEST_TIMEOUT, format!("The upload took over {UPLOAD_TIMEOUT:?}.")))?;
-    let bytes = upload.map_err(|error| match error.status() {
-        status @ StatusCode::PAYLOAD_TOO_LARGE => {
-            (status, format!("It exceeds {MAX_FILE_BYTES} bytes. Check larger files with `bucketlog verify`."))
-        }
-        status => (status, error.body_text()),
-    })?;
-    let bytes = bytes.ok_or((StatusCode::BAD_REQUEST, "Choose a file, or paste its text.".to_owned()))?;
-    let verify = move || {
-        let _permit = permit;
-        verify_file(&bytes, &node.genesis).map(|summary| summary.to_string()).map_err(|error| error.to_string())
+    let check_form = async {
+        let permit = UPLOADS.try_acquire().map_err(|_| report_overload())?;
+        let (form, node) = (form.map_err(|rejection| (rejection.status(), rejection.body_text()))?, node.clone());
+        let verify = move || {
+            let _permit = permit;
+            verify_fields(form, &node.genesis)
+        };
+        tokio::task::spawn_blocking(verify).await.map_err(|_| report_overload())?
     };
-    tokio::task::spawn_blocking(verify).await.map_err(|_| report_overload())
+    let (status, notices) = check_form
+        .await
+        .unwrap_or_else(|(status, reason)| (status, render_notice("warning", "The file was not checked", reason)));
+    (status, render_page(&node, Section::Verify, &render_form(Some(notices))))
 }
 
-/// Returns the first field that is not blank.
-async fn read_first_value(mut form: Multipart) -> Result<Option<Bytes>, MultipartError> {
-    while let Some(field) = form.next_field().await? {
-        let bytes = field.bytes().await?;
-        if !bytes.trim_ascii().is_empty() {
-            return Ok(Some(bytes));
+/// Returns one notice for each field that is not blank, because a browser may send an earlier file beside pasted text.
+fn verify_fields(mut form: Multipart, genesis: &Genesis) -> Result<(StatusCode, Markup), UploadFailure> {
+    let (deadline, mut status, mut notices) = (Instant::now() + UPLOAD_TIMEOUT, StatusCode::OK, Vec::new());
+    for _ in 0..2 {
+        let Some(field) = wait_for_upload(deadline, form.next_field())? else { break };
+        let subject = if field.name() == Some("text") { "The pasted text" } else { "The file" };
+        let mut reader = FieldReader { field, chunk: Bytes::new(), deadline, failure: None };
+        let result = verify_input(&mut reader, genesis);
+        // A browser shows no response until it has sent the whole form.
+        _ = io::copy(&mut reader, &mut io::sink());
+        match reader.failure.map_or(Ok(result), Err)? {
+            Some(Ok(summary)) => notices.push(render_notice("good", &format!("{subject} is valid"), summary)),
+            Some(Err(reason)) => {
+                status = StatusCode::UNPROCESSABLE_ENTITY;
+                notices.push(render_notice("bad", &format!("{subject} is not valid"), reason));
+            }
+            None => {}
         }
     }
-    Ok(None)
+    if notices.is_empty() {
+        return Err((StatusCode::BAD_REQUEST, "Choose a file, or paste its text.".to_owned()));
+    }
+    Ok((status, html! { @for notice in notices { (notice) } }))
+}
+
+/// Returns the verifier's summary or error, or `None` if the input is blank or unreadable.
+fn verify_input(mut input: impl Read, genesis: &Genesis) -> Option<Result<String, String>> {
+    let mut bytes = Vec::new();
+    input.by_ref().take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes).ok()?;
+    if is_archive(&bytes) {
+        let result = verify_archive(Read::chain(bytes.as_slice(), input), genesis);
+        return Some(result.map(|summary| summary.to_string()).map_err(|error| error.to_string()));
+    }
+    let verify = || verify_file(&bytes, genesis).map(|summary| summary.to_string()).map_err(|error| error.to_string());
+    (!bytes.trim_ascii().is_empty()).then(verify)
+}
+
+impl Read for FieldReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.chunk.is_empty() && self.failure.is_none() {
+            match wait_for_upload(self.deadline, self.field.chunk()) {
+                Ok(Some(chunk)) => self.chunk = chunk,
+                Ok(None) => break,
+                Err(failure) => self.failure = Some(failure),
+            }
+        }
+        (&mut self.chunk).reader().read(buffer)
+    }
+}
+
+fn wait_for_upload<T>(
+    deadline: Instant,
+    step: impl Future<Output = Result<T, MultipartError>>,
+) -> Result<T, UploadFailure> {
+    let advice = "Check it with `bucketlog verify`.";
+    let result = Handle::current().block_on(timeout_at(deadline, step));
+    let result = result
+        .map_err(|_| (StatusCode::REQUEST_TIMEOUT, format!("The upload took over {UPLOAD_TIMEOUT:?}. {advice}")))?;
+    result.map_err(|error| match error.status() {
+        status @ StatusCode::PAYLOAD_TOO_LARGE => {
+            (status, format!("It exceeds {} MiB. {advice}", MAX_FORM_BYTES >> 20))
+        }
+        status => (status, error.body_text()),
+    })
 }
 
 fn render_form(notice: Option<Markup>) -> Markup {
     html! {
         p.lead {
-            "Check a proof, receipt or evidence file against this network's genesis file. The node keeps nothing. To \
+            "Check a proof, receipt, evidence file or archive against this network's genesis file. The node keeps nothing. To \
              check a file without trusting this node, run " code { "bucketlog verify FILE" } "."
         }
         @if let Some(notice) = notice { (notice) }

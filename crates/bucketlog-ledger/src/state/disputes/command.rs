@@ -7,15 +7,23 @@ use bucketlog_proof::dispute::{
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::error::check_limit;
-use bucketlog_proof::{CachingVerifier, Digest, NetworkId, Primaries, ProviderId, PublicKey, VerifyError};
+use bucketlog_proof::{CachingVerifier, Digest, NetworkId, Primaries, ProviderId, PublicKey, Receipt, VerifyError};
 
 /// An item that failed verification holds the reason, so that the state machine can charge its sender.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum DisputeCommand {
     Open(Vec<Request<Promise>>),
-    Answer { sender: ProviderId, answers: Vec<Result<VerifiedAnswer, String>> },
+    Answer {
+        sender: ProviderId,
+        answers: Vec<Result<VerifiedAnswer, String>>,
+    },
     ReportEquivocation(Request<Box<Equivocation>>),
-    Testify { sender: ProviderId, testimonies: Vec<Testimony> },
+    Testify {
+        sender: ProviderId,
+        testimonies: Vec<Testimony>,
+    },
+    /// Replaces `Open`, and lets the ledger give anyone the evidence file of a verdict.
+    OpenWithReceipts(Vec<(Request<Promise>, Receipt)>),
 }
 
 /// An item that costs its sender a fee if it is refused.
@@ -46,8 +54,10 @@ impl DisputeCommand {
         Ok(match operation {
             DisputeOperation::Open(disputes) => {
                 check_limit("dispute count", disputes.len(), MAX_DISPUTES_PER_TRANSACTION)?;
-                let verify = |dispute| Request::new(sender, dispute, verify_dispute(dispute, network, verifier));
-                Self::Open(disputes.iter().map(verify).collect())
+                let verify = |dispute: &Dispute| {
+                    (Request::new(sender, dispute, verify_dispute(dispute, network, verifier)), dispute.receipt.clone())
+                };
+                Self::OpenWithReceipts(disputes.iter().map(verify).collect())
             }
             DisputeOperation::Answer(answers) => {
                 check_limit("answer count", answers.len(), MAX_DISPUTES_PER_TRANSACTION)?;

@@ -2,6 +2,7 @@
 
 mod command;
 mod equivocation;
+mod evidence;
 mod limits;
 mod receipts;
 mod version_1;
@@ -49,6 +50,14 @@ impl<S: Store> Ledger<S> {
         let results: Result<_, StoreError> = match command {
             DisputeCommand::Open(requests) => {
                 requests.iter().map(|request| self.execute_request(request, Self::open_dispute)).collect()
+            }
+            DisputeCommand::OpenWithReceipts(requests) => {
+                let open_dispute = |(request, receipt): &(_, _)| {
+                    self.execute_request(request, |ledger, disputer, promise| {
+                        ledger.open_dispute(disputer, promise).map(|()| ledger.store_receipt(promise, receipt))
+                    })
+                };
+                requests.iter().map(open_dispute).collect()
             }
             DisputeCommand::Answer { sender, answers } => {
                 let apply_answer = |answer: &Result<_, String>| match answer {

@@ -4,6 +4,7 @@
 //! provider that is leaving. `steps` activates it on the primaries' reports, `timeouts` ends each wait, and
 //! `custody` counts each provider's share.
 
+mod causes;
 mod closure;
 mod command;
 mod custody;
@@ -18,6 +19,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, PublicKey, Record};
 use bucketlog_rpc::ledger::MigrationStatus;
 
+pub use self::causes::EpochCause;
 pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
 pub(super) use self::custody::CustodyTable;
 pub use self::repair::MAX_OPEN_REPAIRS;

@@ -74,6 +74,7 @@ impl<S: Store> Ledger<S> {
         let (source, Some(target)) = (migration.active, migration.get_target()) else { return Ok(()) };
         let joining = migration.list_joining();
         let BucketRecord { bucket, epoch, primaries, .. } = target;
+        self.record_epoch_cause(migration)?;
         PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
         migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);
         migration.active = target;
