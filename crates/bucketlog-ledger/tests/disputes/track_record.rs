@@ -153,5 +153,6 @@ fn entries_that_are_withheld_from_many_operators_cause_avoidance_and_no_fine() {
         let (verdict, lapse) = harness.get_verdict(&disputes[0]).unwrap();
         assert_eq!((verdict.get_cause(), verdict.is_penalty()), (Some(Cause::WithheldEntry), false));
         assert_eq!((is_avoided(&audits), lapse.exemption.is_none()), (index >= 3, index == 4));
+        assert_eq!(audits.harness.get_provider(ACCUSED).status, ProviderStatus::Deprioritized);
     }
 }

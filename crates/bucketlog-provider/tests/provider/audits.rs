@@ -245,8 +245,15 @@ async fn schedule_14_adversary_that_fetches_on_demand_is_refused_and_evicted_by_
 #[tokio::test]
 async fn schedule_14_adversary_that_declares_a_challenged_loss_is_evicted() {
     let (cluster, bucket, _) = start_with_adversary(RepairMode::DeclareAndFetch, [0, 0]).await;
-    let request =
-        ChallengeRequest { bytes: ByteRange { start: 0, end: 3000 }, ..build_request(&cluster, &bucket, 0).await };
+    let mut request = build_request(&cluster, &bucket, 0).await;
+    // The adversary's vote makes it liable, whichever two primaries have co-signed the checkpoint.
+    let Checkpoint { bucket, epoch, round, root, .. } = request.checkpoint.checkpoint;
+    let value = RoundValue { bucket, epoch, round, proposal: root };
+    let position = cluster.ledger.get_provider(request.provider).await.unwrap().unwrap().position.unwrap();
+    let (statements, network) = ([Statement::Vote(value)], cluster.identity.network());
+    let signature =
+        StatementSignature::sign_statements(statements.iter(), &cluster.keys[0], &network, position).remove(0);
+    (request.bytes.end, request.vote) = (3000, Some(Box::new(SignedVote { value, signature })));
     open_challenges(&cluster, vec![request]).await;
     assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::DeclaredLoss);
 }

@@ -15,6 +15,7 @@ use super::command::VerifiedAnswer;
 use crate::state::deadlines::Deadline;
 use crate::state::faults::FaultContext;
 use crate::state::history::get_record;
+use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
 use crate::state::{ApplyError, Audience, Ledger, Rejection, RulesVersion, Store, StoreError};
@@ -174,6 +175,13 @@ impl<S: Store> Ledger<S> {
                 true => (amount, sanction) = self.take_fine(&provider, &row.value.proposal)?,
                 false => exemption = Some(Exemption::FewWitnesses),
             }
+        }
+        // The leader delays writes, whoever is to blame. Skipping it costs it nothing.
+        if counts_toward_avoidance
+            && self.summary.rules >= RulesVersion::V2
+            && self.can_demote(&provider, Demotion::Deprioritization)
+        {
+            self.demote_provider(&provider, Demotion::Deprioritization);
         }
         let lapse = LapsedReceipt { start_time_ms: row.start_time_ms, is_saved_late: row.is_saved_late, exemption };
         self.issue_verdict(Ruling {
