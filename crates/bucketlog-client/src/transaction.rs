@@ -37,9 +37,19 @@ impl Client {
         item_count: usize,
         sender: &SigningKey,
     ) -> Result<(), Error> {
+        self.submit_items(operation, item_count, sender).await?.into_iter().collect()
+    }
+
+    /// Submits an operation of `item_count` items, and returns each one's result in order.
+    pub(crate) async fn submit_items(
+        &self,
+        operation: Operation,
+        item_count: usize,
+        sender: &SigningKey,
+    ) -> Result<Vec<Result<(), Error>>, Error> {
         match self.submit_operation(operation, sender).await? {
             Outcome::Items(results) if results.len() == item_count => {
-                results.into_iter().collect::<Result<(), _>>().map_err(Error::LedgerRejected)
+                Ok(results.into_iter().map(|result| result.map_err(Error::LedgerRejected)).collect())
             }
             _ => Err(report_mismatch()),
         }

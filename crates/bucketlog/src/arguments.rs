@@ -14,7 +14,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::files::FileCommand;
-use crate::commands::market::{MarketCommand, MarketOptions, OperatorCommand};
+use crate::commands::market::{MarketCommand, MarketOptions, OperatorCommand, RequestOptions};
 use crate::context::Context;
 
 const MAX_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -55,11 +55,10 @@ pub enum Command {
         /// The bucket's three primaries [default: active providers of three operators]
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, conflicts_with = "recover")]
         providers: Option<Primaries>,
-        /// Print a request with which a payer creates the bucket; afterwards run `init` again
-        #[arg(long, conflicts_with = "recover")]
-        request: bool,
+        #[command(flatten)]
+        request: RequestOptions,
         /// Read a recovery phrase from stdin and find its bucket
-        #[arg(long)]
+        #[arg(long, conflicts_with = "request")]
         recover: bool,
         /// Recover this bucket of the phrase; each import adds one [default: the last complete one]
         #[arg(long, value_name = "N", requires = "recover")]
@@ -120,6 +119,8 @@ pub enum Command {
         /// Fail if making the archive fit the new bucket's plan costs more
         #[arg(long, value_name = "CREDITS")]
         max_cost: Option<bucketlog_proof::Credits>,
+        #[command(flatten)]
+        request: RequestOptions,
         /// The new bucket's three primaries [default: active providers of three operators]
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries)]
         providers: Option<Primaries>,

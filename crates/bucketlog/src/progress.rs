@@ -13,6 +13,11 @@ pub fn create_count_bar(action: &'static str, total_count: usize) -> ProgressBar
     create_bar(action, Some(total_count as u64), "{prefix} {wide_bar} {human_pos}/{human_len} {eta}")
 }
 
+/// Returns a count of items whose total is unknown.
+pub fn create_counter(action: &'static str) -> ProgressBar {
+    create_bar(action, None, "{spinner} {prefix} {human_pos}")
+}
+
 fn create_bar(action: &'static str, length: Option<u64>, template: &str) -> ProgressBar {
     ProgressBar::with_draw_target(length, ProgressDrawTarget::stderr())
         .with_style(ProgressStyle::with_template(template).expect("the template is valid"))

@@ -82,7 +82,7 @@ impl Client {
 
     /// Returns the index of `owner`'s last bucket that is not an unfinished import, or `None` if it has no bucket.
     pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
-        let bucket_count = self.count_buckets(&owner.public_key()).await?;
+        let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         for bucket_index in (1..bucket_count).rev() {
             let bucket = self.open_owned_bucket(owner, bucket_index).await?;
             let size = bucket.head().await?.checkpoint.size;
@@ -121,24 +121,13 @@ impl Client {
         self.fund_buckets(owner, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
     }
 
-    /// Returns the first bucket index that `owner` has not used.
-    async fn count_buckets(&self, owner: &PublicKey) -> Result<u32, Error> {
-        let mut bucket_count = 0;
-        while bucket_count < u32::MAX
-            && self.ledger().get_bucket(BucketId::derive(owner, bucket_count)).await?.is_some()
-        {
-            bucket_count += 1;
-        }
-        Ok(bucket_count)
-    }
-
     async fn select_destination(
         &self,
         archive: &Archive,
         owner: &SigningKey,
         primaries: Option<Primaries>,
     ) -> Result<Imported, Error> {
-        let bucket_count = self.count_buckets(&owner.public_key()).await?;
+        let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         if let Some(bucket_index) = bucket_count.checked_sub(1) {
             let bucket = self.open_owned_bucket(owner, bucket_index).await?;
             let is_source = (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network);

@@ -46,7 +46,7 @@ impl Bucket {
 
     /// Opens one challenge for each range and sample count. Returns the evidence of the first that `provider` fails,
     /// or `None` once it has passed all of them.
-    pub(super) async fn run_challenges(
+    pub(crate) async fn run_challenges(
         &self,
         provider: ProviderId,
         checkpoint: &SignedCheckpoint,

@@ -1,7 +1,12 @@
-//! Accounts, offers and payments.
+//! Accounts, offers and payments, and the management of other users' buckets.
 
+mod buckets;
+mod ownership;
+mod rebalance;
 mod renewal;
+mod sampled_audit;
 mod selection;
+mod sign_up;
 
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
@@ -12,6 +17,9 @@ use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, Signi
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
+pub use self::buckets::BucketStatus;
+pub use self::rebalance::{Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, StuckReason};
+pub use self::sampled_audit::SampledAudit;
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
 use crate::transaction::report_mismatch;
 use crate::{Client, Error};

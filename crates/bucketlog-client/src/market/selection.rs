@@ -14,12 +14,12 @@ const MAX_CONCURRENT_PROBES: usize = 64;
 /// A latency is the lowest of this many round trips, which removes most queueing delay.
 const PROBE_COUNT: usize = 3;
 /// A new bucket avoids providers that cost more than this multiple of the median.
-const MAX_PRICE_FACTOR: u64 = 2;
+pub(super) const MAX_PRICE_FACTOR: u64 = 2;
 /// A provider replaces a primary only if it is this much faster, and also 10% faster. Less is measurement noise.
 const MIN_LATENCY_GAIN: Duration = Duration::from_millis(1);
 
 /// What a migration should minimize.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
 pub enum Goal {
     /// The monthly cost of the bucket's plan.
     Cheapest,
@@ -57,7 +57,8 @@ struct Candidate<'a> {
 impl Client {
     /// Selects at random 3 providers of distinct operators that can take a new bucket.
     ///
-    /// It prefers healthy providers, and those that cost at most twice the median.
+    /// It prefers providers that are not avoided for their track record, then healthy ones, then those
+    /// that cost at most twice the median.
     pub async fn select_primaries(&self) -> Result<Primaries, Error> {
         let (listings, config) = (self.list_listings().await?, &self.genesis().market);
         let quote_cost = |listing: &Listing| {
@@ -71,8 +72,9 @@ impl Client {
         let health = self.get_provider_health().await;
         candidates.shuffle(&mut rand::rng());
         candidates.sort_by_cached_key(|candidate| {
-            let is_avoided = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
-            (is_avoided, candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR)
+            let is_unhealthy = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
+            let is_expensive = candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR;
+            (candidate.listing.faults.is_avoided(), is_unhealthy, is_expensive)
         });
         Ok(select_set(&candidates)?.primaries)
     }
@@ -118,16 +120,21 @@ impl Client {
     }
 }
 
-/// Sorts the best first. A primary wins a tie, because moving has a cost.
+/// Sorts the best first, and avoided providers last. A primary wins a tie, because moving has a cost.
 fn rank_candidates(candidates: &mut [Candidate], goal: Goal) {
     match goal {
         Goal::Cheapest => candidates.sort_by_key(|item| (item.monthly_cost, !item.is_primary, item.latency)),
         Goal::Fastest => candidates.sort_by_key(|item| {
-            let get_margin =
-                |latency: Duration| if item.is_primary { Duration::ZERO } else { MIN_LATENCY_GAIN.max(latency / 10) };
+            let get_margin = |latency| if item.is_primary { Duration::ZERO } else { get_latency_margin(latency) };
             item.latency.map(|latency| latency + get_margin(latency))
         }),
     }
+    candidates.sort_by_key(|item| item.listing.faults.is_avoided());
+}
+
+/// Returns by how much a primary must be slower than a provider with `latency` to be replaced by it.
+pub(super) fn get_latency_margin(latency: Duration) -> Duration {
+    MIN_LATENCY_GAIN.max(latency / 10)
 }
 
 /// Takes the first candidate of each of the first three operators.

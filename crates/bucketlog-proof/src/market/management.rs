@@ -1,13 +1,18 @@
 //! An owner's delegation of its bucket to a manager, and the deletion of a bucket. See `docs/company-guide.md`.
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::encoding::hash_tagged;
 use crate::error::check_limit;
-use crate::{BucketId, Digest, NetworkId, PublicKey, Signature, SignedDigest, SigningKey, VerifyError};
+use crate::{
+    BucketId, BucketRequest, Digest, NetworkId, Primaries, PublicKey, Signature, SignedDigest, SigningKey, VerifyError,
+    decode, encode,
+};
 
 /// The most operators that a delegation lists.
 pub const MAX_DELEGATED_OPERATORS: usize = 256;
@@ -71,6 +76,51 @@ impl DelegationRequest {
     pub fn to_signed_digest(&self, network: &NetworkId, delegation: Option<Digest>) -> SignedDigest {
         let digest = hash_request(network, &self.bucket, self.version, delegation);
         SignedDigest { signer: self.owner, digest, signature: self.signature }
+    }
+}
+
+/// What a user sends to the account that will pay for its bucket. Its text form is one line of hex.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignUpRequest {
+    pub creation: BucketRequest,
+    pub delegation: Option<(Delegation, DelegationRequest)>,
+    /// The quota that the user asks for, such as the size of an archive to import. It may be 0.
+    pub quota_bytes: u64,
+}
+
+impl SignUpRequest {
+    pub fn sign(
+        owner: &SigningKey,
+        network: &NetworkId,
+        bucket_index: u32,
+        primaries: Primaries,
+        delegation: Option<Delegation>,
+    ) -> Self {
+        let (creation, version) =
+            (BucketRequest::sign(owner, network, bucket_index, primaries), DelegationRequest::FIRST_VERSION);
+        let add_consent = |delegation| {
+            let consent = DelegationRequest::sign(owner, network, creation.bucket(), version, Some(&delegation));
+            (delegation, consent)
+        };
+        Self { delegation: delegation.map(add_consent), creation, quota_bytes: 0 }
+    }
+}
+
+/// A request with nothing but `creation` has the encoding of that field alone.
+impl fmt::Display for SignUpRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_plain = self.delegation.is_none() && self.quota_bytes == 0;
+        formatter.write_str(&hex::encode(if is_plain { encode(&self.creation) } else { encode(self) }))
+    }
+}
+
+impl FromStr for SignUpRequest {
+    type Err = VerifyError;
+
+    fn from_str(text: &str) -> Result<Self, VerifyError> {
+        let bytes = hex::decode(text.trim())
+            .map_err(|error| VerifyError::Malformed { format: "sign-up request", reason: error.to_string() })?;
+        decode(&bytes).map(|creation| Self { creation, delegation: None, quota_bytes: 0 }).or_else(|_| decode(&bytes))
     }
 }
 

@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::faults::{Cause, CauseCount, FaultRecord};
-pub use self::management::{Delegation, DelegationRequest, MAX_DELEGATED_OPERATORS, ManagementOperation};
+pub use self::management::{
+    Delegation, DelegationRequest, MAX_DELEGATED_OPERATORS, ManagementOperation, SignUpRequest,
+};
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
 pub use self::query::{
     Account, Agreement, BucketFilter, BucketPage, BucketSummaries, BucketSummary, ExpiredBuckets, Finances,

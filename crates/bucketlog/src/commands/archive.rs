@@ -9,6 +9,7 @@ use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use serde_json::json;
 
 use super::init::{describe_bucket, read_phrase};
+use super::market::{RequestOptions, print_import_request};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -41,7 +42,12 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
 }
 
 /// The profile switches to the new bucket only once it is complete.
-pub async fn import_archive(context: &Context, path: &Path, options: ImportOptions) -> Result<()> {
+pub async fn import_archive(
+    context: &Context,
+    path: &Path,
+    options: ImportOptions,
+    request: RequestOptions,
+) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let ArchiveSession { archive, phrase, .. } = open_archive(context, path)?;
     let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
@@ -51,12 +57,17 @@ pub async fn import_archive(context: &Context, path: &Path, options: ImportOptio
         ensure!(access.owner == owner, "this profile has joined bucket {}; use another --profile", access.bucket());
     }
     profile.save_phrase(&phrase)?;
+    if request.request {
+        return print_import_request(context, keys.signing_key(), &summary, options.primaries, &request).await;
+    }
     let bar = create_byte_bar("importing", None);
     let result = client
         .import_archive(&archive, keys.signing_key(), options, |progress| set_copy_progress(&bar, progress))
         .await;
     drop(bar);
-    let imported = result.with_context(|| format!("the import of {} is not complete", path.display()))?;
+    let is_rejected = matches!(result, Err(Error::LedgerRejected(_)));
+    let advice = if is_rejected { " (if another account pays for your bucket, see --request)" } else { "" };
+    let imported = result.with_context(|| format!("the import of {} is not complete{advice}", path.display()))?;
     let access = BucketAccess { bucket_index: imported.bucket_index, ..keys.derive_owner_access() };
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     let checkpoint = bucket.head().await?.checkpoint;

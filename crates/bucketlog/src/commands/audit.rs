@@ -9,6 +9,7 @@ use anyhow::{Context as _, Result};
 use bucketlog_client::{
     AuditOutcome, AuditScope, Bucket, Error, ProviderAudit, Source, UnavailableCause, VerificationCause,
 };
+use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{BucketId, NetworkId, ProviderId};
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
@@ -128,15 +129,20 @@ fn summarize_provider(audit: ProviderAudit, directory: &Path) -> Result<Provider
         AuditOutcome::Passed => (None, None),
         AuditOutcome::Inconclusive { reason } => (Some(reason), None),
         AuditOutcome::Failed { reason, evidence } => {
-            let json = evidence.to_json();
-            let path = directory.join(format!("challenge-{id:.12}-{:.12}.json", hash_leaf(json.as_bytes())));
-            fs::create_dir_all(directory)
-                .and_then(|()| replace_file(&path, json.as_bytes(), PUBLIC_MODE))
-                .with_context(|| format!("cannot write the evidence against provider {id} to {}", path.display()))?;
-            (Some(reason), Some(path))
+            (Some(reason), Some(write_challenge_evidence(directory, &id, &evidence)?))
         }
     };
     Ok(ProviderSummary { id, passed: reason.is_none(), verified_count, reason, evidence })
+}
+
+/// Writes `evidence` against `provider` to a new file in `directory`, and returns its path.
+pub fn write_challenge_evidence(directory: &Path, provider: &ProviderId, evidence: &EvidenceFile) -> Result<PathBuf> {
+    let json = evidence.to_json();
+    let path = directory.join(format!("challenge-{provider:.12}-{:.12}.json", hash_leaf(json.as_bytes())));
+    fs::create_dir_all(directory)
+        .and_then(|()| replace_file(&path, json.as_bytes(), PUBLIC_MODE))
+        .with_context(|| format!("cannot write the evidence against provider {provider} to {}", path.display()))?;
+    Ok(path)
 }
 
 impl AuditSummary {

@@ -53,7 +53,9 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Ledger(LedgerCommand::Resume { config, accept_data_loss }) => {
             block_on(node::resume_ledger(context, &config, accept_data_loss))
         }
-        Command::Init { providers, request: true, .. } => block_on(market::print_bucket_request(context, providers)),
+        Command::Init { providers, request, .. } if request.request => {
+            block_on(market::print_bucket_request(context, providers, request))
+        }
         Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
         Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),
         Command::Files(command) => block_on_threads(files::run_file_command(context, command)),
@@ -72,9 +74,12 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             };
             block_on_threads(archive::export_bucket(context, &file, options))
         }
-        Command::Import { file, providers, max_cost } => {
-            block_on_threads(archive::import_archive(context, &file, ImportOptions { primaries: providers, max_cost }))
-        }
+        Command::Import { file, providers, max_cost, request } => block_on_threads(archive::import_archive(
+            context,
+            &file,
+            ImportOptions { primaries: providers, max_cost },
+            request,
+        )),
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),

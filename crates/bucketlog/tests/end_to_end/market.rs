@@ -1,5 +1,7 @@
 //! A network without test credits, on which every step is paid for.
 
+mod company;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;

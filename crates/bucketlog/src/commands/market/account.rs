@@ -1,25 +1,29 @@
-//! `account` and its subcommands, and `init --request`.
+//! `account`, `account transfer` and `account create-buckets`.
 
 use std::path::Path;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog::files::{load_key, load_or_create_key};
-use bucketlog_client::Client;
-use bucketlog_proof::market::MarketAction;
-use bucketlog_proof::{BucketRequest, Credits, Primaries, PublicKey, SigningKey, decode, encode};
+use bucketlog_client::{Client, Error};
+use bucketlog_proof::market::{MarketAction, SignUpRequest};
+use bucketlog_proof::{Credits, PublicKey, SigningKey};
 use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::AccountCommand;
+use super::buckets::{list_buckets, renew_buckets};
+use super::failures::Failures;
 use super::fund::fund_buckets;
+use super::provider_audit::audit_provider;
+use super::rebalance::rebalance_buckets;
 use crate::commands::read_input;
 use crate::context::Context;
-use crate::output::print_diagnostic;
+use crate::progress::create_count_bar;
 
-/// The largest list of requests or bucket IDs. It holds 10 million requests.
+/// The largest list of requests or bucket IDs. It holds a million requests that each allow 60 operators.
 const MAX_LIST_BYTES: usize = 4 << 30;
-/// The most rejections that are printed as text.
-const MAX_PRINTED_ERROR_COUNT: usize = 10;
+/// The requests between two steps of the progress bar.
+const CREATION_CHUNK_LENGTH: usize = 16_384;
 
 pub async fn run_account_command(
     context: &Context,
@@ -38,26 +42,22 @@ pub async fn run_account_command(
         Some(AccountCommand::Transfer { recipient, amount }) => {
             transfer_credits(context, &key, recipient, amount).await
         }
-        Some(AccountCommand::CreateBuckets { file }) => create_buckets(context, &key, &file).await,
+        Some(AccountCommand::CreateBuckets { file, max_quota }) => {
+            create_buckets(context, &key, &file, max_quota).await
+        }
+        Some(AccountCommand::Buckets { expiring_within, provider }) => {
+            list_buckets(context, key.public_key(), provider, expiring_within).await
+        }
+        Some(AccountCommand::Renew { expiring_within, except, options }) => {
+            let skipped_buckets = except.map(|file| read_list(&file, |line| Ok(line.parse()?))).transpose()?;
+            renew_buckets(context, &key, expiring_within, skipped_buckets.unwrap_or_default(), &options).await
+        }
+        Some(AccountCommand::Audit(options)) => audit_provider(context, &key, options).await,
+        Some(AccountCommand::Rebalance(arguments)) => rebalance_buckets(context, &key, arguments).await,
         Some(AccountCommand::Fund { file, options }) => {
             fund_buckets(context, &key, read_list(&file, |line| Ok(line.parse()?))?, &options).await
         }
     }
-}
-
-/// Prints the owner's consent to a bucket, which a payer submits.
-pub async fn print_bucket_request(context: &Context, primaries: Option<Primaries>) -> Result<()> {
-    let client = context.create_transient_client()?;
-    let primaries = match primaries {
-        Some(primaries) => primaries,
-        None => client.select_primaries().await?,
-    };
-    let keys = Keys::derive(&context.get_profile()?.load_or_create_phrase()?);
-    let bucket_index = keys.derive_owner_access().bucket_index;
-    let request = BucketRequest::sign(keys.signing_key(), client.network_id(), bucket_index, primaries);
-    let text = hex::encode(encode(&request));
-    print_diagnostic("Send this request to the payer. After its `account create-buckets`, run `bucketlog init`.");
-    context.print_result(json!({ "bucket": request.bucket(), "request": text }), &text)
 }
 
 fn load_profile_key(context: &Context) -> Result<SigningKey> {
@@ -86,29 +86,27 @@ async fn transfer_credits(context: &Context, key: &SigningKey, recipient: Public
     print_balance(context, &client, key.public_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
 }
 
-async fn create_buckets(context: &Context, payer: &SigningKey, file: &Path) -> Result<()> {
-    let parse_request = |line: &str| {
-        let request = hex::decode(line).ok().and_then(|bytes| decode::<BucketRequest>(&bytes).ok());
-        request.context("expected the output of `bucketlog init --request`")
-    };
-    let requests = read_list(file, parse_request)?;
-    let buckets: Vec<_> = requests.iter().map(BucketRequest::bucket).collect();
-    let results = context.create_transient_client()?.create_buckets(payer, requests).await?;
-    let (mut created, mut rejected) = (Vec::new(), Vec::new());
-    for (bucket, result) in buckets.into_iter().zip(results) {
-        match result {
-            Ok(_) => created.push(bucket.to_string()),
-            Err(error) => {
-                if rejected.len() < MAX_PRINTED_ERROR_COUNT {
-                    print_diagnostic(&format!("bucket {bucket}: {error}"));
+async fn create_buckets(context: &Context, payer: &SigningKey, file: &Path, max_quota: Option<u64>) -> Result<()> {
+    let parse_request = |line: &str| line.parse().ok().context("expected the output of `bucketlog init --request`");
+    let (requests, client): (Vec<SignUpRequest>, _) =
+        (read_list(file, parse_request)?, context.create_transient_client()?);
+    let (bar, mut created, mut rejected) =
+        (create_count_bar("creating", requests.len()), Vec::new(), Failures::default());
+    for chunk in requests.chunks(CREATION_CHUNK_LENGTH) {
+        for (request, result) in chunk.iter().zip(client.sign_up_users(payer, chunk, max_quota.unwrap_or(0)).await?) {
+            match result {
+                Ok(record) => created.push(record.bucket.to_string()),
+                Err(error @ Error::InvalidInput(_)) => {
+                    rejected.add_failure(request.creation.bucket(), format!("{error}; see --max-quota"))
                 }
-                rejected.push(json!({ "bucket": bucket, "reason": error.to_string() }));
+                Err(error) => rejected.add_failure(request.creation.bucket(), error),
             }
         }
+        bar.inc(chunk.len() as u64);
     }
+    drop(bar);
     context.print_result(json!({ "buckets": created, "rejected": rejected }), &created.join("\n"))?;
-    ensure!(rejected.is_empty(), "the ledger rejected {} requests; repeating the others costs nothing", rejected.len());
-    Ok(())
+    rejected.check_empty("create")
 }
 
 /// Parses each line of `file` that is not blank.

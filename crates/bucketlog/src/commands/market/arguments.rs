@@ -1,12 +1,16 @@
 //! The grammar of the marketplace's commands. Doc comments here are the `--help` text.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
+use bucketlog_client::MoveOptions;
 use bucketlog_proof::market::MAX_TERM_MS;
-use bucketlog_proof::{Credits, ProviderId, PublicKey};
+use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey};
 use bytesize::ByteSize;
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, ValueEnum, value_parser};
+
+use crate::arguments::parse_duration;
 
 #[derive(Subcommand)]
 pub enum MarketCommand {
@@ -20,7 +24,17 @@ pub enum MarketCommand {
     },
     /// Extend the bucket's paid term, or raise its quota or write allowance
     Fund(FundOptions),
-    /// Show an account's balance, send credits, or pay for other people's buckets
+    /// Show, set or revoke the account that may move, audit and renew the bucket
+    Manager {
+        #[command(subcommand)]
+        command: Option<ManagerCommand>,
+    },
+    /// Have all providers delete one of this profile's buckets for good, and refund its escrow
+    DeleteBucket {
+        /// The whole ID, as printed by `status`
+        bucket: BucketId,
+    },
+    /// Show an account's balance, send credits, or pay for and manage other people's buckets
     Account {
         /// A key file, such as operator.key; `account` alone creates a missing one [default: the profile's key]
         #[arg(long, global = true, value_name = "FILE")]
@@ -39,18 +53,131 @@ pub enum AccountCommand {
         /// The number of credits, such as 12.5
         amount: Credits,
     },
-    /// Create and pay for the buckets of requests from `init --request`
+    /// Create and pay for the buckets of requests from `init --request` and `import --request`
     CreateBuckets {
         /// One request on each line; `-` is stdin
         file: PathBuf,
+        /// The largest quota to buy for an import [default: the network's initial quota]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        max_quota: Option<u64>,
     },
-    /// Pay for buckets that this account created
+    /// Pay for some of the buckets that this account created or manages
     Fund {
         /// One bucket ID on each line; `-` is stdin
         file: PathBuf,
         #[command(flatten)]
         options: FundOptions,
     },
+    /// List the buckets that this account pays for or manages, with their expiry
+    Buckets {
+        /// Only those whose paid term ends within this time, such as 7d
+        #[arg(long, value_name = "DURATION", value_parser = parse_term)]
+        expiring_within: Option<u64>,
+        /// Only those on this provider
+        #[arg(long, value_name = "ID")]
+        provider: Option<ProviderId>,
+    },
+    /// Pay for all buckets that this account created or manages; resumes when repeated
+    Renew {
+        /// Only those whose paid term ends within this time [default: 99% of --term; all with --quota or --writes]
+        #[arg(long, value_name = "DURATION", value_parser = parse_term)]
+        expiring_within: Option<u64>,
+        /// Skip the buckets in this file, one ID on each line, so that they expire
+        #[arg(long, value_name = "FILE")]
+        except: Option<PathBuf>,
+        #[command(flatten)]
+        options: FundOptions,
+    },
+    /// Challenge one provider for random bytes of this account's buckets, and obtain evidence if it fails
+    Audit(ProviderAuditOptions),
+    /// Move the buckets that this account manages to better providers; resumes when repeated
+    Rebalance(RebalanceArguments),
+}
+
+#[derive(Subcommand)]
+pub enum ManagerCommand {
+    /// Let an account move, audit and renew the bucket. It cannot read, write or delete
+    Set {
+        /// The manager, as printed by its `bucketlog account`
+        manager: PublicKey,
+        #[command(flatten)]
+        operators: OperatorOptions,
+    },
+    /// End the manager's role, and abort its open migration
+    Revoke,
+}
+
+#[derive(Args)]
+pub struct OperatorOptions {
+    /// The operators to which the manager may move the bucket [default: those that have a staked provider now]
+    #[arg(long, value_name = "KEY,...", value_delimiter = ',', requires = "manager")]
+    pub operators: Option<Vec<PublicKey>>,
+    /// Let the manager move the bucket to any operator, also a future one
+    #[arg(long, conflicts_with = "operators", requires = "manager")]
+    pub any_operator: bool,
+}
+
+/// The options of `init` and `import` for a bucket that another account pays for.
+#[derive(Args)]
+pub struct RequestOptions {
+    /// Print a request with which a payer creates the bucket; afterwards repeat the command without this option
+    #[arg(long)]
+    pub request: bool,
+    /// With --request: let this account move, audit and renew the bucket [default: for `import`, as before]
+    #[arg(long, value_name = "ACCOUNT", requires = "request")]
+    pub manager: Option<PublicKey>,
+    #[command(flatten)]
+    pub operators: OperatorOptions,
+}
+
+#[derive(Args)]
+pub struct ProviderAuditOptions {
+    /// The provider, as listed by `bucketlog providers`
+    pub provider: ProviderId,
+    /// The random bytes to check, for 0.001 credits each: 459 find a 1% loss with 99% probability
+    #[arg(long, value_name = "N", default_value_t = 459, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub samples: u32,
+    /// Where to write the evidence of each failure, for `verify`
+    #[arg(long, value_name = "DIR", default_value = "evidence")]
+    pub evidence_dir: PathBuf,
+    /// Show the number of buckets and the cost, and challenge nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+#[derive(Args)]
+pub struct RebalanceArguments {
+    /// What to improve. Buckets always leave the providers that are avoided for their track record
+    #[arg(long, value_enum, default_value_t = Criterion::Record)]
+    pub by: Criterion,
+    /// Further providers that all buckets leave
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    pub exclude: Vec<ProviderId>,
+    /// Move at most this many buckets
+    #[arg(long, value_name = "N")]
+    pub limit: Option<usize>,
+    /// Raise no bucket's cost per month above this
+    #[arg(long, value_name = "CREDITS")]
+    pub max_monthly_cost: Option<Credits>,
+    /// The most migrations that are open at once
+    #[arg(long, value_name = "N", default_value_t = MoveOptions::default().concurrency as u16, value_parser = value_parser!(u16).range(1..=1024))]
+    pub concurrency: u16,
+    /// How long to wait for one bucket. Its migration continues afterwards
+    #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = parse_duration)]
+    pub move_timeout: Duration,
+    /// Show the moves, and start none
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Criterion {
+    /// Only leave the avoided providers
+    Record,
+    /// Also move to the cheapest quarter of the providers
+    Price,
+    /// Also move to the quarter with the lowest latency from this machine
+    Latency,
 }
 
 #[derive(Args)]

@@ -2,18 +2,22 @@
 
 mod account;
 mod arguments;
+mod buckets;
+mod delegation;
 mod failures;
 mod fund;
 mod genesis;
 mod operator;
+mod provider_audit;
 mod providers;
+mod rebalance;
 mod selection;
 mod status;
 
 use anyhow::Result;
 
-pub use self::account::print_bucket_request;
-pub use self::arguments::{MarketCommand, OperatorCommand};
+pub use self::arguments::{MarketCommand, OperatorCommand, RequestOptions};
+pub use self::delegation::{print_bucket_request, print_import_request};
 pub use self::genesis::MarketOptions;
 pub use self::operator::run_operator_command;
 pub use self::selection::{describe_plan, plan_to_json};
@@ -25,6 +29,8 @@ pub async fn run_market_command(context: &Context, command: MarketCommand) -> Re
         MarketCommand::Providers => providers::list_providers(context).await,
         MarketCommand::Status { publish } => status::print_status(context, publish).await,
         MarketCommand::Fund(options) => fund::fund_own_bucket(context, &options).await,
+        MarketCommand::Manager { command } => delegation::run_manager_command(context, command).await,
+        MarketCommand::DeleteBucket { bucket } => delegation::delete_bucket(context, bucket).await,
         MarketCommand::Account { key_file, command } => {
             account::run_account_command(context, key_file.as_deref(), command).await
         }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use bucketlog_proof::market::{Listing, MarketConfig, Offer};
+use bucketlog_proof::file::format_time;
+use bucketlog_proof::market::{CauseCount, FaultRecord, Listing, MarketConfig, Offer};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 
 use crate::context::Context;
-use crate::output::format_table;
+use crate::output::{format_count, format_table};
 
 const HEADER: [&str; 11] =
     ["ID", "OPERATOR", "STATUS", "STORAGE", "WRITE", "FREE", "STAKE", "VERDICTS", "OUTAGES", "LATENCY", "REGION"];
@@ -26,7 +27,7 @@ pub async fn list_providers(context: &Context) -> Result<()> {
         rows.push([
             listing.id().to_string(),
             format!("{:.8}", listing.record.operator),
-            listing.record.status.to_string(),
+            describe_status(listing),
             describe(&|offer| offer.prices.storage_price.to_string()),
             describe(&|offer| offer.prices.write_price.to_string()),
             describe(&|offer| ByteSize(offer.capacity_bytes.saturating_sub(listing.reserved_bytes)).to_string()),
@@ -38,7 +39,30 @@ pub async fn list_providers(context: &Context) -> Result<()> {
         ]);
     }
     let legend = "STORAGE is in credits per GiB-month, and WRITE in credits per GiB. A bucket pays three providers.";
-    context.print_result(json!({ "providers": providers }), &format!("{}\n\n{legend}", format_table(HEADER, rows)))
+    let mut text = format!("{}\n\n{legend}", format_table(HEADER, rows));
+    for listing in listings.iter().filter(|item| !item.faults.causes.is_empty() || item.faults.is_avoided()) {
+        text += &format!("\n{:.12}: {}", listing.id(), describe_faults(&listing.faults));
+    }
+    context.print_result(json!({ "providers": providers }), &text)
+}
+
+pub fn describe_status(listing: &Listing) -> String {
+    format!("{}{}", listing.record.status, if listing.faults.is_avoided() { ",AVOIDED" } else { "" })
+}
+
+pub fn describe_faults(faults: &FaultRecord) -> String {
+    let describe_cause = |item: &CauseCount| {
+        format!(
+            "{} {} in buckets of {}",
+            item.count,
+            item.cause,
+            format_count(item.operator_count as usize, "other operator")
+        )
+    };
+    let mut parts: Vec<String> = faults.causes.iter().map(describe_cause).collect();
+    parts.push(format!("{} min of recent downtime", faults.recent_downtime_ms / 60_000));
+    parts.extend(faults.avoided_until_ms.map(|time_ms| format!("AVOIDED until {}", format_time(time_ms))));
+    parts.join("; ")
 }
 
 pub fn listing_to_json(listing: &Listing, config: &MarketConfig) -> Value {
@@ -57,6 +81,8 @@ pub fn listing_to_json(listing: &Listing, config: &MarketConfig) -> Value {
         "monthly_income": listing.monthly_income,
         "finances": listing.finances,
         "record": listing.track_record,
+        "faults": listing.faults,
+        "is_avoided": listing.faults.is_avoided(),
     })
 }
 

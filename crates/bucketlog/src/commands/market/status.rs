@@ -7,6 +7,8 @@ use bucketlog_proof::{Checkpoint, Operation, Transaction};
 use bytesize::ByteSize;
 use serde_json::json;
 
+use super::delegation::describe_delegation;
+use super::providers::describe_status;
 use crate::commands::audit::{AuditSummary, load_last_audit};
 use crate::context::Context;
 use crate::output::format_table;
@@ -15,21 +17,24 @@ use crate::output::format_table;
 pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
     let (session, client) = (context.open_session().await?, context.create_transient_client()?);
     let bucket = session.bucket.id();
-    let (record, agreement, listings) =
-        futures::try_join!(session.bucket.refresh_record(), client.get_agreement(bucket), client.list_listings())?;
+    let (record, status, listings) =
+        futures::try_join!(session.bucket.refresh_record(), client.get_bucket_status(bucket), client.list_listings())?;
+    let (agreement, delegation) = (status.summary.agreement, status.delegation.as_deref());
     check_not_deleted(&agreement)?;
     let head = session.bucket.head().await;
 
     let last_audit = load_last_audit(&session.profile, &session.network, &bucket)?;
     let (mut providers, mut rows) = (Vec::new(), Vec::new());
     for (provider, prices) in record.primaries.0.iter().zip(agreement.prices) {
-        let Some(Listing { record, offer, .. }) = listings.iter().find(|item| item.id() == *provider) else { continue };
+        let Some(listing @ Listing { record, offer, .. }) = listings.iter().find(|item| item.id() == *provider) else {
+            continue;
+        };
         let (cost, region) = (prices.get_monthly_cost(&agreement.plan), offer.as_ref().map(|offer| &offer.region));
-        providers.push(json!({ "id": provider, "address": record.address, "status": record.status, "region": region, "monthly_cost": cost }));
+        providers.push(json!({ "id": provider, "address": record.address, "status": record.status, "is_avoided": listing.faults.is_avoided(), "region": region, "monthly_cost": cost }));
         let region = region.cloned().unwrap_or_default();
         rows.push([
             provider.to_string(),
-            record.status.to_string(),
+            describe_status(listing),
             cost.round().to_string(),
             record.address.clone(),
             region,
@@ -55,6 +60,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
             agreement.escrow.round()
         ),
         format!("Term:       {}", describe_term(&agreement)),
+        format!("Manager:    {}", describe_delegation(delegation)),
         format!(
             "Last audit: {}",
             last_audit.as_ref().map_or("none; run `bucketlog audit`".to_owned(), AuditSummary::describe)
@@ -67,6 +73,7 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
         "providers": providers,
         "checkpoint": checkpoint,
         "payer": agreement.payer,
+        "delegation": delegation,
         "plan": agreement.plan,
         "limits": agreement.limits,
         "monthly_cost": agreement.get_monthly_cost(),
@@ -87,9 +94,8 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
 pub fn check_not_deleted(agreement: &Agreement) -> Result<()> {
     ensure!(
         !agreement.is_closed,
-        "the bucket was unpaid from {}, and its providers have deleted it; restore an archive with `bucketlog import`, \
-         or start again with another --profile",
-        format_time(agreement.limits.paid_until_ms)
+        "the bucket stayed unpaid or its owner ended it, and its providers have deleted it; restore an archive with \
+         `bucketlog import`, or start again with another --profile"
     );
     Ok(())
 }

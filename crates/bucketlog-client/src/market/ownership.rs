@@ -1,0 +1,41 @@
+//! What only a bucket's owner can do on the ledger: delegate the bucket, and delete it.
+
+use std::collections::BTreeSet;
+
+use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
+use bucketlog_proof::{BucketId, Operation, PublicKey, SigningKey};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Returns a delegation to `manager` that allows the operators that have a staked provider now.
+    pub async fn build_default_delegation(&self, manager: PublicKey) -> Result<Delegation, Error> {
+        let (listings, min_stake) = (self.list_listings().await?, self.genesis().market.min_stake);
+        let staked = listings.iter().filter(|listing| listing.finances.stake >= min_stake);
+        let operators: BTreeSet<_> = staked.map(|listing| listing.record.operator).collect();
+        let delegation = Delegation { manager, operators: Some(operators) };
+        delegation.check_limits().map_err(Error::from_input).map(|()| delegation)
+    }
+
+    /// Replaces the delegation of `owner`'s `bucket`. `None` revokes it, and also voids the one in a sign-up request.
+    ///
+    /// A migration that the previous manager has open is aborted. It costs nothing.
+    pub async fn set_delegation(
+        &self,
+        owner: &SigningKey,
+        bucket: BucketId,
+        delegation: Option<Delegation>,
+    ) -> Result<(), Error> {
+        let version = self.get_bucket_status(bucket).await?.summary.delegation_version;
+        let version = version.max(DelegationRequest::FIRST_VERSION).saturating_add(1);
+        let requests = vec![DelegationRequest::sign(owner, self.network_id(), bucket, version, delegation.as_ref())];
+        let operation = Operation::Management(ManagementOperation::Delegate { delegation, requests });
+        self.submit_item_operation(operation, 1, owner).await
+    }
+
+    /// Has all providers delete `owner`'s `bucket` for good. Its escrow beyond one day returns to those who paid it.
+    pub async fn delete_bucket(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
+        self.submit_operation(Operation::Management(ManagementOperation::DeleteBucket(bucket)), owner).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! A user's request for a bucket that another account pays for, and its submission by that account.
+
+use std::collections::BTreeMap;
+
+use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
+use bucketlog_proof::market::{
+    Delegation, DelegationRequest, MONTH_MS, ManagementOperation, Plan, Purchase, Renewal, SignUpRequest,
+};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, Operation, PublicKey, SigningKey, VerifyError};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Returns the first bucket index that `owner` has not used.
+    pub async fn find_unused_bucket_index(&self, owner: &PublicKey) -> Result<u32, Error> {
+        let mut index = 0;
+        while index < u32::MAX && self.ledger().get_bucket(BucketId::derive(owner, index)).await?.is_some() {
+            index += 1;
+        }
+        Ok(index)
+    }
+
+    /// Creates each request's bucket with its delegation and its quota, paid by `payer`, and returns each result.
+    ///
+    /// A request for more than the initial quota and `max_quota_bytes` is refused. The call is idempotent.
+    pub async fn sign_up_users(
+        &self,
+        payer: &SigningKey,
+        requests: &[SignUpRequest],
+        max_quota_bytes: u64,
+    ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
+        let initial_quota_bytes = self.genesis().market.initial_plan.quota_bytes;
+        let limit = max_quota_bytes.max(initial_quota_bytes);
+        let creations = requests.iter().filter(|request| request.quota_bytes <= limit);
+        let mut records =
+            self.create_buckets(payer, creations.map(|item| item.creation.clone()).collect()).await?.into_iter();
+        let take_result = |request: &SignUpRequest| match request.quota_bytes {
+            actual if actual > limit => {
+                Err(Error::from_input(VerifyError::LimitExceeded { name: "requested quota", actual, limit }))
+            }
+            _ => records.next().expect("each creation has a result"),
+        };
+        let mut results: Vec<_> = requests.iter().map(take_result).collect();
+
+        let mut groups: BTreeMap<&Delegation, Vec<(usize, DelegationRequest)>> = BTreeMap::new();
+        for (index, request) in requests.iter().enumerate().filter(|(index, _)| results[*index].is_ok()) {
+            if let Some((delegation, consent)) = &request.delegation {
+                groups.entry(delegation).or_default().push((index, *consent));
+            }
+        }
+        for (delegation, items) in groups {
+            for chunk in items.chunks(MAX_BUCKETS_PER_TRANSACTION) {
+                let (indexes, requests): (Vec<_>, Vec<_>) = chunk.iter().copied().unzip();
+                let operation = ManagementOperation::Delegate { delegation: Some(delegation.clone()), requests };
+                let outcomes = self.submit_items(Operation::Management(operation), chunk.len(), payer).await?;
+                for (index, outcome) in indexes.into_iter().zip(outcomes) {
+                    results[index] = outcome.and(results[index].clone());
+                }
+            }
+        }
+        for (request, result) in requests.iter().zip(&mut results) {
+            if request.quota_bytes > initial_quota_bytes && result.is_ok() {
+                let renewal = self.build_quota_renewal(request).await?;
+                self.renew_buckets(payer, &renewal, |_, quote| *result = quote.and(result.clone())).await?;
+            }
+        }
+        Ok(results)
+    }
+
+    /// An import that fills the quota uses half of the first month's writes.
+    async fn build_quota_renewal(&self, request: &SignUpRequest) -> Result<Renewal, Error> {
+        let quota_bytes = request.quota_bytes;
+        let purchase = Purchase {
+            buckets: vec![request.creation.bucket()],
+            min_plan: Plan { quota_bytes, monthly_write_bytes: quota_bytes.saturating_mul(2) },
+            min_paid_until_ms: self.get_ledger_time_ms().await? + MONTH_MS,
+            max_cost: Credits(u128::MAX),
+        };
+        Ok(Renewal { purchase, max_monthly_cost: None })
+    }
+}

@@ -1,0 +1,107 @@
+//! `account buckets` and `account renew`.
+
+use anyhow::Result;
+use bucketlog_client::{BucketStatus, Client};
+use bucketlog_proof::file::format_time;
+use bucketlog_proof::market::{BucketFilter, BucketSummary, Plan};
+use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey, SigningKey};
+use bytesize::ByteSize;
+use futures::TryStreamExt;
+use serde_json::json;
+
+use super::arguments::FundOptions;
+use super::fund::fund_buckets;
+use crate::context::Context;
+use crate::output::{format_count, print_diagnostic, write_stdout};
+use crate::progress::create_spinner;
+
+/// The output is written in pieces of about this size, so that its memory does not grow with the buckets.
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+/// `renew` skips a bucket that lacks at most the term divided by this, so that a repeat does not renew all again.
+const TERM_TOLERANCE_DIVISOR: u64 = 100;
+
+pub async fn list_buckets(
+    context: &Context,
+    account: PublicKey,
+    provider: Option<ProviderId>,
+    expiring_within_ms: Option<u64>,
+) -> Result<()> {
+    let client = context.create_transient_client()?;
+    let filter = BucketFilter { provider, ..build_filter(&client, account, expiring_within_ms).await? };
+    let mut output = match context.json {
+        true => r#"{"buckets":["#.to_owned(),
+        false => format_row(["BUCKET", "PAID UNTIL", "CREDITS/MONTH", "QUOTA", "MANAGED", "PROVIDERS"]),
+    };
+    let (mut statuses, mut bucket_count, mut total_cost) = (client.list_buckets(filter), 0, Credits::ZERO);
+    while let Some(status) = statuses.try_next().await? {
+        output += if context.json && bucket_count > 0 { "," } else { "" };
+        output += &format_bucket(&status, &account, context.json);
+        (bucket_count, total_cost) = (bucket_count + 1, total_cost + status.summary.agreement.get_monthly_cost());
+        if output.len() >= OUTPUT_BUFFER_BYTES {
+            write_stdout(std::mem::take(&mut output).as_bytes())?;
+        }
+    }
+    if context.json {
+        output += &format!("],\"bucket_count\":{bucket_count},\"monthly_cost\":\"{total_cost}\"}}\n");
+        return write_stdout(output.as_bytes());
+    }
+    write_stdout(output.as_bytes())?;
+    print_diagnostic(&format!("{}, {} credits a month", format_count(bucket_count, "bucket"), total_cost.round()));
+    Ok(())
+}
+
+pub async fn renew_buckets(
+    context: &Context,
+    key: &SigningKey,
+    expiring_within_ms: Option<u64>,
+    mut skipped_buckets: Vec<BucketId>,
+    options: &FundOptions,
+) -> Result<()> {
+    let term_ms = options.get_term_ms().filter(|_| options.get_min_plan() == Plan::default());
+    let expiring_within_ms = expiring_within_ms.or(term_ms.map(|term_ms| term_ms - term_ms / TERM_TOLERANCE_DIVISOR));
+    let (client, spinner) = (context.create_transient_client()?, create_spinner("listing the buckets"));
+    let mut buckets =
+        client.list_bucket_ids(build_filter(&client, key.public_key(), expiring_within_ms).await?).await?;
+    drop(spinner);
+    skipped_buckets.sort_unstable();
+    buckets.retain(|bucket| skipped_buckets.binary_search(bucket).is_err());
+    fund_buckets(context, key, buckets, options).await
+}
+
+async fn build_filter(client: &Client, account: PublicKey, expiring_within_ms: Option<u64>) -> Result<BucketFilter> {
+    let time_ms = client.get_ledger_time_ms().await?;
+    let expires_before_ms = expiring_within_ms.map(|duration_ms| time_ms + duration_ms);
+    Ok(BucketFilter { expires_before_ms, ..BucketFilter::new(account) })
+}
+
+fn format_bucket(BucketStatus { summary, delegation }: &BucketStatus, account: &PublicKey, is_json: bool) -> String {
+    let BucketSummary { record, agreement, target, .. } = summary;
+    let manager = delegation.as_ref().map(|delegation| delegation.manager);
+    if is_json {
+        let value = json!({
+            "bucket": record.bucket,
+            "owner": record.owner,
+            "payer": agreement.payer,
+            "manager": manager,
+            "providers": record.primaries,
+            "target": target,
+            "plan": agreement.plan,
+            "monthly_cost": agreement.get_monthly_cost(),
+            "paid_until_ms": agreement.limits.paid_until_ms,
+            "kept_until_ms": agreement.kept_until_ms,
+        });
+        return value.to_string();
+    }
+    format_row([
+        &record.bucket.to_string(),
+        &format_time(agreement.limits.paid_until_ms),
+        &agreement.get_monthly_cost().round().to_string(),
+        &ByteSize(agreement.plan.quota_bytes).to_string(),
+        if manager == Some(*account) { "yes" } else { "no" },
+        &record.primaries.0.map(|provider| format!("{provider:.12}")).join(" "),
+    ])
+}
+
+fn format_row([bucket, paid_until, cost, quota, is_managed, providers]: [&str; 6]) -> String {
+    format!("{bucket:64}  {paid_until:24}  {cost:13}  {quota:10}  {is_managed:7}  {providers}\n")
+}

@@ -1,0 +1,117 @@
+//! An owner's commands about its payer and manager: `manager`, `delete-bucket`, and `--request` of `init` and `import`.
+
+use anyhow::{Context as _, Result};
+use bucketlog_client::Client;
+use bucketlog_proof::file::archive::ArchiveSummary;
+use bucketlog_proof::market::{Delegation, SignUpRequest};
+use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
+use bucketlog_vault::Keys;
+use serde_json::json;
+
+use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
+use crate::context::Context;
+use crate::output::{format_count, print_diagnostic};
+
+pub async fn run_manager_command(context: &Context, command: Option<ManagerCommand>) -> Result<()> {
+    let (session, client) = (context.open_session().await?, context.create_transient_client()?);
+    let (bucket, key) = (session.bucket.id(), session.keys.signing_key());
+    match command {
+        Some(ManagerCommand::Set { manager, operators }) => {
+            client.set_delegation(key, bucket, Some(build_delegation(&client, manager, &operators).await?)).await?;
+        }
+        Some(ManagerCommand::Revoke) => client.set_delegation(key, bucket, None).await?,
+        None => {}
+    }
+    let delegation = client.get_bucket_status(bucket).await?.delegation;
+    let operators = delegation.iter().flat_map(|delegation| delegation.operators.iter().flatten());
+    let lines: String = operators.map(|operator| format!("\n  {operator}")).collect();
+    let text = format!("Manager: {}{lines}", describe_delegation(delegation.as_deref()));
+    context.print_result(json!({ "bucket": bucket, "delegation": delegation.as_deref() }), &text)
+}
+
+pub async fn delete_bucket(context: &Context, bucket: BucketId) -> Result<()> {
+    let phrase = context.get_profile()?.load_phrase()?.context("this profile has no key; check --profile")?;
+    context.create_transient_client()?.delete_bucket(Keys::derive(&phrase).signing_key(), bucket).await?;
+    let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day has been refunded.");
+    context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
+}
+
+/// Prints the owner's consent to its first bucket, which a payer submits.
+pub async fn print_bucket_request(
+    context: &Context,
+    primaries: Option<Primaries>,
+    options: RequestOptions,
+) -> Result<()> {
+    let client = context.create_transient_client()?;
+    let (primaries, delegation) = resolve_options(&client, primaries, &options).await?;
+    let keys = Keys::derive(&context.get_profile()?.load_or_create_phrase()?);
+    let bucket_index = keys.derive_owner_access().bucket_index;
+    print_request(
+        context,
+        &SignUpRequest::sign(keys.signing_key(), client.network_id(), bucket_index, primaries, delegation),
+        "init",
+    )
+}
+
+/// Prints the consent of `owner` to a further bucket that is large enough for `archive`.
+pub async fn print_import_request(
+    context: &Context,
+    owner: &SigningKey,
+    archive: &ArchiveSummary,
+    primaries: Option<Primaries>,
+    options: &RequestOptions,
+) -> Result<()> {
+    let client = context.create_transient_client()?;
+    let (primaries, delegation) = resolve_options(&client, primaries, options).await?;
+    let source = client.get_bucket_statuses(&[archive.checkpoint.bucket]).await?.swap_remove(0);
+    let delegation = delegation.or_else(|| source?.delegation.as_deref().cloned());
+    let bucket_index = client.find_unused_bucket_index(&owner.public_key()).await?;
+    let request = SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation);
+    print_request(context, &SignUpRequest { quota_bytes: archive.stored_byte_count, ..request }, "import")
+}
+
+pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
+    let Some(Delegation { manager, operators }) = delegation else { return "none".to_owned() };
+    let operators = operators.as_ref().map_or("any operator".to_owned(), |set| format_count(set.len(), "operator"));
+    format!("{manager}, which may move the bucket to {operators}")
+}
+
+fn print_request(context: &Context, request: &SignUpRequest, command: &str) -> Result<()> {
+    print_diagnostic(&format!(
+        "Send this request to the payer. After its `account create-buckets`, run `bucketlog {command}` without --request."
+    ));
+    let text = request.to_string();
+    context.print_result(json!({ "bucket": request.creation.bucket(), "request": text }), &text)
+}
+
+async fn resolve_options(
+    client: &Client,
+    primaries: Option<Primaries>,
+    options: &RequestOptions,
+) -> Result<(Primaries, Option<Delegation>)> {
+    let primaries = match primaries {
+        Some(primaries) => primaries,
+        None => client.select_primaries().await?,
+    };
+    match options.manager {
+        Some(manager) => Ok((primaries, Some(build_delegation(client, manager, &options.operators).await?))),
+        None => Ok((primaries, None)),
+    }
+}
+
+async fn build_delegation(client: &Client, manager: PublicKey, options: &OperatorOptions) -> Result<Delegation> {
+    if options.any_operator {
+        return Ok(Delegation { manager, operators: None });
+    }
+    let Some(operators) = &options.operators else {
+        return client.build_default_delegation(manager).await.context("cannot allow all current operators");
+    };
+    let listings = client.list_listings().await?;
+    for operator in operators {
+        listings.iter().find(|listing| listing.record.operator == *operator).with_context(|| {
+            format!("{operator} is not an operator; `bucketlog providers --json` lists each provider's operator")
+        })?;
+    }
+    let delegation = Delegation { manager, operators: Some(operators.iter().copied().collect()) };
+    Ok(delegation.check_limits().map(|()| delegation)?)
+}

@@ -1,0 +1,54 @@
+//! `account audit`.
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_client::{Error, Source, UnavailableCause, VerificationCause};
+use bucketlog_ledger::state::SAMPLE_DEPOSIT;
+use bucketlog_proof::SigningKey;
+use bucketlog_proof::market::BucketFilter;
+use serde_json::json;
+
+use super::arguments::ProviderAuditOptions;
+use super::failures::Failures;
+use crate::commands::audit::write_challenge_evidence;
+use crate::context::Context;
+use crate::output::format_count;
+use crate::progress::create_count_bar;
+
+pub async fn audit_provider(context: &Context, key: &SigningKey, options: ProviderAuditOptions) -> Result<()> {
+    let (client, provider) = (context.create_transient_client()?, options.provider);
+    let is_registered = client.list_listings().await?.iter().any(|listing| listing.id() == provider);
+    ensure!(is_registered, "{provider} is not a provider; `bucketlog providers` lists them");
+    if options.dry_run {
+        let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(key.public_key()) };
+        let (bucket_count, cost) =
+            (client.list_bucket_ids(filter).await?.len(), SAMPLE_DEPOSIT * options.samples.into());
+        let text = format!("This would sample {} for up to {cost} credits.", format_count(bucket_count, "bucket"));
+        return context.print_result(json!({ "bucket_count": bucket_count, "cost": cost }), &text);
+    }
+    let bar = create_count_bar("auditing", options.samples as usize);
+    let audit = client.audit_provider(key, provider, options.samples as usize, |count| bar.inc(count.into())).await?;
+    drop(bar);
+    let (mut paths, mut failures) = (Vec::new(), Failures::default());
+    let count = format_count(audit.bucket_count, "bucket");
+    let mut text = format!("Provider {provider} passed {} samples of {count}.", audit.passed_sample_count);
+    for (bucket, evidence) in &audit.evidence {
+        let path = write_challenge_evidence(&options.evidence_dir, &provider, evidence)?;
+        text += &format!("\nFAILED in bucket {bucket}; evidence: {}", path.display());
+        paths.push(path);
+    }
+    audit.errors.iter().for_each(|(bucket, error)| failures.add_failure(*bucket, error));
+    let json = json!({
+        "provider": provider,
+        "passed": paths.is_empty() && audit.errors.is_empty(),
+        "bucket_count": audit.bucket_count,
+        "passed_sample_count": audit.passed_sample_count,
+        "evidence": paths,
+        "inconclusive": failures,
+    });
+    context.print_result(json, &text)?;
+    let reason = "the provider failed the audit; `account rebalance --exclude ID` moves all buckets away from it";
+    ensure!(paths.is_empty(), Error::from(VerificationCause::Application(Source::new(reason.to_owned()))));
+    let to_unavailable =
+        |error: anyhow::Error| Error::from(UnavailableCause::Application(Source::new(error.to_string())));
+    failures.check_empty("audit").map_err(to_unavailable).context("the audit is incomplete")
+}

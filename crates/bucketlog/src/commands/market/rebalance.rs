@@ -1,0 +1,119 @@
+//! `account rebalance`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_client::{
+    Client, Error, Goal, Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, Source, UnavailableCause,
+};
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{Credits, ProviderId, SigningKey, decode, encode};
+use bucketlog_vault::atomic_file::{PRIVATE_MODE, replace_file};
+use serde_json::{Value, json};
+
+use super::arguments::{Criterion, RebalanceArguments};
+use super::failures::Failures;
+use crate::context::Context;
+use crate::output::{format_count, format_table, print_diagnostic};
+use crate::progress::{create_count_bar, create_counter};
+
+/// The file in the profile that holds an unfinished plan, after the digest of what it was made from.
+const PLAN_FILE_NAME: &str = "rebalance-plan";
+
+pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: RebalanceArguments) -> Result<()> {
+    let client = context.create_transient_client()?;
+    let path = context.get_profile()?.create_state_directory(client.network_id())?.with_file_name(PLAN_FILE_NAME);
+    let plan = load_or_create_plan(&client, key, &arguments, &path).await?;
+    let mut failures = Failures::default();
+    plan.stuck_buckets.iter().for_each(|(bucket, reason)| failures.add_failure(*bucket, reason));
+    if arguments.dry_run {
+        let (mut json, text) = describe_moves(&plan.moves, "This would move");
+        let to_json = |item: &Move| json!({ "bucket": item.bucket, "source": item.source, "target": item.target });
+        (json["moves"], json["failed"]) = (plan.moves.iter().map(to_json).collect(), json!(failures));
+        context.print_result(json, &text)?;
+        return failures.check_empty("move");
+    }
+    let (bar, mut moved, mut pending) = (create_count_bar("moving", plan.moves.len()), Vec::new(), Vec::new());
+    let options = MoveOptions { concurrency: arguments.concurrency.into(), timeout: arguments.move_timeout };
+    let add_outcome = |item: &Move, outcome| {
+        match outcome {
+            MoveOutcome::Moved => moved.push(*item),
+            MoveOutcome::Superseded => {}
+            MoveOutcome::Pending => pending.push(item.bucket),
+            MoveOutcome::Failed(error) => failures.add_failure(item.bucket, error),
+        }
+        bar.inc(1);
+    };
+    let result = client.execute_moves(key, &plan.moves, options, add_outcome).await;
+    drop(bar);
+    result.context("the rebalancing is not complete; repeat the command to resume it")?;
+    fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    let (mut json, text) = describe_moves(&moved, "Moved");
+    (json["pending"], json["failed"]) = (json!(pending), json!(failures));
+    context.print_result(json, &text)?;
+    failures.check_empty("move")?;
+    let reason = format!("the providers are still copying {}", format_count(pending.len(), "bucket"));
+    ensure!(pending.is_empty(), Error::from(UnavailableCause::Application(Source::new(reason))));
+    Ok(())
+}
+
+/// Resumes the plan at `path` if the options, the prices and the avoided providers are the same. A new plan would
+/// count `--limit` from the start.
+async fn load_or_create_plan(
+    client: &Client,
+    key: &SigningKey,
+    arguments: &RebalanceArguments,
+    path: &Path,
+) -> Result<RebalancePlan> {
+    let options = RebalanceOptions {
+        goal: match arguments.by {
+            Criterion::Record => None,
+            Criterion::Price => Some(Goal::Cheapest),
+            Criterion::Latency => Some(Goal::Fastest),
+        },
+        excluded_providers: arguments.exclude.clone(),
+        max_monthly_cost: arguments.max_monthly_cost,
+        max_move_count: arguments.limit,
+    };
+    let listings = client.list_listings().await?;
+    let terms: BTreeMap<_, _> =
+        listings.iter().map(|item| (item.id(), (&item.offer, item.faults.is_avoided()))).collect();
+    for provider in &arguments.exclude {
+        ensure!(terms.contains_key(provider), "{provider} is not a provider; `bucketlog providers` lists them");
+    }
+    let digest = hash_tagged("bucketlog/rebalance-plan/1", &(key.public_key(), &options, terms));
+    let stored = fs::read(path).ok().and_then(|bytes| decode::<RebalancePlan>(bytes.strip_prefix(&digest.0)?).ok());
+    if let Some(plan) = stored {
+        print_diagnostic(&format!("Resuming an interrupted plan of {}.", format_count(plan.moves.len(), "move")));
+        return Ok(plan);
+    }
+    let counter = create_counter("examining buckets");
+    let plan = client.plan_rebalance(key.public_key(), &options, || counter.inc(1)).await?;
+    if !arguments.dry_run {
+        replace_file(path, &encode(&(digest, &plan)), PRIVATE_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(plan)
+}
+
+/// Returns the totals of `moves`, and what each provider gains and loses.
+fn describe_moves(moves: &[Move], verb: &str) -> (Value, String) {
+    let mut counts = BTreeMap::<ProviderId, [u64; 2]>::new();
+    for (old, new) in moves.iter().flat_map(|item| item.source.0.into_iter().zip(item.target.0)) {
+        if old != new {
+            counts.entry(old).or_default()[0] += 1;
+            counts.entry(new).or_default()[1] += 1;
+        }
+    }
+    let old_cost: Credits = moves.iter().map(|item| item.source_monthly_cost).sum();
+    let new_cost: Credits = moves.iter().map(|item| item.target_monthly_cost).sum();
+    let json = json!({ "move_count": moves.len(), "old_monthly_cost": old_cost, "new_monthly_cost": new_cost });
+    if moves.is_empty() {
+        return (json, format!("{verb} no bucket."));
+    }
+    let rows = counts.iter().map(|(id, [lost, gained])| [id.to_string(), lost.to_string(), gained.to_string()]);
+    let (table, count) = (format_table(["PROVIDER", "LOSES", "GAINS"], rows), format_count(moves.len(), "bucket"));
+    (json, format!("{table}\n{verb} {count}, from {} to {} credits a month.", old_cost.round(), new_cost.round()))
+}

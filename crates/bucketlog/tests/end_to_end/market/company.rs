@@ -1,0 +1,131 @@
+//! An application's company pays for and manages its users' buckets, as `docs/company-guide.md` describes.
+
+use serde_json::{Value, json};
+
+use super::{Market, QUOTA_BYTES, parse_credits};
+use crate::harness::{User, generate_bytes, wait_until};
+
+/// Providers 0 to 2 cost four times as much as the others.
+fn start_market(provider_count: usize) -> Market {
+    let market = Market::start(provider_count);
+    (0..provider_count).for_each(|index| market.open_provider(index, if index < 3 { "0.4" } else { "0.1" }));
+    market
+}
+
+fn build_arguments<'a>(arguments: &[&'a str]) -> Vec<&'a str> {
+    [&["account", "--key-file", "payer.key"], arguments].concat()
+}
+
+fn run_as_company(market: &Market, arguments: &[&str]) -> Value {
+    market.treasury.get_json(&build_arguments(arguments))
+}
+
+/// Returns users without credits, each with one note in a managed bucket on providers 0 to 2.
+fn sign_up_users<const N: usize>(market: &Market) -> [User; N] {
+    let (account, providers) =
+        (run_as_company(market, &[]), [0, 1, 2].map(|index| market.get_provider_id(index)).join(","));
+    let users = [(); N].map(|()| market.cluster.create_user());
+    let arguments = ["init", "--request", "--manager", account["account"].as_str().unwrap(), "--providers", &providers];
+    let requests = users.each_ref().map(|user| user.get_stdout(&arguments, b"")).concat();
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-"]), &requests);
+    for user in &users {
+        user.get_json(&["init"]);
+        user.append_blob(b"note");
+    }
+    users
+}
+
+#[test]
+fn company_lists_renews_audits_and_moves_buckets_without_their_keys() {
+    let market = start_market(6);
+    let users: [User; 3] = sign_up_users(&market);
+    let count_expiring = || run_as_company(&market, &["buckets", "--expiring-within", "40d"])["bucket_count"].take();
+    let cost = parse_credits(&run_as_company(&market, &["renew", "--term", "90d", "--dry-run"])["cost"]);
+    assert_eq!((cost.to_whole(), count_expiring()), (7, json!(3)));
+    let first_bucket = users[0].get_json(&["manager"])["bucket"].take();
+    std::fs::write(market.treasury.get_path("left.txt"), first_bucket.as_str().unwrap()).unwrap();
+    assert_eq!(run_as_company(&market, &["renew", "--term", "90d", "--except", "left.txt"])["bucket_count"], 2);
+    let counts = [(); 2].map(|()| run_as_company(&market, &["renew", "--term", "90d"])["bucket_count"].take());
+    assert_eq!((counts, count_expiring()), ([json!(1), json!(0)], json!(0)));
+
+    let first_provider = market.get_provider_id(0);
+    let audit = run_as_company(&market, &["audit", &first_provider, "--samples", "100"]);
+    assert_eq!([&audit["passed"], &audit["passed_sample_count"]], [&json!(true), &json!(100)]);
+
+    assert_eq!(users[2].get_json(&["manager", "revoke"])["delegation"], Value::Null);
+    assert_eq!(run_as_company(&market, &["rebalance"])["move_count"], 0);
+    for (option, expected) in [("--dry-run", 2), ("--concurrency=1", 2), ("--concurrency=1", 0)] {
+        assert_eq!(run_as_company(&market, &["rebalance", "--by", "price", option])["move_count"], expected);
+    }
+    for (user, expected_epoch) in users.iter().zip([1, 1, 0]) {
+        assert_eq!(
+            (user.read_blob(0), user.get_json(&["head"])["epoch"].take()),
+            (b"note".into(), json!(expected_epoch))
+        );
+    }
+
+    // The bucket without a delegation fails alone.
+    let excluded = format!("{first_provider},{}", market.get_provider_id(3));
+    let output = market.treasury.run_command(&build_arguments(&["rebalance", "--exclude", &excluded, "--json"]), b"");
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &result["move_count"]), (Some(1), &json!(2)));
+    assert_eq!(result["failed"][0]["bucket"], users[2].get_json(&["manager"])["bucket"]);
+}
+
+#[test]
+fn interrupted_rebalancing_resumes_within_its_limit() {
+    let market = start_market(4);
+    let _users: [User; 4] = sign_up_users(&market);
+    let arguments = ["rebalance", "--by", "price", "--limit", "3", "--concurrency", "1"];
+    let count_moved =
+        || run_as_company(&market, &["buckets", "--provider", &market.get_provider_id(3)])["bucket_count"].take();
+    let mut child = market.treasury.build_command(&build_arguments(&arguments)).spawn().unwrap();
+    let find_plan = || {
+        crate::harness::list_files(market.treasury.home.path())
+            .into_iter()
+            .find(|path| path.ends_with("rebalance-plan"))
+    };
+    let (path, plan) = wait_until("the plan is stored", || {
+        find_plan().and_then(|path| Some((path.clone(), std::fs::read(path).ok()?)))
+    });
+    wait_until("a bucket has moved", || (count_moved() != 0).then_some(()));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    // On a fast machine the command has already ended, and this stands for a kill just before that.
+    std::fs::write(&path, plan).unwrap();
+    assert_eq!(run_as_company(&market, &arguments)["move_count"], 3);
+    assert_eq!((count_moved(), path.exists()), (json!(3), false));
+}
+
+#[test]
+fn user_without_credits_imports_a_large_archive_and_deletes_the_old_bucket() {
+    let market = start_market(3);
+    let [user] = sign_up_users(&market);
+    let (old_status, plaintext) = (user.get_json(&["status"]), generate_bytes(2 * QUOTA_BYTES as usize));
+    run_as_company(&market, &["renew", "--quota", "1MB"]);
+    let sequence = user.append_blob(&plaintext);
+    user.get_json(&["export", "archive"]);
+    user.assert_failure(&["import", "archive"], b"", 1, "see --request");
+
+    let request = user.get_stdout(&["import", "archive", "--request"], b"");
+    let output = market.treasury.run_command(&build_arguments(&["create-buckets", "-"]), &request);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--max-quota"), "{output:?}");
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-", "--max-quota", "1MB"]), &request);
+    user.get_json(&["import", "archive"]);
+    assert_eq!(user.read_blob(sequence), plaintext);
+    assert_eq!(user.get_json(&["status"])["delegation"], old_status["delegation"]);
+
+    let balance = parse_credits(&run_as_company(&market, &[])["balance"]);
+    user.get_json(&["delete-bucket", old_status["bucket"].as_str().unwrap()]);
+    assert_eq!((parse_credits(&run_as_company(&market, &[])["balance"]) - balance).to_whole(), 1);
+    let new_bucket = user.get_json(&["status"])["bucket"].take();
+    let listed = run_as_company(&market, &["buckets"]);
+    assert_eq!([&listed["bucket_count"], &listed["buckets"][0]["bucket"]], [&json!(1), &new_bucket]);
+
+    user.get_json(&["delete-bucket", new_bucket.as_str().unwrap()]);
+    let read_note =
+        || Some(user.run_command(&["read", "0", "--timeout", "1s"], b"")).filter(|output| !output.status.success());
+    wait_until("the providers have deleted the bucket", || {
+        read_note().filter(|output| String::from_utf8_lossy(&output.stderr).contains("have deleted it"))
+    });
+}
