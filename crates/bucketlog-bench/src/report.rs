@@ -35,6 +35,8 @@ pub struct Report {
     pub detection: Option<crate::faults::detection::DetectionReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repair: Option<crate::migration::RepairReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub manager: Option<crate::migration::manager::ManagerReport>,
     pub timeline: Vec<TimelineEntry>,
 }
 

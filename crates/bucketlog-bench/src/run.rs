@@ -8,11 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use bucketlog::cluster::Role;
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::{Genesis, ProviderRecord, ProviderStatus, WindowConfig};
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::sleep_until;
 
+use crate::checker::ViolationKind;
 use crate::checker::statements::SignedStatement;
 use crate::cluster::{TestCluster, get_fault_directory};
 use crate::devices::Devices;
@@ -27,6 +29,7 @@ use crate::history::{Operation, write_history};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
 use crate::load::workload::Workload;
+use crate::migration::manager::{Manager, ManagerReport};
 use crate::migration::{MigrationReport, MigrationTimes, watch_repair};
 use crate::monitor::{Measurement, Monitor};
 use crate::node::tap::read_statements;
@@ -98,6 +101,10 @@ async fn run_phases(
     let buckets =
         BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
     let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
+    if plan.migrations.manager.is_some() {
+        report_progress!("delegating the buckets, which took {bucket_creation_seconds:.0} s to create");
+        buckets.delegate_buckets().await?;
+    }
     let mut operations = match &plan.migrations.preload {
         Some(preload) => preload.fill_bucket(&buckets).await?,
         None => Vec::new(),
@@ -121,8 +128,8 @@ async fn run_phases(
         sleep_until(start.into()).await;
         Ok(subscribers.get_traffic_bytes())
     };
-    let ((measurement, mut injection), initial_bytes) =
-        tokio::try_join!(run_load(&plan, cluster, &client, &generator, &collector), get_initial_bytes)?;
+    let ((measurement, mut injection, manager), initial_bytes) =
+        tokio::try_join!(run_load(&plan, cluster, &buckets, &generator, &collector), get_initial_bytes)?;
     let subscriber_bytes = subscribers.get_traffic_bytes() - initial_bytes;
     let interference = interference.map(Interference::into_report);
     let repair = OptionFuture::from(repair).await.transpose()?.transpose()?;
@@ -196,6 +203,7 @@ async fn run_phases(
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,
         repair,
+        manager,
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })
@@ -205,10 +213,11 @@ async fn run_phases(
 async fn run_load(
     plan: &Plan,
     cluster: Option<&TestCluster>,
-    client: &Client,
+    buckets: &BucketTable,
     generator: &Arc<Generator>,
     collector: &EvidenceCollector,
-) -> Result<(Measurement, InjectionResult)> {
+) -> Result<(Measurement, InjectionResult, Option<ManagerReport>)> {
+    let client = buckets.client();
     let monitor = Monitor {
         sampler: Sampler::new(cluster.map(|cluster| cluster.cluster.clone()), client.clone()),
         generator: generator.clone(),
@@ -235,13 +244,25 @@ async fn run_load(
         report_progress!("broke {} connections", break_connections()?);
         Ok(())
     };
-    tokio::try_join!(inject_faults, force_reconnection, collector.run_abandoned_writes(generator.recorder.start))?;
+    let manager = Manager { buckets, generator };
+    let manage_buckets =
+        OptionFuture::from(plan.migrations.manager.map(|plan| manager.run_plan(plan, cluster))).map(Ok);
+    let (managed, ..) = tokio::try_join!(
+        manage_buckets,
+        inject_faults,
+        force_reconnection,
+        collector.run_abandoned_writes(generator.recorder.start)
+    )?;
     load.await??;
     let measurement = measurement.await?;
     if let Some(injector) = &mut injector {
         injector.end_faults().await.context("a node does not recover after all faults have ended")?;
     }
-    Ok((measurement, injector.map(|injector| injector.result).unwrap_or_default()))
+    let mut injection = injector.map(|injector| injector.result).unwrap_or_default();
+    if let Some(Err(error)) = &managed {
+        injection.violations.add(ViolationKind::FailedManagement, format!("{error:#}"));
+    }
+    Ok((measurement, injection, managed.and_then(Result::ok)))
 }
 
 pub fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {

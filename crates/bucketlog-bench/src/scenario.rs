@@ -14,7 +14,8 @@ use crate::evidence::abandoned::AbandonedPlan;
 use crate::faults::schedule::{Action, Fault, Isolation, NodeName, sort_schedule};
 use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
-use crate::load::workload::{Arrival, Workload, sample_blob_length};
+use crate::load::workload::{Arrival, OperationMix, Workload, sample_blob_length};
+use crate::migration::manager::{ManagerPlan, ManagerTask};
 use crate::migration::{MigrationPlan, MigrationScenario};
 use crate::node::discard::Discard;
 use crate::options::{CommonOptions, MAX_DURATION, parse_bounded};
@@ -52,6 +53,17 @@ const REPAIR_PASS_MS: f64 = 20_000.0;
 const MAX_REPAIR_PASS_COUNT: u64 = 40;
 const REPAIR_DELAY: Duration = Duration::from_secs(10);
 
+const MANAGER_BUCKET_COUNT: f64 = 3_000_000.0;
+const MANAGER_MOVE_COUNT: f64 = 30_000.0;
+const MANAGER_WRITES_PER_SECOND: f64 = 40_000.0;
+/// The load before the manager starts.
+const MANAGER_DELAY_MS: f64 = 20_000.0;
+/// The run fails if the manager has not finished after this long.
+const MAX_MANAGER_DURATION: Duration = Duration::from_secs(900);
+
+/// The audits that find an evasive provider's dropped blobs until it is avoided, on average.
+const AVOIDANCE_HIT_COUNT: u32 = 6;
+
 #[derive(Args, Debug)]
 pub struct ScenarioOptions {
     name: ScenarioName,
@@ -61,9 +73,9 @@ pub struct ScenarioOptions {
     /// What the faulty primary does
     #[arg(long, value_enum, default_value_t = Misbehavior::Withhold)]
     behavior: Misbehavior,
-    /// The fraction of its blobs that the faulty primary drops
-    #[arg(long, value_name = "F", default_value_t = 0.1, value_parser = |text: &str| parse_bounded(text, 1.0))]
-    fraction: f64,
+    /// The fraction of its blobs that the faulty primary drops [default: 0.1, and 0.01 if it is evasive]
+    #[arg(long, value_name = "F", value_parser = |text: &str| parse_bounded(text, 1.0))]
+    fraction: Option<f64>,
     /// Number of providers
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..=60))]
     providers: u16,
@@ -83,6 +95,8 @@ enum ScenarioName {
     FaultyPrimary,
     /// A provider with 50,000 buckets is destroyed, and the ledger replaces it while writes continue
     Repair,
+    /// Under 40,000 writes/s, a manager moves 30,000 of 3 million buckets to cheaper providers, and renews all
+    Manager,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -98,6 +112,8 @@ enum Misbehavior {
     Outsource,
     /// Drops blobs, and votes but never co-signs
     SkipCosigning,
+    /// Drops blobs, and uses every exemption from the slash. A manager then runs the default rebalancing
+    Evasive,
 }
 
 #[derive(Debug, Serialize)]
@@ -117,9 +133,13 @@ pub struct HandoffReport {
 impl ScenarioOptions {
     pub fn build_plan(&self) -> Result<Plan> {
         ensure!(self.scale > 0.0, "--scale must be above 0");
+        let is_evasive = self.name == ScenarioName::FaultyPrimary && matches!(self.behavior, Misbehavior::Evasive);
+        ensure!(!is_evasive || self.providers >= 5, "--behavior evasive needs --providers 5 or more");
         let mut plan = match self.name {
+            ScenarioName::FaultyPrimary if is_evasive => self.build_evasive_plan(),
             ScenarioName::Handoff => self.build_handoff_plan(),
             ScenarioName::FaultyPrimary => self.build_faulty_primary_plan(),
+            ScenarioName::Manager => self.build_manager_plan(),
             ScenarioName::Repair => self.build_repair_plan()?,
             ScenarioName::Migration => self.migration.build_plan(self.scale, self.providers.into(), &self.common)?,
         };
@@ -246,6 +266,10 @@ impl ScenarioOptions {
             Misbehavior::Slow => vec![(0, Action::Delay { delay_ms: SLOW_PRIMARY_DELAY_MS })],
             Misbehavior::Withhold => vec![(0, Action::Withhold)],
             Misbehavior::DropBlobs | Misbehavior::DropOldBlobs => self.list_discard_actions(pass_ms, None),
+            Misbehavior::Evasive => {
+                let discard = Discard::new(self.get_fraction(), false);
+                vec![(0, Action::SkipCosigning), (pass_ms, Action::DropBlobs(discard)), (pass_ms, Action::Evade)]
+            }
             Misbehavior::Outsource => self.list_discard_actions(pass_ms, Some((pass_ms, Action::Outsource))),
             Misbehavior::SkipCosigning => self.list_discard_actions(pass_ms, Some((0, Action::SkipCosigning))),
         };
@@ -263,14 +287,61 @@ impl ScenarioOptions {
 
     /// Drops blobs once every bucket has some, and waits for as long as the default audits may take to find that.
     fn list_discard_actions(&self, time_ms: u64, other_action: Option<(u64, Action)>) -> Vec<(u64, Action)> {
-        let discard = Discard::new(self.fraction, matches!(self.behavior, Misbehavior::DropOldBlobs));
-        let samples_per_second = f64::from(DEFAULT_AUDIT_SAMPLES_PER_SECOND * u32::from(self.providers - 1));
-        let search_ms = -MAX_MISS_PROBABILITY.ln() / (self.fraction * samples_per_second) * 1000.0;
-        let timeout_ms = (search_ms as u64).min(MAX_DURATION.as_millis() as u64) + VERDICT_DELAY_MS;
+        let discard = Discard::new(self.get_fraction(), matches!(self.behavior, Misbehavior::DropOldBlobs));
+        let timeout_ms = self.get_detection_timeout_ms();
         other_action
             .into_iter()
             .chain([(time_ms, Action::DropBlobs(discard)), (time_ms, Action::AwaitEviction { timeout_ms })])
             .collect()
+    }
+
+    fn get_fraction(&self) -> f64 {
+        self.fraction.unwrap_or(if matches!(self.behavior, Misbehavior::Evasive) { 0.01 } else { 0.1 })
+    }
+
+    fn get_detection_timeout_ms(&self) -> u64 {
+        let samples_per_second = f64::from(DEFAULT_AUDIT_SAMPLES_PER_SECOND * u32::from(self.providers - 1));
+        let search_ms = -MAX_MISS_PROBABILITY.ln() / (self.get_fraction() * samples_per_second) * 1000.0;
+        (search_ms as u64).min(MAX_DURATION.as_millis() as u64) + VERDICT_DELAY_MS
+    }
+
+    /// Adds a manager, and a tenth as many buckets on the honest providers alone, which must stay there.
+    fn build_evasive_plan(&self) -> Plan {
+        let (mut plan, mut random) = (self.build_faulty_primary_plan(), SmallRng::seed_from_u64(self.common.seed));
+        let first_number = plan.bucket_numbers.len() as u64;
+        for number in first_number..first_number + first_number.div_ceil(10) {
+            let indexes = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 3);
+            plan.placement.insert(number, [0, 1, 2].map(|position| indexes.index(position) as u16 + 1));
+            plan.bucket_numbers.push(number);
+        }
+        let detection_timeout = Duration::from_millis(self.get_detection_timeout_ms()) * AVOIDANCE_HIT_COUNT;
+        plan.migrations.manager = Some(ManagerPlan {
+            start_delay: Duration::from_millis(plan.faults.last().map_or(0, |fault| fault.time_ms)),
+            task: ManagerTask::LeaveEvasiveProvider { detection_timeout },
+        });
+        plan
+    }
+
+    fn build_manager_plan(&self) -> Plan {
+        let bucket_count = self.scale_count(MANAGER_BUCKET_COUNT, 100);
+        let mix = OperationMix {
+            seed: self.common.seed,
+            bucket_count: bucket_count as u32,
+            device_count: 2,
+            popularity: None,
+            read_fraction: 0.0,
+            max_live_blob_count: None,
+            blob_size: BLOB_SIZE,
+        };
+        let (rate, duration_us) =
+            (self.scale_count(MANAGER_WRITES_PER_SECOND, 100) as u32, MAX_MANAGER_DURATION.as_micros() as u64);
+        let mut plan = self.assemble_plan(Default::default(), bucket_count, Vec::new(), Vec::new());
+        plan.workload = Workload::OpenLoop { rate, mix, duration_us };
+        plan.migrations.manager = Some(ManagerPlan {
+            start_delay: Duration::from_millis(self.scale_count(MANAGER_DELAY_MS, 2_000)),
+            task: ManagerTask::Maintain { move_count: self.scale_count(MANAGER_MOVE_COUNT, 1) as usize },
+        });
+        plan
     }
 
     fn build_repair_plan(&self) -> Result<Plan> {

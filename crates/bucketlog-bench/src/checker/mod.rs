@@ -52,6 +52,8 @@ pub enum ViolationKind {
     MissingEvidence,
     /// A provider that dropped blobs and was not evicted, or whose buckets were not repaired.
     UndetectedLoss,
+    /// A manager's task that does not end as required, such as a move away from an honest provider.
+    FailedManagement,
     /// A verdict against a provider that did not commit the fault.
     FalseEvidence,
     /// A node that exited without a fault that explains it.

@@ -12,7 +12,7 @@ use bucketlog_client::Client;
 use bucketlog_proof::file::{Evidence, EvidenceFile, verify_file};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::verdict::{Fault as ProviderFault, Sanction, Verdict};
-use bucketlog_proof::{BucketId, Credits, Digest, ProviderRecord, ProviderStatus, Record};
+use bucketlog_proof::{BucketId, Credits, Digest, ProviderRecord, Record};
 use bucketlog_rpc::ledger::FeedRecord;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -43,8 +43,8 @@ pub struct EvidenceReport {
     /// The evidence files that passed verification with the genesis file alone.
     pub verified_evidence_file_count: u64,
     pub slashed_provider_count: usize,
-    /// The times that a provider became suspended. Only a run with faults counts them.
-    pub suspension_count: usize,
+    /// The providers that are avoided for their track record at the end.
+    pub avoided_providers: Vec<String>,
     /// Receipts whose entry is not in the final log. Each one without evidence is a violation.
     pub unhonored_receipt_count: usize,
     #[serde(skip)]
@@ -138,7 +138,6 @@ impl EvidenceCollector {
         }
         let status_changes = self.status_watcher.as_ref().map(StatusWatcher::list_changes).unwrap_or_default();
         let mut report = EvidenceReport {
-            suspension_count: status_changes.iter().filter(|change| change.status == ProviderStatus::Suspended).count(),
             unhonored_receipt_count: unhonored_receipts.len(),
             status_changes,
             ..EvidenceReport::default()
@@ -189,6 +188,18 @@ impl EvidenceCollector {
         for (index, reason) in false_reasons {
             violations.add(ViolationKind::FalseEvidence, format!("verdict {index} {reason}"));
         }
+        for listing in retry_for(LEDGER_TIMEOUT, || self.client.list_listings()).await? {
+            let index = buckets.providers().iter().position(|record| record.provider == listing.id());
+            let Some(node) = index.map(NodeName::Provider).filter(|_| listing.faults.is_avoided()) else { continue };
+            report.avoided_providers.push(node.to_string());
+            if self.are_faults_known && !faults.iter().any(|fault| fault.may_affect(node) && is_byzantine(fault.action))
+            {
+                violations.add(
+                    ViolationKind::FalseEvidence,
+                    format!("{node} is honest, and avoided for {:?}", listing.faults),
+                );
+            }
+        }
         slashed_providers.sort_unstable();
         slashed_providers.dedup();
         Ok(EvidenceReport { slashed_provider_count: slashed_providers.len(), ..report })
@@ -226,6 +237,10 @@ fn find_false_blame(verdict: &Verdict, providers: &[ProviderRecord], faults: &[F
 /// Returns true if `action` gives a provider a Byzantine fault that may cost it its stake.
 fn is_slashable(action: Action) -> bool {
     matches!(action, Action::Equivocate | Action::DropBlobs(_) | Action::Outsource)
+}
+
+fn is_byzantine(action: Action) -> bool {
+    is_slashable(action) || matches!(action, Action::Withhold | Action::Corrupt | Action::SkipCosigning)
 }
 
 fn is_slash(verdict: &Verdict) -> bool {

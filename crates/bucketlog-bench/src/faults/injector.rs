@@ -277,6 +277,7 @@ impl<'a> Injector<'a> {
             Action::CorruptCopies => state.behavior = Behavior::CorruptCopies,
             Action::SkipCosigning => state.behavior = Behavior::SkipCosigning,
             Action::DropBlobs(discard) => (state.discard, condition.discard_time) = (Some(discard), Instant::now()),
+            Action::Evade => (state.behavior, state.is_outsourcing) = (Behavior::Evade, true),
             Action::Outsource => state.is_outsourcing = true,
             Action::AwaitEviction { timeout_ms } => {
                 match wait_for_eviction(

@@ -81,6 +81,8 @@ pub enum Action {
     Outsource,
     /// Votes, but passes on no co-signature.
     SkipCosigning,
+    /// Adds `SkipCosigning` and `Outsource` to `DropBlobs`, and reports each blob that no peer supplies as undelivered.
+    Evade,
     /// Delays the rest of the schedule until a challenge has evicted the provider and its buckets are repaired.
     AwaitEviction {
         timeout_ms: u64,

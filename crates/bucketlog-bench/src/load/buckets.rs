@@ -6,7 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bucketlog_client::{Bucket, Client, Error};
-use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Primaries, ProviderRecord, SigningKey};
+use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
+use bucketlog_proof::{
+    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, ProviderRecord, SigningKey, Transaction,
+};
+use bucketlog_rpc::ledger::Outcome;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
@@ -27,6 +31,7 @@ pub struct BucketTable {
     /// Cached, because deriving a key costs as much as signing with it.
     keys: Vec<SigningKey>,
     placements: Vec<[u16; 3]>,
+    payer: SigningKey,
 }
 
 impl BucketTable {
@@ -52,11 +57,65 @@ impl BucketTable {
         // Feeds are ordered, so a provider that knows a bucket created last knows all earlier ones.
         placements.extend((0..providers.len()).map(|first| choose_primaries(&providers, first, &mut random)));
         let marker_indexes = numbers.len()..placements.len();
-        let mut table = Self { client, providers, keys: Vec::with_capacity(placements.len()), placements };
+        let mut table = Self {
+            client,
+            providers,
+            keys: Vec::with_capacity(placements.len()),
+            placements,
+            payer: SigningKey::generate(),
+        };
         table.create_range(0..numbers.len()).await?;
         table.create_range(marker_indexes.clone()).await?;
         try_join_all(marker_indexes.map(|index| table.wait_for_first_primary(index as u32))).await?;
         Ok(Arc::new(table))
+    }
+
+    /// Has every owner make the payer its bucket's manager.
+    pub async fn delegate_buckets(self: &Arc<Self>) -> Result<()> {
+        let progress = create_progress_bar("delegating buckets", self.keys.len());
+        let delegation = self.client.build_default_delegation(self.payer.public_key()).await?;
+        let delegate_batch = |start: usize| {
+            let range = start..self.keys.len().min(start + CREATION_BATCH_SIZE);
+            tokio::spawn(self.clone().delegate_range(range, delegation.clone()))
+        };
+        let starts = (0..self.keys.len()).step_by(CREATION_BATCH_SIZE);
+        let mut batches = stream::iter(starts).map(delegate_batch).buffered(MAX_CONCURRENT_BATCHES);
+        while let Some(result) = batches.next().await {
+            result?.context("cannot delegate buckets")?;
+            progress.inc(CREATION_BATCH_SIZE as u64);
+        }
+        Ok(())
+    }
+
+    async fn delegate_range(self: Arc<Self>, range: Range<usize>, delegation: Delegation) -> Result<()> {
+        let table = self.clone();
+        let sign_transaction = move || {
+            let (network, version) = (table.client.network_id(), DelegationRequest::FIRST_VERSION);
+            let sign_request = |index: usize| {
+                DelegationRequest::sign(
+                    &table.keys[index],
+                    network,
+                    table.get_bucket_id(index as u32),
+                    version,
+                    Some(&delegation),
+                )
+            };
+            let requests = range.map(sign_request).collect();
+            let operation = ManagementOperation::Delegate { delegation: Some(delegation), requests };
+            Transaction::sign(Operation::Management(operation), &table.payer, network)
+        };
+        let outcome = self.client.ledger().submit(&tokio::task::spawn_blocking(sign_transaction).await?).await?;
+        let Outcome::Items(results) = outcome else { anyhow::bail!("unexpected outcome {outcome:?}") };
+        results.into_iter().collect::<Result<(), _>>().map_err(anyhow::Error::msg)
+    }
+
+    /// Includes one bucket per provider that takes no load.
+    pub fn get_count(&self) -> u32 {
+        self.keys.len() as u32
+    }
+
+    pub fn payer(&self) -> &SigningKey {
+        &self.payer
     }
 
     /// Returns a new client handle, which has seen `known`.
@@ -134,10 +193,9 @@ impl BucketTable {
 
     async fn create_range(&mut self, range: Range<usize>) -> Result<()> {
         let progress = create_progress_bar("creating buckets", range.len());
-        let payer = SigningKey::generate();
         let create_batch = |start: usize| {
             let primaries = (start..range.end.min(start + CREATION_BATCH_SIZE)).map(|index| self.get_primaries(index));
-            tokio::spawn(create_batch(self.client.clone(), payer.clone(), primaries.collect()))
+            tokio::spawn(create_batch(self.client.clone(), self.payer.clone(), primaries.collect()))
         };
         let starts = range.clone().step_by(CREATION_BATCH_SIZE);
         let mut batches = stream::iter(starts).map(create_batch).buffered(MAX_CONCURRENT_BATCHES);

@@ -2,6 +2,7 @@
 
 mod devices;
 mod epochs;
+pub mod manager;
 pub mod preload;
 mod repair;
 mod report;
@@ -33,6 +34,7 @@ pub struct MigrationPlan {
     pub preload: Option<Preload>,
     /// The time at which provider 0 is destroyed. The load then ends with its repair.
     pub destruction_us: Option<u64>,
+    pub manager: Option<manager::ManagerPlan>,
 }
 
 impl MigrationPlan {

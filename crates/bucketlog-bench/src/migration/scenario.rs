@@ -62,6 +62,7 @@ impl MigrationScenario {
                 duration_us: MAX_DURATION.as_micros() as u64,
             },
             migrations: MigrationPlan {
+                manager: None,
                 arrivals,
                 tail_us: Some(MARGIN_US),
                 preload: Some(preload),

@@ -1,10 +1,13 @@
 //! A provider that has discarded blobs, and keeps their headers, hashes and proofs.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bucketlog_proof::{BucketId, Checkpoint, LogRange};
+use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss};
+use bucketlog_proof::{BucketId, Checkpoint, Genesis, LogRange, Operation, SigningKey, Transaction};
 use bucketlog_provider::{BlobHook, RepairMode};
+use bucketlog_rpc::{LedgerClient, TlsIdentity};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +50,27 @@ impl Discard {
 #[derive(Debug, Default)]
 pub struct DiscardHook {
     fetch_times: Mutex<HashMap<(BucketId, u64), Instant>>,
+    /// The dropped blobs that an evasive provider was asked for, each with its bucket's byte count.
+    missed_blobs: Mutex<HashMap<(BucketId, u64), u64>>,
+}
+
+impl DiscardHook {
+    /// Reports each missed blob that the peers have not supplied as undelivered, before they repeat their audit.
+    pub async fn report_missed_blobs(self: Arc<Self>, key: SigningKey, genesis: Genesis) {
+        let network = genesis.network_id();
+        let ledger = LedgerClient::new(&TlsIdentity::generate(network), &genesis);
+        loop {
+            let missed_blobs = std::mem::take(&mut *self.missed_blobs.lock());
+            tokio::time::sleep(FETCHED_BLOB_LIFETIME / 3).await;
+            for ((bucket, sequence), end) in missed_blobs {
+                if !self.fetch_times.lock().contains_key(&(bucket, sequence)) {
+                    let report = AuditOperation::ReportUndelivered(Loss { bucket, bytes: ByteRange { start: 0, end } });
+                    // The ledger rejects the report while a challenge on the bucket runs.
+                    ledger.submit(&Transaction::sign(Operation::Audit(report), &key, &network)).await.ok();
+                }
+            }
+        }
+    }
 }
 
 impl BlobHook for DiscardHook {
@@ -57,7 +81,11 @@ impl BlobHook for DiscardHook {
             let fetch_time = self.fetch_times.lock().get(&(checkpoint.bucket, sequence)).copied();
             fetch_time.is_some_and(|time| time.elapsed() < FETCHED_BLOB_LIFETIME)
         };
-        discard.is_none_or(|discard| !discard.contains(checkpoint, sequence)) || is_fetched()
+        let is_available = discard.is_none_or(|discard| !discard.contains(checkpoint, sequence)) || is_fetched();
+        if !is_available && state.behavior == Behavior::Evade {
+            self.missed_blobs.lock().insert((checkpoint.bucket, sequence), checkpoint.byte_count);
+        }
+        is_available
     }
 
     fn intercept_range(&self, range: &mut LogRange) {

@@ -39,7 +39,7 @@ impl ShardHook for FaultHook {
         match get_active_state().behavior {
             Behavior::Honest | Behavior::CorruptCopies => {}
             Behavior::Withhold => outputs.retain(|output| !is_withheld(output)),
-            Behavior::SkipCosigning => outputs.retain(|output| !has_cosignature(output)),
+            Behavior::SkipCosigning | Behavior::Evade => outputs.retain(|output| !has_cosignature(output)),
             Behavior::Corrupt => outputs.iter_mut().for_each(corrupt_blobs),
             Behavior::Equivocate => self.equivocator.rewrite_outputs(outputs, reader),
         }

@@ -49,7 +49,9 @@ pub fn run_provider(NodeCommand::Run { config, fault_directory }: NodeCommand) -
         Box::new(exit_on_error(FaultHook::new(identity, provider_index, &statement_directory)))
     };
     run_provider_node_with(&config, async |mut config, key, genesis| {
-        config.blob_hook = Some(Arc::new(DiscardHook::default()));
+        let discard_hook = Arc::new(DiscardHook::default());
+        tokio::spawn(discard_hook.clone().report_missed_blobs(key.clone(), genesis.clone()));
+        config.blob_hook = Some(discard_hook);
         Ok(run_provider_with_hooks(config, key, genesis, Arc::new(create_hook)).await?)
     })
 }

@@ -25,6 +25,7 @@ pub enum Behavior {
     Corrupt,
     CorruptCopies,
     SkipCosigning,
+    Evade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -154,3 +154,18 @@ fn migrations_under_random_faults_cause_no_violation() {
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
     assert!(get_count(&report["migration"], "completed_count") > 0, "{report}");
 }
+
+#[test]
+fn scenario_manager_passes() {
+    let manager =
+        Fixture::new().run_bench("scenario manager --scale 0.001 --providers 8 --ledger-nodes 3")["manager"].take();
+    assert_eq!([&manager["moved_count"], &manager["renewal"]["renewed_count"]], [30, 3_008]);
+}
+
+#[test]
+fn default_rebalancing_leaves_an_evasive_provider() {
+    let report = Fixture::new()
+        .run_bench("scenario faulty-primary --behavior evasive --scale 0.004 --fraction 0.2 --ledger-nodes 3");
+    assert_eq!(report["avoided_providers"], serde_json::json!(["provider-0"]));
+    assert!(get_count(&report["manager"]["evasion"], "evidence_file_count") > 0, "{report}");
+}
