@@ -27,6 +27,7 @@ pub mod proto {
 pub use admission::{
     Admission, AdmissionConfig, CallerClass, ConnectionBudget, Pacer, Permit, ResponsePermits, Source,
 };
+pub use bucketlog_protocol::device::OverloadCause;
 pub use call::{AppendBatches, take_append_batches};
 pub use connection::{MAX_MESSAGE_BYTES, connect, connect_through, describe_status};
 pub use connector::{Connector, DirectConnector};

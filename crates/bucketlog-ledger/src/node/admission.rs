@@ -10,12 +10,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::{CachingVerifier, NetworkId, Transaction};
-use bucketlog_rpc::LedgerError;
+use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, OverloadCause};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::classes::{ReadClass, TransactionClass};
+use super::callers::{Reader, admit_work};
+use super::classes::TransactionClass;
 use super::config::count_cores;
 use super::publisher::AppliedState;
 use crate::state::{Command, StoreError, View};
@@ -29,6 +31,10 @@ const MAX_BULK_PROPOSAL_COUNT: usize = 2;
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(3);
 /// The most threads for each kind of blocking work.
 const MAX_THREAD_COUNT: usize = 8;
+/// What a client's address is charged in advance. A read is charged its measured CPU time afterwards too.
+const READ_COST: Duration = Duration::from_micros(100);
+const TRANSACTION_COST: Duration = Duration::from_micros(200);
+const ITEM_COST: Duration = Duration::from_micros(40);
 const SIGNATURE_CACHE_CAPACITY: usize = 65_536;
 
 /// A read of the state.
@@ -40,9 +46,10 @@ pub struct Admission {
     /// By [`TransactionClass`].
     transaction_queues: [TransactionQueue; TransactionClass::ALL.len()],
     bulk_proposals: Arc<Semaphore>,
-    /// By [`ReadClass`].
-    read_queues: [ReadQueue; 2],
-    feed_threads: ThreadLimit,
+    /// By [`super::classes::ReadClass`].
+    read_queues: [ReadQueue; 4],
+    /// The listener's admission, whose refusals `/health` shows.
+    pub port: Arc<bucketlog_rpc::Admission>,
     verifier: Arc<CachingVerifier>,
     refused_count: AtomicU64,
 }
@@ -63,7 +70,7 @@ struct ReadQueue {
 struct ThreadLimit(Arc<Semaphore>);
 
 impl Admission {
-    pub fn new() -> Self {
+    pub fn new(port: Arc<bucketlog_rpc::Admission>) -> Self {
         let core_count = count_cores();
         let create_transaction_queue = |class: TransactionClass| TransactionQueue {
             items: Arc::new(Semaphore::new(class.get_limits().item_count)),
@@ -77,8 +84,8 @@ impl Admission {
         Self {
             transaction_queues: TransactionClass::ALL.map(create_transaction_queue),
             bulk_proposals: Arc::new(Semaphore::new(MAX_BULK_PROPOSAL_COUNT)),
-            read_queues: [core_count, core_count / 4].map(create_read_queue),
-            feed_threads: ThreadLimit::new(core_count / 2),
+            read_queues: [core_count, core_count / 2, core_count / 2, core_count / 4].map(create_read_queue),
+            port,
             verifier: Arc::new(CachingVerifier::new(SIGNATURE_CACHE_CAPACITY)),
             refused_count: AtomicU64::new(0),
         }
@@ -89,8 +96,10 @@ impl Admission {
         self.refused_count.load(Ordering::Relaxed)
     }
 
-    pub fn admit_read(&self, class: ReadClass) -> Result<OwnedSemaphorePermit, LedgerError> {
-        self.read_queues[class as usize].reads.clone().try_acquire_owned().map_err(|_| self.refuse_call("reads"))
+    pub async fn admit_read(&self, reader: &Reader) -> Result<OwnedSemaphorePermit, LedgerError> {
+        admit_work(reader.budget.as_ref(), READ_COST).await?;
+        let reads = self.read_queues[reader.class as usize].reads.clone();
+        reads.try_acquire_owned().map_err(|_| self.refuse_call(OverloadCause::ReadQueue, "reads"))
     }
 
     /// Waits for the turn of `transaction` and verifies it. The caller keeps the permits until the command is applied.
@@ -98,42 +107,60 @@ impl Admission {
         &self,
         transaction: Transaction,
         network: NetworkId,
+        budget: Option<&ConnectionBudget>,
     ) -> Result<(Command, Vec<OwnedSemaphorePermit>), LedgerError> {
         let (class, item_count) = TransactionClass::classify_operation(&transaction.operation);
+        let is_provider = budget.is_none_or(|budget| budget.source().class() == CallerClass::Provider);
+        let class = if is_provider || class == TransactionClass::Bulk { class } else { TransactionClass::Client };
+        admit_work(budget, TRANSACTION_COST + ITEM_COST * item_count as u32).await?;
         let (queue, limits) = (&self.transaction_queues[class as usize], class.get_limits());
         // A transaction that is larger than its class's share takes all of it. Verification enforces its own limit.
         let item_count = item_count.clamp(1, limits.active_item_count) as u32;
-        let items =
-            queue.items.clone().try_acquire_many_owned(item_count).map_err(|_| self.refuse_call(limits.name))?;
+        let items = queue
+            .items
+            .clone()
+            .try_acquire_many_owned(item_count)
+            .map_err(|_| self.refuse_call(OverloadCause::AppendQueue, limits.name))?;
         let active_items = timeout(MAX_QUEUE_WAIT, acquire_permits(&queue.active_items, item_count)).await;
-        let mut permits = vec![items, active_items.map_err(|_| self.refuse_call(limits.name))?];
+        let mut permits =
+            vec![items, active_items.map_err(|_| self.refuse_call(OverloadCause::AppendQueue, limits.name))?];
         let verifier = self.verifier.clone();
-        let command = queue.threads.run_blocking(move || Command::verify(&transaction, &network, &verifier)).await??;
+        let command = run_with_permit(acquire_permits(&queue.threads.0, 1).await, move || {
+            Command::verify(&transaction, &network, &verifier)
+        })
+        .await??;
         if class == TransactionClass::Bulk {
             permits.push(acquire_permits(&self.bulk_proposals, 1).await);
         }
         Ok((command, permits))
     }
 
+    /// Runs `query` on a thread of the reader's class. The cost of a query is known only afterwards, so an address's
+    /// reads run one at a time while it is above its rate.
     pub async fn read_state<T: Send + 'static>(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         state: Arc<AppliedState>,
         query: impl Query<T>,
     ) -> Result<T, LedgerError> {
-        self.read_queues[class as usize].threads.run_query(state, query).await
+        let (threads, budget) = (&self.read_queues[reader.class as usize].threads, reader.budget.clone());
+        let (mut permit, mut _turn) = (acquire_permits(&threads.0, 1).await, None);
+        if let Some(budget) = reader.budget.as_ref().filter(|budget| budget.is_above_response_rate()) {
+            drop(permit);
+            _turn = Some(budget.wait_for_response_rate().await);
+            permit = acquire_permits(&threads.0, 1).await;
+        }
+        let read = move || {
+            let start_time = read_thread_cpu_time();
+            let result = query(state.view()).map_err(|error| state.store.get_monitor().report_failure(error));
+            budget.inspect(|budget| budget.charge_response(read_thread_cpu_time().saturating_sub(start_time)));
+            result
+        };
+        run_with_permit(permit, read).await?.map_err(|error| LedgerError::Unavailable(error.to_string()))
     }
 
-    /// Like [`Self::read_state`], on other threads, so that feeds that catch up do not delay short reads.
-    pub async fn read_feed_page<T: Send + 'static>(
-        &self,
-        state: Arc<AppliedState>,
-        query: impl Query<T>,
-    ) -> Result<T, LedgerError> {
-        self.feed_threads.run_query(state, query).await
-    }
-
-    fn refuse_call(&self, name: &str) -> LedgerError {
+    fn refuse_call(&self, cause: OverloadCause, name: &str) -> LedgerError {
+        self.port.record_refusal(cause, Duration::ZERO);
         self.refused_count.fetch_add(1, Ordering::Relaxed);
         LedgerError::Overloaded(format!("too many {name} are in progress"))
     }
@@ -143,27 +170,21 @@ impl ThreadLimit {
     fn new(thread_count: usize) -> Self {
         Self(Arc::new(Semaphore::new(thread_count.clamp(1, MAX_THREAD_COUNT))))
     }
+}
 
-    async fn run_blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, LedgerError> {
-        let permit = acquire_permits(&self.0, 1).await;
-        let task = spawn_blocking(move || {
-            let _permit = permit;
-            work()
-        });
-        task.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
-    }
+async fn run_with_permit<T: Send + 'static>(
+    permit: OwnedSemaphorePermit,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, LedgerError> {
+    let task = spawn_blocking(move || {
+        let _permit = permit;
+        work()
+    });
+    task.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
+}
 
-    async fn run_query<T: Send + 'static>(
-        &self,
-        state: Arc<AppliedState>,
-        query: impl Query<T>,
-    ) -> Result<T, LedgerError> {
-        let read = move || query(state.view()).map_err(|error| state.store.get_monitor().report_failure(error));
-        self.run_blocking(read).await?.map_err(|error| LedgerError::Unavailable(error.to_string()))
-    }
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
@@ -180,8 +201,13 @@ mod tests {
 
     #[tokio::test]
     async fn full_class_is_refused_and_the_others_are_admitted() {
-        let (admission, key, network) = (Admission::new(), SigningKey::generate(), NetworkId([0; 32]));
-        let admit = |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network);
+        let (admission, key, network) = (
+            Admission::new(bucketlog_rpc::Admission::new(&Default::default(), 1)),
+            SigningKey::generate(),
+            NetworkId([0; 32]),
+        );
+        let admit =
+            |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network, None);
         let open_disputes = || Operation::Dispute(DisputeOperation::Open(Vec::new()));
         let mut active = Vec::new();
         for _ in 0..TransactionClass::Client.get_limits().active_item_count {

@@ -31,9 +31,13 @@ pub struct ClassLimits {
 
 #[derive(Clone, Copy, Debug)]
 pub enum ReadClass {
-    /// A lookup of a bucket or provider, for which a write, a read or a recovery may wait.
+    /// Any read by a provider, for which a write, a read or a recovery may wait.
+    Provider,
+    /// The pages of a provider's feed that is catching up.
+    Feed,
+    /// A client's lookup of a bucket or provider.
     Lookup,
-    /// Evidence, the marketplace and the explorer. These get a quarter of the cores.
+    /// A client's reads of evidence, feeds, the marketplace and the explorer. These get a quarter of the cores.
     Report,
 }
 

@@ -10,6 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Node;
+use super::callers::Reader;
 use super::publisher::RecentFeed;
 use crate::state::FeedBatch;
 
@@ -23,24 +24,26 @@ const MESSAGE_INTERVAL: Duration = Duration::from_millis(5);
 /// Returns the feed from `from_index` on. It ends with an error as soon as this node is not current.
 pub fn stream_feed(
     node: Arc<Node>,
+    reader: Reader,
     provider: ProviderId,
     from_index: u64,
 ) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
-    let read_next = move |(node, from_index, period): (Arc<Node>, _, Range<Instant>)| async move {
+    let read_next = move |(node, reader, from_index, period): (Arc<Node>, Reader, _, Range<Instant>)| async move {
         if Instant::now() < period.start {
             sleep_until(period.start).await;
         }
-        let batch = read_batch(&node, provider, from_index, period.end).await?;
+        let batch = read_batch(&node, &reader, provider, from_index, period.end).await?;
         let (next_index, now) = (batch.next_index, Instant::now());
         let pause = if batch.is_current && !batch.records.is_empty() { MESSAGE_INTERVAL } else { Duration::ZERO };
-        Ok(Some((batch, (node, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
+        Ok(Some((batch, (node, reader, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
     };
-    stream::try_unfold((node, from_index, Instant::now()..Instant::now()), read_next).boxed()
+    stream::try_unfold((node, reader, from_index, Instant::now()..Instant::now()), read_next).boxed()
 }
 
 /// Returns the next records, or an empty batch at `deadline`. A waiting feed does not keep the storage open.
 async fn read_batch(
     node: &Node,
+    reader: &Reader,
     provider: ProviderId,
     mut from_index: u64,
     deadline: Instant,
@@ -52,7 +55,7 @@ async fn read_batch(
             RecentFeed::TooOld(state) => {
                 let admission = &node.admission;
                 return admission
-                    .read_feed_page(state, move |view| view.read_feed(&provider, from_index, MAX_BATCH_RECORDS))
+                    .read_state(reader, state, move |view| view.read_feed(&provider, from_index, MAX_BATCH_RECORDS))
                     .await;
             }
             RecentFeed::Empty(next_index, _) if Instant::now() >= deadline => {

@@ -87,7 +87,7 @@ struct Node {
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
     admission: Admission,
-    port_admission: Arc<bucketlog_rpc::Admission>,
+    progress_quotas: callers::ProgressQuotas,
     phase: RwLock<Phase>,
     /// The latest request of `bucketlog ledger resume`.
     operator_survey: Mutex<Option<Survey>>,
@@ -111,11 +111,11 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
     let lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
     let listener = bind_listener(node.config.listen_address)?;
     let http_listener = bind_listener(node.config.http_address)?;
-    let service = Arc::new(service::Service(node.clone()));
+    let service = Arc::new(service::Service { node: node.clone(), budget: None });
     let routes = Routes::new(create_ledger_server(service)).add_service(create_raft_server(node.clone()));
     tracing::info!(node_index = node.index, address = %node.config.listen_address, "ledger node started");
     let result = tokio::select! {
-        never = serve_callers(&listener, &identity, routes, node.port_admission.clone(), node.clone()) => match never {},
+        never = serve_callers(&listener, &identity, routes, node.admission.port.clone(), node.clone()) => match never {},
         never = serve_monitoring(http_listener, node.clone()) => match never {},
         never = maintenance::poll_peers(&node) => match never {},
         result = wait_for_termination() => result.map_err(NodeError::from),
@@ -146,8 +146,8 @@ impl Node {
         Ok(Self {
             network: identity.network(),
             peers: Peer::list_all(identity, &genesis, &clock).into_iter().filter(|peer| peer.index != index).collect(),
-            admission: Admission::new(),
-            port_admission: bucketlog_rpc::Admission::new(&config.admission, config.threads),
+            admission: Admission::new(bucketlog_rpc::Admission::new(&config.admission, config.threads)),
+            progress_quotas: Default::default(),
             phase: RwLock::new(Phase::Closed),
             operator_survey: Mutex::new(None),
             voter_position: Mutex::new(None),

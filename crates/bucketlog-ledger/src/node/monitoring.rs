@@ -43,7 +43,7 @@ impl Monitor for Node {
     }
 
     fn get_admission(&self) -> Option<&Admission> {
-        Some(&self.port_admission)
+        Some(&self.admission.port)
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

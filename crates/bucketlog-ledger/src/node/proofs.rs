@@ -5,7 +5,7 @@ use bucketlog_rpc::LedgerError;
 
 use super::Node;
 use super::admission::Query;
-use super::classes::ReadClass;
+use super::callers::Reader;
 use super::heads::SignedHead;
 use super::service::Consistency;
 use crate::state::{FeedRecord, StoreError, View};
@@ -15,43 +15,43 @@ impl Node {
     /// Proves the record whose index `find_index` returns.
     pub(super) async fn prove_found_record(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         consistency: Consistency,
         find_index: impl Query<Option<u64>>,
     ) -> Result<Option<RecordProof>, LedgerError> {
-        let Some(index) = self.query_state(class, consistency, find_index).await? else { return Ok(None) };
-        self.prove_records(class, [index]).await.map(|[proof]| Some(proof))
+        let Some(index) = self.query_state(reader, consistency, find_index).await? else { return Ok(None) };
+        self.prove_records(reader, [index]).await.map(|[proof]| Some(proof))
     }
 
     /// Proves a record that never changes. Only the answer that there is none needs the leader's confirmation.
     pub(super) async fn prove_immutable_record(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         find_index: impl Query<Option<u64>> + Copy,
     ) -> Result<Option<RecordProof>, LedgerError> {
-        match self.prove_found_record(class, Consistency::BoundedStaleness, find_index).await? {
-            None => self.prove_found_record(class, Consistency::Linearizable, find_index).await,
+        match self.prove_found_record(reader, Consistency::BoundedStaleness, find_index).await? {
+            None => self.prove_found_record(reader, Consistency::Linearizable, find_index).await,
             proof => Ok(proof),
         }
     }
 
-    pub(super) async fn prove_record(&self, class: ReadClass, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        self.prove_immutable_record(class, move |view| Ok(view.find_record(index)?.map(|record| record.index))).await
+    pub(super) async fn prove_record(&self, reader: &Reader, index: u64) -> Result<Option<RecordProof>, LedgerError> {
+        self.prove_immutable_record(reader, move |view| Ok(view.find_record(index)?.map(|record| record.index))).await
     }
 
     pub(super) async fn prove_epoch(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         bucket: BucketId,
         epoch: u32,
     ) -> Result<Option<RecordProof>, LedgerError> {
-        self.prove_immutable_record(class, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
+        self.prove_immutable_record(reader, move |view| Ok(view.find_epoch(&bucket, epoch)?.map(|(_, index)| index)))
             .await
     }
 
     pub(super) async fn lookup_bucket(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         bucket: BucketId,
     ) -> Result<Option<BucketLookup>, LedgerError> {
         let find_indexes = move |view: View<'_, TreeStore>| {
@@ -63,16 +63,16 @@ impl Node {
             }
             Ok(Some(indexes))
         };
-        let Some(indexes) = self.query_state(class, Consistency::Linearizable, find_indexes).await? else {
+        let Some(indexes) = self.query_state(reader, Consistency::Linearizable, find_indexes).await? else {
             return Ok(None);
         };
-        let [bucket, providers @ ..] = self.prove_records(class, indexes).await?;
+        let [bucket, providers @ ..] = self.prove_records(reader, indexes).await?;
         Ok(Some(BucketLookup { bucket, providers }))
     }
 
     pub(super) async fn prove_progress(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         queries: Vec<ProgressQuery>,
     ) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
         let answer_queries = move |view: View<'_, TreeStore>| {
@@ -84,7 +84,7 @@ impl Node {
             ))
         };
         let replica = self.get_current_replica()?;
-        let (answers, size) = self.query_state(class, Consistency::Linearizable, answer_queries).await?;
+        let (answers, size) = self.query_state(reader, Consistency::Linearizable, answer_queries).await?;
         replica.heads.wait_for_head(size).await?;
         let found: Vec<_> = answers.iter().flatten().copied().collect();
         let mut signed = SignedProgress::sign_batch(&found, &self.key, self.index, &self.network).into_iter();
@@ -94,10 +94,10 @@ impl Node {
     /// Proves records of the published state under one head.
     async fn prove_records<const N: usize>(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         indexes: [u64; N],
     ) -> Result<[RecordProof; N], LedgerError> {
-        let _permit = self.admission.admit_read(class)?;
+        let _permit = self.admission.admit_read(reader).await?;
         let replica = self.get_current_replica()?;
         let min_size = indexes.into_iter().max().map_or(0, |index| index + 1);
         let SignedHead { head, signature } = replica.heads.wait_for_head(min_size).await?;
@@ -113,7 +113,7 @@ impl Node {
             }
             Ok(proofs)
         };
-        let proofs = self.admission.read_state(class, replica.publisher.get_state(), prove).await?;
+        let proofs = self.admission.read_state(reader, replica.publisher.get_state(), prove).await?;
         proofs
             .try_into()
             .map_err(|_| LedgerError::Unavailable(format!("one of the records {indexes:?} has just been pruned")))

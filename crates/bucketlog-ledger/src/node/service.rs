@@ -9,12 +9,13 @@ use bucketlog_proof::{
 };
 use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::LedgerStatus;
-use bucketlog_rpc::{LedgerError, LedgerService};
+use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, LedgerService};
 use futures::stream::BoxStream;
 use tokio::time::timeout;
 
 use super::Node;
 use super::admission::Query;
+use super::callers::Reader;
 use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
@@ -24,7 +25,11 @@ use crate::storage::tree::TreeStore;
 /// How long a transaction may wait for verification and for a majority.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub struct Service(pub Arc<Node>);
+pub struct Service {
+    pub node: Arc<Node>,
+    /// The caller's, once the service is bound to a connection.
+    pub budget: Option<ConnectionBudget>,
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Consistency {
@@ -66,11 +71,15 @@ impl Node {
         Ok(())
     }
 
-    async fn execute_transaction(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
+    async fn execute_transaction(
+        &self,
+        transaction: Transaction,
+        budget: Option<&ConnectionBudget>,
+    ) -> Result<Outcome, LedgerError> {
         // A follower must not verify or queue a transaction.
         self.get_leader_replica()?;
         self.configure_ledger().await?;
-        let (command, permits) = self.admission.admit_transaction(transaction, self.network).await?;
+        let (command, permits) = self.admission.admit_transaction(transaction, self.network, budget).await?;
         let replica = self.get_leader_replica()?;
         // The task keeps the permits if the client gives up, because the command stays in the log.
         let proposal = tokio::spawn(async move {
@@ -83,11 +92,11 @@ impl Node {
 
     pub(super) async fn query_state<T: Send + 'static>(
         &self,
-        class: ReadClass,
+        reader: &Reader,
         consistency: Consistency,
         query: impl Query<T>,
     ) -> Result<T, LedgerError> {
-        let _permit = self.admission.admit_read(class)?;
+        let _permit = self.admission.admit_read(reader).await?;
         let replica = match consistency {
             Consistency::Linearizable => {
                 let replica = self.select_replica(|replica| replica.raft.is_leader() || replica.is_current())?;
@@ -96,71 +105,112 @@ impl Node {
             }
             Consistency::BoundedStaleness => self.get_current_replica()?,
         };
-        self.admission.read_state(class, replica.publisher.get_state(), query).await
+        self.admission.read_state(reader, replica.publisher.get_state(), query).await
+    }
+}
+
+impl Service {
+    /// Returns a reader of `client_class`, unless the caller is a provider.
+    fn create_reader(&self, client_class: ReadClass) -> Reader {
+        match &self.budget {
+            Some(budget) if budget.source().class() == CallerClass::Provider => {
+                Reader { class: ReadClass::Provider, budget: None }
+            }
+            budget => Reader { class: client_class, budget: budget.clone() },
+        }
     }
 }
 
 impl LedgerService for Service {
+    fn bind_connection(self: Arc<Self>, budget: ConnectionBudget) -> Arc<Self> {
+        Arc::new(Self { node: self.node.clone(), budget: Some(budget) })
+    }
+
     async fn submit(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
-        let result = timeout(SUBMIT_TIMEOUT, self.0.execute_transaction(transaction)).await;
+        let result = timeout(SUBMIT_TIMEOUT, self.node.execute_transaction(transaction, self.budget.as_ref())).await;
         result
             .map_err(|_| LedgerError::Unavailable(format!("the transaction was not committed in {SUBMIT_TIMEOUT:?}")))?
     }
 
     async fn get_bucket(&self, bucket: BucketId) -> Result<Option<BucketEntry>, LedgerError> {
-        self.0.query_state(Lookup, Consistency::Linearizable, move |view| view.get_bucket(&bucket)).await
+        self.node
+            .query_state(&self.create_reader(Lookup), Consistency::Linearizable, move |view| view.get_bucket(&bucket))
+            .await
     }
 
     async fn list_providers(&self) -> Result<Vec<ProviderRecord>, LedgerError> {
-        self.0.query_state(Lookup, Consistency::Linearizable, |view| view.list_providers()).await
+        self.node
+            .query_state(&self.create_reader(Lookup), Consistency::Linearizable, |view| view.list_providers())
+            .await
     }
 
     async fn get_provider(&self, provider: ProviderId) -> Result<Option<ProviderEntry>, LedgerError> {
-        self.0.query_state(Lookup, Consistency::Linearizable, move |view| view.get_provider(&provider)).await
+        self.node
+            .query_state(&self.create_reader(Lookup), Consistency::Linearizable, move |view| {
+                view.get_provider(&provider)
+            })
+            .await
     }
 
     async fn prove_record(&self, index: u64) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_record(Report, index).await
+        self.node.prove_record(&self.create_reader(Report), index).await
     }
 
     async fn prove_bucket(&self, bucket: BucketId) -> Result<Option<RecordProof>, LedgerError> {
         let find_index = move |view: View<'_, TreeStore>| Ok(view.find_active_epoch(&bucket)?.map(|(_, index)| index));
-        self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
+        self.node.prove_found_record(&self.create_reader(Lookup), Consistency::Linearizable, find_index).await
     }
 
     async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
-        self.0.lookup_bucket(Lookup, bucket).await
+        self.node.lookup_bucket(&self.create_reader(Lookup), bucket).await
     }
 
     async fn prove_provider(&self, provider: ProviderId) -> Result<Option<RecordProof>, LedgerError> {
         let find_index =
             move |view: View<'_, TreeStore>| Ok(view.get_provider(&provider)?.map(|entry| entry.record_index));
-        self.0.prove_found_record(Lookup, Consistency::Linearizable, find_index).await
+        self.node.prove_found_record(&self.create_reader(Lookup), Consistency::Linearizable, find_index).await
     }
 
     async fn prove_progress(&self, queries: Vec<ProgressQuery>) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
-        self.0.prove_progress(Lookup, queries).await
+        // A node that is not current cannot tell a provider from a client.
+        self.node.get_current_replica()?;
+        self.node.progress_quotas.admit_queries(self.budget.as_ref(), queries.len())?;
+        self.node.prove_progress(&self.create_reader(Lookup), queries).await
     }
 
     async fn prove_epoch(&self, bucket: BucketId, epoch: u32) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_epoch(Lookup, bucket, epoch).await
+        self.node.prove_epoch(&self.create_reader(Lookup), bucket, epoch).await
     }
 
     async fn prove_anchor(&self, provider: ProviderId, root: Digest) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_immutable_record(Report, move |view| view.find_anchor(&provider, &root)).await
+        self.node
+            .prove_immutable_record(&self.create_reader(Report), move |view| view.find_anchor(&provider, &root))
+            .await
     }
 
     async fn prove_case(&self, case: Digest) -> Result<Option<RecordProof>, LedgerError> {
-        self.0.prove_found_record(Report, Consistency::Linearizable, move |view| view.find_case(&case)).await
+        self.node
+            .prove_found_record(&self.create_reader(Report), Consistency::Linearizable, move |view| {
+                view.find_case(&case)
+            })
+            .await
     }
 
     async fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, LedgerError> {
-        self.0.query_state(Report, Consistency::Linearizable, move |view| view.list_verdicts(from_index)).await
+        self.node
+            .query_state(&self.create_reader(Report), Consistency::Linearizable, move |view| {
+                view.list_verdicts(from_index)
+            })
+            .await
     }
 
     async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
-        self.0.configure_ledger().await?;
-        self.0.query_state(Report, Consistency::Linearizable, move |view| view.answer_market_query(&query)).await
+        self.node.configure_ledger().await?;
+        self.node
+            .query_state(&self.create_reader(Report), Consistency::Linearizable, move |view| {
+                view.answer_market_query(&query)
+            })
+            .await
     }
 
     async fn get_audit_status(
@@ -168,16 +218,22 @@ impl LedgerService for Service {
         provider: ProviderId,
         bucket: Option<BucketId>,
     ) -> Result<AuditStatus, LedgerError> {
-        self.0
-            .query_state(Lookup, Consistency::Linearizable, move |view| view.get_audit_status(&provider, bucket))
+        self.node
+            .query_state(&self.create_reader(Lookup), Consistency::Linearizable, move |view| {
+                view.get_audit_status(&provider, bucket)
+            })
             .await
     }
 
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
-        stream_feed(self.0.clone(), provider, from_index)
+        let mut reader = self.create_reader(Report);
+        if let ReadClass::Provider = reader.class {
+            reader.class = ReadClass::Feed;
+        }
+        stream_feed(self.node.clone(), reader, provider, from_index)
     }
 
     async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
-        Ok(self.0.create_status())
+        Ok(self.node.create_status())
     }
 }

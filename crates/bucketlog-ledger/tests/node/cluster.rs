@@ -166,6 +166,11 @@ impl Cluster {
         LedgerClient::new(&TlsIdentity::generate(self.parties.network), &genesis).with_timeout(TIMEOUT)
     }
 
+    pub fn connect_as_provider(&self, provider_index: u32) -> LedgerClient {
+        let identity = TlsIdentity::new(self.parties.get_provider(provider_index), self.parties.network);
+        LedgerClient::new(&identity, &self.genesis).with_timeout(TIMEOUT)
+    }
+
     pub async fn is_ready(&self, index: usize) -> bool {
         self.send_http_request(index, "/health").await.is_ok_and(|response| response.contains("200 OK"))
     }
@@ -196,7 +201,7 @@ impl Cluster {
         self.get_node_directory(index).join("output")
     }
 
-    async fn send_http_request(&self, index: usize, path: &str) -> std::io::Result<String> {
+    pub async fn send_http_request(&self, index: usize, path: &str) -> std::io::Result<String> {
         let exchange = async {
             let mut stream = TcpStream::connect(self.configs[index].http_address).await?;
             stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;

@@ -89,6 +89,48 @@ async fn measure_overload() {
     }
 }
 
+/// Measures the CPU time of 10,000 decisions/s, and the highest rate when each provider has one transaction in flight.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "takes about a minute"]
+async fn measure_decisions() {
+    const BATCH_SIZE: u32 = 250;
+    let bucket_count = std::env::var("BUCKET_COUNT").map_or(BUCKET_COUNT, |count| count.parse().unwrap());
+    let cluster = start_default_cluster().await;
+    measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
+    measure_phase(&cluster, "10,000 decisions/s", decide_rounds(&cluster, 1, 10_000, 4)).await;
+    let sign_transactions = |provider_index| {
+        let parties = cluster.parties.clone();
+        spawn_blocking(move || {
+            let list_values = |round| {
+                (provider_index..KNOWN_BUCKET_COUNT).step_by(PROVIDER_COUNT as usize).map(move |index| (index, round))
+            };
+            let values: Vec<_> =
+                (2..4).flat_map(list_values).map(|(index, round)| parties.build_value(index, round)).collect();
+            values
+                .chunks(BATCH_SIZE as usize)
+                .map(|values| parties.sign_submissions(provider_index, values))
+                .collect::<Vec<_>>()
+        })
+    };
+    let transactions = futures::future::try_join_all((0..PROVIDER_COUNT).map(sign_transactions)).await.unwrap();
+    let (status, start_time) = (cluster.client.get_status().await.unwrap(), Instant::now());
+    let (mut feeds, mut providers) = (JoinSet::new(), JoinSet::new());
+    for (index, transactions) in (0..).zip(transactions) {
+        let client = cluster.connect_as_provider(index);
+        feeds.spawn(client.follow(cluster.parties.get_provider(index).public_key(), status.history_size).count());
+        providers.spawn(async move {
+            for transaction in transactions {
+                let Operation::SubmitRounds(submissions) = &transaction.operation else { unreachable!() };
+                let expected = Outcome::Decisions(submissions.iter().map(|item| Some(item.value)).collect());
+                assert_eq!(client.submit(&transaction).await, Ok(expected));
+            }
+        });
+    }
+    println!("saturating");
+    measure_phase(&cluster, "saturation", providers.join_all()).await;
+    println!("highest rate: {:.0} decisions/s", f64::from(2 * KNOWN_BUCKET_COUNT) / start_time.elapsed().as_secs_f64());
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Flood {
     Lookups,
@@ -124,6 +166,7 @@ fn start_flood(cluster: &Cluster, flood: Flood, call_count: &Arc<AtomicU32>) -> 
 async fn start_default_cluster() -> Cluster {
     let mut cluster = Cluster::new(5, PROVIDER_COUNT as usize);
     cluster.has_disk_faults = false;
+    cluster.parties.third_primary_count = PROVIDER_COUNT - 2;
     for config in &mut cluster.configs {
         *config = LedgerConfig::new(config.data_directory.clone(), config.listen_address, config.http_address);
     }

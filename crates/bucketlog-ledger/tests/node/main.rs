@@ -1,5 +1,6 @@
 //! Tests of real ledger nodes. Each node is a child process of this executable.
 
+mod admission;
 mod cluster;
 mod disk_faults;
 #[path = "../fixtures/mod.rs"]

@@ -25,6 +25,11 @@ const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 ///
 /// `None` means that the item does not exist, so a node that may be behind must not return it.
 pub trait LedgerService: Send + Sync + 'static {
+    /// Returns the service that answers a call on the connection with this budget, and charges it.
+    fn bind_connection(self: Arc<Self>, _: ConnectionBudget) -> Arc<Self> {
+        self
+    }
+
     /// Returns once the transaction, whose signature is not yet verified, is committed and applied.
     fn submit(&self, transaction: Transaction) -> impl Future<Output = Result<Outcome, LedgerError>> + Send;
 
@@ -102,6 +107,12 @@ pub fn create_ledger_server(service: Arc<impl LedgerService>) -> LedgerServer<im
 
 struct Adapter<S>(Arc<S>);
 
+impl<S: LedgerService> Adapter<S> {
+    fn select_service<T>(&self, request: &Request<T>) -> Result<Arc<S>, Status> {
+        Ok(self.0.clone().bind_connection(ConnectionBudget::from_request(request)?))
+    }
+}
+
 type Reply<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
@@ -109,46 +120,54 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     type FollowStream = BoxStream<'static, Result<proto::FeedBatch, Status>>;
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::SubmitResponse> {
-        Ok(Response::new(self.0.submit(decode_argument(&request.get_ref().transaction)?).await?.into_proto()))
+        let service = self.select_service(&request)?;
+        Ok(Response::new(service.submit(decode_argument(&request.get_ref().transaction)?).await?.into_proto()))
     }
 
     async fn get_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::GetBucketResponse> {
-        let entry = self.0.get_bucket(decode_argument(&request.get_ref().bucket)?).await?;
+        let service = self.select_service(&request)?;
+        let entry = service.get_bucket(decode_argument(&request.get_ref().bucket)?).await?;
         Ok(Response::new(proto::GetBucketResponse { entry: entry.map(Wire::into_proto) }))
     }
 
-    async fn list_providers(&self, _: Request<proto::Empty>) -> Reply<proto::ListProvidersResponse> {
-        Ok(Response::new(proto::ListProvidersResponse { records: encode_list(&self.0.list_providers().await?) }))
+    async fn list_providers(&self, request: Request<proto::Empty>) -> Reply<proto::ListProvidersResponse> {
+        let service = self.select_service(&request)?;
+        Ok(Response::new(proto::ListProvidersResponse { records: encode_list(&service.list_providers().await?) }))
     }
 
     async fn get_provider(&self, request: Request<proto::ProviderKey>) -> Reply<proto::GetProviderResponse> {
-        let entry = self.0.get_provider(decode_argument(&request.get_ref().provider)?).await?;
+        let service = self.select_service(&request)?;
+        let entry = service.get_provider(decode_argument(&request.get_ref().provider)?).await?;
         Ok(Response::new(proto::GetProviderResponse { entry: entry.map(Wire::into_proto) }))
     }
 
     async fn prove_record(&self, request: Request<proto::ProveRecordRequest>) -> Reply<proto::RecordProofResponse> {
-        Ok(encode_proof(self.0.prove_record(request.get_ref().index).await?))
+        let service = self.select_service(&request)?;
+        Ok(encode_proof(service.prove_record(request.get_ref().index).await?))
     }
 
     async fn prove_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::RecordProofResponse> {
-        Ok(encode_proof(self.0.prove_bucket(decode_argument(&request.get_ref().bucket)?).await?))
+        let service = self.select_service(&request)?;
+        Ok(encode_proof(service.prove_bucket(decode_argument(&request.get_ref().bucket)?).await?))
     }
 
     async fn lookup_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::LookupBucketResponse> {
-        let lookup = self.0.lookup_bucket(decode_argument(&request.get_ref().bucket)?).await?;
+        let service = self.select_service(&request)?;
+        let lookup = service.lookup_bucket(decode_argument(&request.get_ref().bucket)?).await?;
         Ok(Response::new(proto::LookupBucketResponse { lookup: lookup.as_ref().map(encode_bytes) }))
     }
 
     async fn lookup_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::LookupBucketResponse> {
+        let service = self.select_service(&request)?;
         let proto::ProveEpochRequest { bucket, epoch } = request.into_inner();
-        let Some(bucket) = self.0.prove_epoch(decode_argument(&bucket)?, epoch).await? else {
+        let Some(bucket) = service.prove_epoch(decode_argument(&bucket)?, epoch).await? else {
             return Ok(Response::new(proto::LookupBucketResponse { lookup: None }));
         };
         let Record::Bucket(record) = bucket.record else {
             return Err(Status::internal("an epoch has no bucket record"));
         };
         let [first, second, third] = record.primaries.0.map(async |provider| {
-            let proof = self.0.prove_provider(provider).await?;
+            let proof = service.prove_provider(provider).await?;
             proof.ok_or_else(|| Status::internal(format!("primary {provider} is not registered")))
         });
         let lookup = BucketLookup { bucket, providers: tokio::try_join!(first, second, third)?.into() };
@@ -156,55 +175,64 @@ impl<S: LedgerService> Ledger for Adapter<S> {
     }
 
     async fn prove_provider(&self, request: Request<proto::ProviderKey>) -> Reply<proto::RecordProofResponse> {
-        Ok(encode_proof(self.0.prove_provider(decode_argument(&request.get_ref().provider)?).await?))
+        let service = self.select_service(&request)?;
+        Ok(encode_proof(service.prove_provider(decode_argument(&request.get_ref().provider)?).await?))
     }
 
     async fn prove_progress(
         &self,
         request: Request<proto::ProveProgressRequest>,
     ) -> Reply<proto::ProveProgressResponse> {
+        let service = self.select_service(&request)?;
         let queries: Vec<ProgressQuery> = decode_argument(&request.get_ref().queries)?;
         check_limit("query count", queries.len(), MAX_PROGRESS_QUERIES)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let answers = self.0.prove_progress(queries).await?;
+        let answers = service.prove_progress(queries).await?;
         Ok(Response::new(proto::ProveProgressResponse { answers: encode_bytes(&answers) }))
     }
 
     async fn prove_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::RecordProofResponse> {
+        let service = self.select_service(&request)?;
         let proto::ProveEpochRequest { bucket, epoch } = request.into_inner();
-        Ok(encode_proof(self.0.prove_epoch(decode_argument(&bucket)?, epoch).await?))
+        Ok(encode_proof(service.prove_epoch(decode_argument(&bucket)?, epoch).await?))
     }
 
     async fn prove_anchor(&self, request: Request<proto::ProveAnchorRequest>) -> Reply<proto::RecordProofResponse> {
+        let service = self.select_service(&request)?;
         let proto::ProveAnchorRequest { provider, root } = request.into_inner();
-        Ok(encode_proof(self.0.prove_anchor(decode_argument(&provider)?, decode_argument(&root)?).await?))
+        Ok(encode_proof(service.prove_anchor(decode_argument(&provider)?, decode_argument(&root)?).await?))
     }
 
     async fn prove_case(&self, request: Request<proto::CaseKey>) -> Reply<proto::RecordProofResponse> {
-        Ok(encode_proof(self.0.prove_case(decode_argument(&request.get_ref().id)?).await?))
+        let service = self.select_service(&request)?;
+        Ok(encode_proof(service.prove_case(decode_argument(&request.get_ref().id)?).await?))
     }
 
     async fn list_verdicts(&self, request: Request<proto::ListVerdictsRequest>) -> Reply<proto::ListVerdictsResponse> {
-        let records = self.0.list_verdicts(request.get_ref().from_index).await?;
+        let service = self.select_service(&request)?;
+        let records = service.list_verdicts(request.get_ref().from_index).await?;
         Ok(Response::new(proto::ListVerdictsResponse { records: records.into_iter().map(Wire::into_proto).collect() }))
     }
 
     async fn query_market(&self, request: Request<proto::QueryMarketRequest>) -> Reply<proto::QueryMarketResponse> {
-        let answer = self.0.query_market(decode_argument(&request.get_ref().query)?).await?;
+        let service = self.select_service(&request)?;
+        let answer = service.query_market(decode_argument(&request.get_ref().query)?).await?;
         Ok(Response::new(proto::QueryMarketResponse { answer: encode_bytes(&answer) }))
     }
 
     async fn get_audit_status(&self, request: Request<proto::AuditStatusRequest>) -> Reply<proto::AuditStatusResponse> {
+        let service = self.select_service(&request)?;
         let proto::AuditStatusRequest { provider, bucket } = request.into_inner();
         let bucket = bucket.map(|bucket| decode_argument(&bucket)).transpose()?;
-        let status = self.0.get_audit_status(decode_argument(&provider)?, bucket).await?;
+        let status = service.get_audit_status(decode_argument(&provider)?, bucket).await?;
         Ok(Response::new(proto::AuditStatusResponse { status: encode_bytes(&status) }))
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {
+        let service = self.select_service(&request)?;
         let permit = ConnectionBudget::from_request(&request)?.reserve_feed();
         let permit = permit.ok_or_else(|| Status::resource_exhausted("too many feeds are open"))?;
-        let batches = self.0.follow(decode_argument(&request.get_ref().provider)?, request.get_ref().from_index);
+        let batches = service.follow(decode_argument(&request.get_ref().provider)?, request.get_ref().from_index);
         let encode_batch = move |batch: Result<FeedBatch, LedgerError>| {
             let _permit = &permit;
             Ok(batch?.into_proto())

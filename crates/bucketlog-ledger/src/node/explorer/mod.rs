@@ -22,7 +22,7 @@ use maud::{Markup, html};
 use self::layout::{Section, render_notice, render_page};
 use super::Node;
 use super::admission::Query;
-use super::classes::ReadClass;
+use super::callers::Reader;
 use super::service::Consistency;
 
 pub fn create_explorer(node: Arc<Node>) -> Router {
@@ -42,7 +42,7 @@ pub fn create_explorer(node: Arc<Node>) -> Router {
 /// Renders `query` as the page of `section`. A node that is behind shows no state, because it may be outdated.
 async fn render_state(node: &Node, section: Section, query: impl Query<(StatusCode, Markup)>) -> Response {
     let (status, content) =
-        node.query_state(ReadClass::Report, Consistency::BoundedStaleness, query).await.unwrap_or_else(|_| {
+        node.query_state(&Reader::EXPLORER, Consistency::BoundedStaleness, query).await.unwrap_or_else(|_| {
             let advice =
                 "It is catching up, has no leader, or is overloaded. Reload the page, or use another ledger node.";
             (

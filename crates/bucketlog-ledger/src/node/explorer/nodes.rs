@@ -37,11 +37,13 @@ pub fn render_redundancy_warning(node: &Node) -> Option<Markup> {
 }
 
 pub fn render_nodes(node: &Node) -> Markup {
+    let reports = list_reports(node);
+    let has_leader = node.get_current_replica().is_ok() && reports.iter().flatten().any(|report| report.is_leader);
     let render_node = |(index, report): (usize, Option<NodeReport>)| {
         let (tone, state) = match report {
             None => ("bad", "unreachable"),
             Some(NodeReport { is_voter: false, .. }) => ("warning", "recovering"),
-            Some(_) if node.get_current_replica().is_err() => ("warning", "running"),
+            Some(_) if !has_leader => ("warning", "no leader"),
             Some(NodeReport { is_leader: true, .. }) => ("good", "leader"),
             Some(_) => ("good", "follower"),
         };
@@ -52,7 +54,7 @@ pub fn render_nodes(node: &Node) -> Markup {
             td.number { @if let Some(report) = report { (format_count(report.last_id.index)) } }
         } }
     };
-    let rows = list_reports(node).into_iter().enumerate().map(render_node);
+    let rows = reports.into_iter().enumerate().map(render_node);
     let reason = if let Phase::Starting(_, reason) = &*node.phase.read() { Some(reason.to_string()) } else { None };
     html! {
         @if let Some(reason) = reason { (render_notice("warning", "This node is waiting to rejoin", reason)) }

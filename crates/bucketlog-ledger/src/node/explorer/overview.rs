@@ -63,7 +63,7 @@ fn render_overview(view: &View<'_, impl Store>, nodes: Markup) -> Result<Markup,
             (render_statistic("Checkpoints per second", format_rate(rate), rate_note))
             (render_statistic("Providers in service", html! { (serving_count) " of " (listings.len()) }, html! { (format_count(stake.to_whole())) " credits staked" }))
             (render_statistic("Buckets", format_count(bucket_count), "Three primaries each"))
-            (render_statistic("Ledger records", format_count(size), html! { (format_count(view.summary.decision_count)) " rounds decided by the ledger" }))
+            (render_statistic("Ledger records", format_count(size), html! { "Rounds decided by the ledger: " (format_count(view.summary.decision_count)) }))
         }
         h2 { "Checkpoints per second" }
         (render_chart(&rates))

@@ -20,7 +20,7 @@ use super::layout::{
 };
 use super::render_state;
 use crate::node::Node;
-use crate::node::classes::ReadClass::Report;
+use crate::node::callers::Reader;
 use crate::node::service::Consistency;
 use crate::state::{FeedRecord, View};
 
@@ -106,7 +106,7 @@ pub async fn download_evidence(State(node): State<Arc<Node>>, Path(index): Path<
 }
 
 async fn collect_evidence(node: &Node, index: u64) -> Result<Option<Evidence>, LedgerError> {
-    let Some(proof) = node.prove_record(Report, index).await? else { return Ok(None) };
+    let Some(proof) = node.prove_record(&Reader::EXPLORER, index).await? else { return Ok(None) };
     let Record::Verdict(verdict) = proof.record.clone() else { return Ok(None) };
     let (case, provider) = (verdict.case, verdict.provider);
     Ok(match verdict.fault {
@@ -114,17 +114,22 @@ async fn collect_evidence(node: &Node, index: u64) -> Result<Option<Evidence>, L
             Some(Evidence::Equivocation(EquivocationEvidence { statements: *statements, verdict: Some(proof) }.into()))
         }
         Fault::FailedChallenge(failed) => {
-            node.prove_record(Report, failed.bucket_record_index).await?.map(|bucket_record| {
+            node.prove_record(&Reader::EXPLORER, failed.bucket_record_index).await?.map(|bucket_record| {
                 Evidence::FailedChallenge(FailedChallengeEvidence { provider, bucket_record, verdict: proof }.into())
             })
         }
         Fault::LapsedReceipt(_) => {
-            let found =
-                node.query_state(Report, Consistency::BoundedStaleness, move |view| view.find_disputed_receipt(&case));
+            let found = node.query_state(&Reader::EXPLORER, Consistency::BoundedStaleness, move |view| {
+                view.find_disputed_receipt(&case)
+            });
             let Some((entry, receipt)) = found.await? else { return Ok(None) };
-            node.prove_epoch(Report, receipt.proposal.bucket, receipt.proposal.epoch).await?.map(|bucket_record| {
-                Evidence::LapsedReceipt(LapsedReceiptEvidence { entry, receipt, bucket_record, verdict: proof }.into())
-            })
+            node.prove_epoch(&Reader::EXPLORER, receipt.proposal.bucket, receipt.proposal.epoch).await?.map(
+                |bucket_record| {
+                    Evidence::LapsedReceipt(
+                        LapsedReceiptEvidence { entry, receipt, bucket_record, verdict: proof }.into(),
+                    )
+                },
+            )
         }
     })
 }
