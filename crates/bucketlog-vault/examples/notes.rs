@@ -1,4 +1,5 @@
-//! A notes app that syncs live between devices. Each line `TITLE: TEXT` saves a note, and `TITLE:` removes it.
+//! A notes app that works offline and syncs live between devices. Each line `TITLE: TEXT` saves a note, and `TITLE:`
+//! removes it.
 //!
 //! ```sh
 //! bucketlog cluster up
@@ -7,16 +8,31 @@
 //! cargo run --example notes -- $network phone "PHRASE"      # in a second terminal
 //! ```
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
-use bucketlog_client::{Client, ClientConfig, DiskStore, ErrorKind};
+use bucketlog_client::{Client, ClientConfig, DiskStore};
 use bucketlog_proof::Genesis;
-use bucketlog_vault::files::{FileError, Vault, VaultOptions, VaultPath};
-use bucketlog_vault::{Keys, Profile};
+use bucketlog_vault::files::{Document, FileError, FlushedEdit, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::{BucketAccess, Keys, Profile};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Each note as the user last saw or typed it, which is the base of the next edit.
+type Notes = BTreeMap<VaultPath, Document>;
+
+/// How the user interface and the network task wake each other.
+#[derive(Default)]
+struct Signals {
+    edit_queued: Notify,
+    cache_updated: Notify,
+}
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -24,71 +40,128 @@ async fn main() -> anyhow::Result<()> {
     let [network_file, profile_directory, phrase @ ..] = &arguments[..] else {
         bail!("usage: notes NETWORK_FILE PROFILE_DIRECTORY [PHRASE]");
     };
-    let profile = Profile::new(profile_directory.into());
+    let genesis = std::fs::read(network_file).context("cannot read NETWORK_FILE; `bucketlog cluster up` writes one")?;
+    let genesis: Genesis = serde_json::from_slice(&genesis).context("NETWORK_FILE is not a genesis file")?;
+    let (profile, network) = (Profile::new(profile_directory.into()), genesis.network_id());
     if !phrase.is_empty() {
         profile.save_phrase(&phrase.join(" ").parse()?)?;
     }
-    let vault = open_vault(Path::new(network_file), &profile).await?;
-
-    let mut shown_versions = BTreeMap::new();
-    let mut lines = BufReader::new(tokio::io::stdin()).lines();
-    loop {
-        report_error(show_changes(&vault, &mut shown_versions).await)?;
-        tokio::select! {
-            result = vault.wait_for_change() => report_error(result)?,
-            line = lines.next_line() => match line? {
-                Some(line) => report_error(apply_line(&vault, &line).await)?,
-                None => return Ok(()),
-            },
-        }
-    }
-}
-
-/// Creates the profile's keys and bucket, unless they exist.
-async fn open_vault(network_file: &Path, profile: &Profile) -> anyhow::Result<Vault> {
-    let genesis_json =
-        std::fs::read(network_file).context("cannot read NETWORK_FILE; `bucketlog cluster up` writes one")?;
-    let genesis: Genesis = serde_json::from_slice(&genesis_json).context("NETWORK_FILE is not a genesis file")?;
     let phrase = profile.load_or_create_phrase()?;
     println!("Recovery phrase: {}", phrase.expose_words());
-    let keys = Keys::derive(&phrase);
-    let access = keys.derive_owner_access();
-    let state_directory = profile.create_state_directory(&genesis.network_id())?;
+    let (keys, state_directory) = (Keys::derive(&phrase), profile.create_state_directory(&network)?);
     let client = Client::new(genesis, ClientConfig::default(), Arc::new(DiskStore::open(&state_directory)?))?;
-    let bucket = client.create_bucket(keys.signing_key(), access.bucket_index, None).await?;
-    let options = VaultOptions { state_directory: Some(state_directory.with_file_name("notes")), ..Default::default() };
-    Ok(Vault::open(bucket, &keys, &access, options).await?)
+    // Only the first start needs the network.
+    let mut access = match profile.load_access(&network)? {
+        Some(access) => access,
+        None => {
+            let bucket_index = client.find_current_bucket_index(keys.signing_key()).await?.unwrap_or(0);
+            client.create_bucket(keys.signing_key(), bucket_index, None).await?;
+            BucketAccess { bucket_index, ..keys.derive_owner_access() }
+        }
+    };
+
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    loop {
+        let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+        profile.save_access(&network, &access)?;
+        let options =
+            VaultOptions { state_directory: Some(state_directory.with_file_name("notes")), ..Default::default() };
+        let vault = Vault::open(bucket, &keys, &access, options).await?;
+        let (mut notes, signals) = (Notes::new(), Arc::new(Signals::default()));
+        let mut network_task =
+            pin!(AbortOnDropHandle::new(tokio::spawn(exchange_changes(vault.clone(), signals.clone()))));
+        signals.cache_updated.notify_one();
+        access.bucket_index = loop {
+            tokio::select! {
+                () = signals.cache_updated.notified() => print_error(show_changes(&vault, &mut notes).await),
+                line = lines.next_line() => {
+                    let Some(line) = line? else {
+                        network_task.abort();
+                        return save_edits(&vault).await.context("the queued edits will be saved at the next start");
+                    };
+                    print_error(queue_line(&vault, &mut notes, &line).await);
+                    signals.edit_queued.notify_one();
+                }
+                bucket_index = &mut network_task => break bucket_index?,
+            }
+        };
+        println!("An import has replaced the bucket. Continuing in bucket {}.", access.bucket_index);
+    }
 }
 
-/// If another device changed the note since this one showed it, the vault keeps that version as a conflict copy.
-async fn apply_line(vault: &Vault, line: &str) -> Result<(), FileError> {
+/// Saves the queued edits and receives those of other devices. Returns the index of the bucket that replaces this one.
+async fn exchange_changes(vault: Vault, signals: Arc<Signals>) -> u32 {
+    let mut result = update_cache(&vault).await;
+    loop {
+        result = result.and(save_edits(&vault).await);
+        signals.cache_updated.notify_one();
+        match result {
+            Err(FileError::BucketReplaced { bucket_index }) => return bucket_index,
+            Err(error) => {
+                eprintln!("error: {error}");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            Ok(()) => tokio::select! {
+                () = signals.edit_queued.notified() => continue,
+                _ = vault.wait_for_change() => {}
+            },
+        }
+        result = update_cache(&vault).await;
+    }
+}
+
+async fn update_cache(vault: &Vault) -> Result<(), FileError> {
+    vault.refresh().await?;
+    vault.cache_documents(&VaultPath::default()).await
+}
+
+async fn save_edits(vault: &Vault) -> Result<(), FileError> {
+    let mut last_result = Ok(());
+    for FlushedEdit { path, result } in vault.flush_queue().await? {
+        last_result = result.map(|_| println!("{path:?} is saved")).and(last_result);
+    }
+    last_result
+}
+
+/// If another device has changed the note since this one showed it, the vault keeps that version as a conflict copy.
+///
+/// An editor that sees keystrokes also calls [`Vault::prepare_write`] on each, so that a save after a pause takes one
+/// round trip and not two.
+async fn queue_line(vault: &Vault, notes: &mut Notes, line: &str) -> Result<(), FileError> {
     let (title, text) = line.split_once(':').ok_or(FileError::InvalidInput("expected `TITLE: TEXT`".to_owned()))?;
     let path = VaultPath::parse(title.trim())?;
+    let note = notes.entry(path.clone()).or_insert_with(|| vault.create_document(&path));
     match text.trim() {
-        "" => vault.remove_tree(&path).await.map(drop),
-        text => vault.write_file(&path, text.to_owned(), None).await.map(drop),
+        "" => note.queue_removal().await?,
+        text => note.queue_contents(text.to_owned()).await?,
     }
-}
-
-/// Prints the notes that differ from `shown_versions`. Only their contents are downloaded.
-async fn show_changes(vault: &Vault, shown_versions: &mut BTreeMap<VaultPath, u64>) -> Result<(), FileError> {
-    let items = vault.list_tree(&VaultPath::default(), None).await?;
-    let notes = items.into_iter().filter(|item| item.node.size() > 0);
-    let versions: BTreeMap<_, _> = notes.map(|item| (item.path, item.version)).collect();
-    for (path, version) in versions.iter().filter(|(path, version)| shown_versions.get(path) != Some(version)) {
-        println!("{path:?}: {:?}", String::from_utf8_lossy(&vault.read_file(path, Some(*version)).await?));
-    }
-    shown_versions.keys().filter(|path| !versions.contains_key(path)).for_each(|path| println!("{path:?} was removed"));
-    *shown_versions = versions;
+    print_note(&path, note);
     Ok(())
 }
 
-/// Prints an error after which the app can continue, and returns any other.
-fn report_error(result: Result<(), FileError>) -> Result<(), FileError> {
-    match result {
-        Err(FileError::Client(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
-        Err(error) => eprintln!("error: {error}"),
-        Ok(()) => {}
+/// Prints the notes that differ from those shown. It reads the cache, and downloads only contents that are not in it.
+async fn show_changes(vault: &Vault, notes: &mut Notes) -> Result<(), FileError> {
+    let content_ids = vault.list_documents(&VaultPath::default()).await?;
+    let is_changed =
+        |path: &&VaultPath| notes.get(path).and_then(Document::get_content_id) != content_ids.get(path).copied();
+    let changed: BTreeSet<_> = content_ids.keys().chain(notes.keys()).filter(is_changed).cloned().collect();
+    for path in changed {
+        let note = vault.open_document(&path).await?;
+        print_note(&path, &note);
+        notes.insert(path, note);
     }
     Ok(())
+}
+
+fn print_note(path: &VaultPath, note: &Document) {
+    match note.contents() {
+        Some(contents) => println!("{path:?}: {:?}", String::from_utf8_lossy(contents)),
+        None => println!("{path:?} was removed"),
+    }
+}
+
+fn print_error(result: Result<(), FileError>) {
+    if let Err(error) = result {
+        eprintln!("error: {error}");
+    }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! recovery-phrase                    written once
 //! networks/NETWORK_ID/bucket.json    the bucket in use; only its index ever changes
+//! networks/NETWORK_ID/pinned         exists if the user selected that bucket by its index
 //! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
@@ -91,6 +92,22 @@ impl Profile {
         save_value(&path, access, text, parse_access)
     }
 
+    /// Returns true if the user selected the bucket by its index, and so may read it after an import has replaced it.
+    pub fn is_pinned(&self, network: &NetworkId) -> bool {
+        self.get_network_directory(network).join("pinned").exists()
+    }
+
+    /// Requires a stored access on `network`.
+    pub fn set_pinned(&self, network: &NetworkId, is_pinned: bool) -> Result<(), ProfileError> {
+        let path = self.get_network_directory(network).join("pinned");
+        let result = match (self.is_pinned(network), is_pinned) {
+            (false, true) => replace_file(&path, &[], PRIVATE_MODE),
+            (true, false) => fs::remove_file(&path),
+            _ => Ok(()),
+        };
+        result.map_err(|source| ProfileError::Io { path, source })
+    }
+
     /// Creates and returns the directory for the SDK's state on `network`.
     pub fn create_state_directory(&self, network: &NetworkId) -> Result<PathBuf, ProfileError> {
         let path = self.get_network_directory(network).join("state");
@@ -126,7 +143,7 @@ impl Profile {
         let take_file = || {
             let bytes = fs::read(&path)?;
             fs::remove_file(&path)?;
-            fs::File::open(&directory)?.sync_all().map(|()| bytes)
+            bucketlog_fs::sync_directory(&directory).map(|()| bytes)
         };
         match take_file() {
             Ok(bytes) => {

@@ -9,7 +9,7 @@ use super::envelope::{BodyKind, is_file_entry};
 use super::error::{FileError, Result};
 use super::writer::KeyConfirmation;
 use super::{LogHead, Vault};
-use crate::{CipherError, MAX_PLAINTEXT_BYTES};
+use crate::{CipherError, MAX_PLAINTEXT_BYTES, VaultError};
 
 /// How long a blob waits for a fresh checkpoint. It must not fail instead, because a primary whose peers have just
 /// stopped still issues a receipt for it.
@@ -66,8 +66,8 @@ impl Vault {
         }
         let decrypt = || self.0.state.read().keyring.decrypt_entry(sequence, blob).map(|(_, plaintext)| plaintext);
         match decrypt() {
-            Err(FileError::MissingKey { .. }) => self.refresh().await.and_then(|_| decrypt()),
-            result => result,
+            Err(VaultError::MissingKey { .. }) => self.refresh().await.and_then(|_| Ok(decrypt()?)),
+            result => Ok(result?),
         }
     }
 

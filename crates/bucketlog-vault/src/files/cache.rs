@@ -49,6 +49,10 @@ impl Cache {
         self.load_value(&sequence.to_string()).filter(|entry: &StoredEntry| entry.sequence == sequence)
     }
 
+    pub fn contains_entry(&self, sequence: u64) -> bool {
+        self.0.as_ref().is_some_and(|directory| directory.join(sequence.to_string()).exists())
+    }
+
     pub fn store_entry(&self, entry: &StoredEntry) {
         self.store_value(&entry.sequence.to_string(), entry);
     }

@@ -19,6 +19,7 @@ use super::envelope::PACK_BYTES;
 use super::error::{FileError, IoContext, Result, retry_after_collection};
 use super::record::hash_chunk;
 use super::vault::Shared;
+use super::window::run_transfers;
 use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version};
 use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory, sync_directory};
 use crate::{ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
@@ -97,10 +98,38 @@ impl Vault {
             Some(edit) => (edit.contents, edit.depth + 1),
             None => (retry_after_collection(|| self.read_cached_file(path)).await?, 0),
         };
-        let id = EditId { editor: generate_u64(), index: 0 };
-        let mut edit = QueuedEdit { id, path: path.clone(), base: None, depth, modified: Timestamp::now(), contents };
-        edit.base = edit.get_content_id();
-        Ok(Document { vault: self.clone(), edit })
+        let mut document = self.create_document(path);
+        (document.edit.contents, document.edit.depth) = (contents, depth);
+        document.edit.base = document.get_content_id();
+        Ok(document)
+    }
+
+    /// Starts a file that the user believes to be new. If `path` exists when it is saved, that is a conflict.
+    pub fn create_document(&self, path: &VaultPath) -> Document {
+        let (id, modified) = (EditId { editor: generate_u64(), index: 0 }, Timestamp::now());
+        Document {
+            vault: self.clone(),
+            edit: QueuedEdit { id, path: path.clone(), base: None, depth: 0, modified, contents: None },
+        }
+    }
+
+    /// Downloads the files of one chunk in the tree `root` that are not cached, so that they open offline.
+    pub async fn cache_documents(&self, root: &VaultPath) -> Result<()> {
+        let packs: BTreeSet<u64> = {
+            let catalog = &self.0.state.read().catalog;
+            let nodes = catalog.walk_tree(root).filter_map(|(_, versions)| versions.last()?.node());
+            let hashes = nodes.map(|node| node.chunks()).filter(|chunks| chunks.len() == 1).flatten();
+            hashes.filter_map(|hash| Some(catalog.chunks.get_location(hash)?.pack)).collect()
+        };
+        let select_missing =
+            |shared: &Shared| Vec::from_iter(packs.into_iter().filter(|pack| !shared.cache.contains_entry(*pack)));
+        let cache_pack = |sequence| {
+            let vault = self.clone();
+            async move { vault.load_pack(sequence, true, |_, _| Ok(())).await }
+        };
+        let results: Vec<_> =
+            run_transfers(self.run_blocking(select_missing).await.into_iter().map(cache_pack)).collect().await;
+        results.into_iter().collect()
     }
 
     /// Lists the regular files in the tree `root` as of the last [`Self::refresh`] and the queued edits, offline.

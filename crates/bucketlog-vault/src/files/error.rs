@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::VaultPath;
+use crate::VaultError;
 
 /// The reason for which a file operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +76,18 @@ impl Clone for FileError {
             Self::DeletionNotGranted => Self::DeletionNotGranted,
             Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
             Self::ConcurrentCollection => Self::ConcurrentCollection,
+        }
+    }
+}
+
+impl From<VaultError> for FileError {
+    fn from(error: VaultError) -> Self {
+        match error {
+            VaultError::InvalidInput(message) => Self::InvalidInput(message),
+            VaultError::NotFound { path } => Self::NotFound { path },
+            VaultError::ContentDeleted { path, version } => Self::ContentDeleted { path, version },
+            VaultError::MissingKey { sequence } => Self::MissingKey { sequence },
+            VaultError::Malformed { sequence, reason } => Self::Malformed { sequence, reason },
         }
     }
 }

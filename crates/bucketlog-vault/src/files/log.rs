@@ -53,6 +53,11 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns once the entry `sequence` exists.
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>>;
 
+    /// Like [`Self::wait_for_entry`], and returns the entry if that takes no further request.
+    fn receive_entry(&self, sequence: u64) -> BoxFuture<'_, Result<Option<StoredEntry>, Error>> {
+        self.wait_for_entry(sequence).map_ok(|()| None).boxed()
+    }
+
     /// Returns the sequence number once `blob` is saved.
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>>;
 
@@ -66,6 +71,10 @@ pub trait EntryLog: Send + Sync + 'static {
 }
 
 impl EntryLog for Bucket {
+    fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
+        self.head().map_ok(|head| LogHead { size: head.checkpoint.size, policy_hash: head.policy_hash }).boxed()
+    }
+
     fn get_known_size(&self) -> u64 {
         self.get_known_checkpoint().size
     }
@@ -83,7 +92,11 @@ impl EntryLog for Bucket {
     }
 
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
-        async move { self.subscribe(sequence).try_next().await.map(drop) }.boxed()
+        self.receive_entry(sequence).map_ok(drop).boxed()
+    }
+
+    fn receive_entry(&self, sequence: u64) -> BoxFuture<'_, Result<Option<StoredEntry>, Error>> {
+        async move { convert_entries(self.subscribe(sequence)).try_next().await }.boxed()
     }
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {

@@ -6,25 +6,17 @@
 
 mod blobs;
 mod cache;
-mod catalog;
 mod commit;
 mod contents;
 mod discovery;
 mod document;
-mod envelope;
 mod error;
 mod frames;
-#[cfg(any(test, feature = "fuzzing"))]
-pub mod fuzzing;
 mod garbage;
-mod keyring;
 mod local;
 mod log;
 mod packs;
-mod path;
-mod record;
 mod refresh;
-mod replica;
 mod reserve;
 mod snapshots;
 mod source;
@@ -34,6 +26,9 @@ mod window;
 mod writer;
 
 pub use blobs::EncryptedBlob;
+#[cfg(feature = "fuzzing")]
+pub use bucketlog_vault_core::fuzzing;
+use bucketlog_vault_core::{catalog, envelope, keyring, path, record, replica};
 pub use catalog::{Conflict, ContentId, Item, NodeSummary, Version, VersionState, VersionSummary};
 pub use contents::WriteReport;
 pub use document::{Document, FlushedEdit};

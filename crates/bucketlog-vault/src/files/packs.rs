@@ -127,7 +127,7 @@ impl Vault {
                 let keyring = shared.state.read().keyring.clone();
                 let pack = Pack(decode_pack(&keyring, &entry)?);
                 if uses_cache && is_new {
-                    shared.cache_pack(&entry);
+                    shared.cache_entry(&entry);
                 }
                 drop(entry);
                 consume(shared, pack)
@@ -211,7 +211,7 @@ impl Vault {
 }
 
 impl Shared {
-    fn cache_pack(&self, entry: &StoredEntry) {
+    pub fn cache_entry(&self, entry: &StoredEntry) {
         self.cache.store_entry(entry);
         // About once per 16 MiB, also across short-lived processes.
         if rand::random_range(0..16 << 20) < entry.blob.len() {

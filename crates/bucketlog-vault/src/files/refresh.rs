@@ -112,7 +112,7 @@ impl Vault {
         source.load_entries(collect_ranges(snapshot.list_pages(has_history).map(|page| page.sequence))).await?;
         let pages: Vec<_> =
             snapshot.list_pages(has_history).map(|page| source.entries[&page.sequence].blob.clone()).collect();
-        self.run_blocking(move |_| replica.load_snapshot(&snapshot, &pages).map(|()| replica)).await
+        Ok(self.run_blocking(move |_| replica.load_snapshot(&snapshot, &pages).map(|()| replica)).await?)
     }
 }
 

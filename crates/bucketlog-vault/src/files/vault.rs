@@ -131,10 +131,10 @@ impl Vault {
             |items: &Vec<Item>| matches!(&items[..], [item] if item.path == *path && !item.node.is_directory());
         let items = self.0.state.read().list_tree(path, version);
         if version.is_none() || items.as_ref().is_ok_and(is_current_file) {
-            return items;
+            return Ok(items?);
         }
         self.refresh_history().await?;
-        self.0.state.read().list_tree(path, version)
+        Ok(self.0.state.read().list_tree(path, version)?)
     }
 
     /// Lists the versions of `path` and of everything that was ever below it, oldest first.
@@ -161,7 +161,10 @@ impl Vault {
     /// Returns once the log has an entry that no operation of this handle has reflected yet.
     pub async fn wait_for_change(&self) -> Result<()> {
         let log_size = self.0.state.read().log_size;
-        Ok(self.0.log.wait_for_entry(log_size).await?)
+        if let Some(entry) = self.0.log.receive_entry(log_size).await? {
+            self.run_blocking(move |shared| shared.cache_entry(&entry)).await;
+        }
+        Ok(())
     }
 
     /// Returns the progress of all transfers.

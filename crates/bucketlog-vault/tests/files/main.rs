@@ -2,9 +2,11 @@
 
 mod collection;
 mod documents;
+mod guests;
 mod keys;
 mod model;
 mod snapshots;
 mod support;
 mod sync;
 mod transfer;
+mod version_1;

@@ -3,14 +3,16 @@
 //! Headers have their own key, which never changes. A device can therefore find the entries that give it newer keys.
 //! An entry of version 1 has one header, of which the guard is a special value.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{decode, encode};
 use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
 
-use super::error::{FileError, Result};
-use super::keyring::{KeyId, Recipient};
+use crate::error::{Result, VaultError};
+use crate::keyring::{KeyId, Recipient};
 use crate::{BlobCipher, MAX_PLAINTEXT_BYTES};
 
 /// The most chunk bytes in a pack, and the most bytes in a part or a page.
@@ -29,6 +31,12 @@ const HEADER_TAG: u8 = 2;
 /// The key that a guard names. No device has it, so a program that knows only version 1 stops and overwrites nothing.
 const GUARD_KEY: KeyId = [0; 8];
 const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    // Creating a context executes CPUID, which in a virtual machine costs more than a small record.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// Returns true if a vault wrote `blob`, which is then not for [`BlobCipher::decrypt_blob`].
 pub fn is_file_entry(blob: &[u8]) -> bool {
@@ -87,7 +95,7 @@ pub enum BodyKind {
     Part,
     /// The last piece of a compressed record.
     Record { parts: Vec<u64> },
-    /// A [`super::keyring::KeyShare`].
+    /// A [`crate::keyring::KeyShare`].
     Keys,
     /// Compressed rows of a snapshot.
     Page,
@@ -137,12 +145,14 @@ fn decrypt_prefix<'a, T: BorshDeserialize>(cipher: &BlobCipher, blob: &'a [u8]) 
 }
 
 pub fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(bytes, COMPRESSION_LEVEL).expect("compression into a Vec cannot fail")
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes)).expect("compression into a Vec cannot fail")
 }
 
 pub fn decompress_bytes(sequence: u64, frame: &[u8], max_length: usize) -> Result<Vec<u8>> {
-    let to_error = |reason| FileError::Malformed { sequence, reason };
+    let to_error = |reason| VaultError::Malformed { sequence, reason };
     let length = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten().filter(|&n| n <= max_length as u64);
     let length = length.ok_or_else(|| to_error(format!("it is not a frame of at most {max_length} bytes")))?;
-    zstd::bulk::decompress(frame, length as usize).map_err(|error| to_error(error.to_string()))
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(frame, length as usize))
+        .map_err(|error| to_error(error.to_string()))
 }

@@ -2,14 +2,14 @@
 
 use std::ffi::OsStr;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::str::FromStr;
 use std::{fmt, io};
+#[cfg(unix)]
+use std::{os::unix::ffi::OsStrExt, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::error::{FileError, Result};
+use crate::error::{Result, VaultError};
 
 const MAX_NAME_BYTES: usize = 255;
 const MAX_PATH_BYTES: usize = 4096;
@@ -25,7 +25,7 @@ pub struct VaultPath(Vec<u8>);
 impl VaultPath {
     /// Parses a path as typed: it ignores `.` and leading, trailing and repeated separators.
     pub fn parse(text: impl AsRef<OsStr>) -> Result<Self> {
-        let names = text.as_ref().as_bytes().split(|byte| *byte == b'/');
+        let names = text.as_ref().as_encoded_bytes().split(|byte| *byte == b'/');
         names.filter(|name| !matches!(*name, b"" | b".")).try_fold(Self::default(), |path, name| path.join(name))
     }
 
@@ -33,7 +33,7 @@ impl VaultPath {
     pub fn join(&self, name: &[u8]) -> Result<Self> {
         let path = self.join_unchecked(name);
         if !is_valid_name(name) || path.0.len() > MAX_PATH_BYTES {
-            return Err(FileError::InvalidInput(format!(
+            return Err(VaultError::InvalidInput(format!(
                 "invalid path {path}: a name has 1 to {MAX_NAME_BYTES} bytes and is not `..`, and a path has at most \
                  {MAX_PATH_BYTES} bytes"
             )));
@@ -52,8 +52,14 @@ impl VaultPath {
     }
 
     /// Returns the last name, which is empty for the root.
+    #[cfg(unix)]
     pub fn name(&self) -> &OsStr {
-        OsStr::from_bytes(self.0.rsplit(|byte| *byte == b'/').next().unwrap_or_default())
+        OsStr::from_bytes(self.name_bytes())
+    }
+
+    /// Returns the bytes of the last name.
+    pub fn name_bytes(&self) -> &[u8] {
+        self.0.rsplit(|byte| *byte == b'/').next().unwrap_or_default()
     }
 
     /// Returns the containing directory, or `None` for the root.
@@ -63,18 +69,19 @@ impl VaultPath {
     }
 
     /// Returns this path, then each ancestor up to the root.
-    pub(super) fn list_ancestors(&self) -> impl Iterator<Item = Self> + use<> {
+    pub fn list_ancestors(&self) -> impl Iterator<Item = Self> + use<> {
         std::iter::successors(Some(self.clone()), Self::parent)
     }
 
     /// Returns the part after `ancestor`, which must be this path or one of its ancestors.
-    pub(super) fn strip_ancestor(&self, ancestor: &Self) -> &Path {
+    #[cfg(unix)]
+    pub fn strip_ancestor(&self, ancestor: &Self) -> &Path {
         let rest = &self.0[ancestor.0.len()..];
         Path::new(OsStr::from_bytes(rest.strip_prefix(b"/").unwrap_or(rest)))
     }
 
     /// Returns sort bounds that enclose exactly the descendants.
-    pub(super) fn get_descendant_range(&self) -> Range<Self> {
+    pub fn get_descendant_range(&self) -> Range<Self> {
         match self.is_root() {
             true => Self(vec![0])..Self(vec![u8::MAX; MAX_NAME_BYTES + 1]),
             false => Self([&self.0, &b"/"[..]].concat())..Self([&self.0, &[b'/' + 1][..]].concat()),
@@ -82,14 +89,14 @@ impl VaultPath {
     }
 
     /// Returns sort bounds that enclose the conflict copies, unless their names are shortened.
-    pub(super) fn get_conflict_range(&self) -> Range<Self> {
+    pub fn get_conflict_range(&self) -> Range<Self> {
         // `:` follows the digits in ASCII.
         self.to_conflict_path("0")..self.to_conflict_path(":")
     }
 
     /// Returns the sibling `stem (conflict LABEL).extension`.
-    pub(super) fn to_conflict_path(&self, label: &str) -> Self {
-        let name = self.name().as_bytes();
+    pub fn to_conflict_path(&self, label: &str) -> Self {
+        let name = self.name_bytes();
         let is_extension = |index: &usize| *index > 0 && name.len() - index <= MAX_EXTENSION_BYTES;
         let stem_length = name.iter().rposition(|byte| *byte == b'.').filter(is_extension).unwrap_or(name.len());
         let (stem, extension) = name.split_at(stem_length);
@@ -120,7 +127,7 @@ impl BorshDeserialize for VaultPath {
 }
 
 impl FromStr for VaultPath {
-    type Err = FileError;
+    type Err = VaultError;
 
     fn from_str(text: &str) -> Result<Self> {
         Self::parse(text)
@@ -136,7 +143,10 @@ impl fmt::Display for VaultPath {
 
 impl fmt::Debug for VaultPath {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        OsStr::from_bytes(&self.0).fmt(formatter)
+        cfg_select! {
+            unix => OsStr::from_bytes(&self.0).fmt(formatter),
+            _ => String::from_utf8_lossy(&self.0).fmt(formatter),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encode;
 
 use super::{Catalog, Version, VersionState};
-use crate::files::{Content, Node, Timestamp, VaultPath};
+use crate::{Content, Node, Timestamp, VaultPath};
 
 /// The first 8 bytes of the BLAKE3 hash of a [`Content`]. It is compared among the versions of one path only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

@@ -13,10 +13,10 @@ use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
-use super::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
-use super::error::{FileError, Result};
-use super::replica::StoredEntry;
+use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
+use crate::error::{Result, VaultError};
 use crate::keys::derive_key;
+use crate::replica::StoredEntry;
 use crate::sealed::{SealedKey, SealingSecret};
 use crate::{BlobCipher, BucketAccess, DataKey, Keys};
 
@@ -128,14 +128,14 @@ impl Keyring {
     }
 
     pub fn decrypt_entry(&self, sequence: u64, blob: &[u8]) -> Result<(Header, Vec<u8>)> {
-        let to_error = |reason| FileError::Malformed { sequence, reason };
+        let to_error = |reason| VaultError::Malformed { sequence, reason };
         let opened = open_header(&self.header_cipher, blob);
         let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
         let key = self.keys.get(&header.key).cloned().or_else(|| match &header.body_kind {
             BodyKind::Blob { recipients, .. } => self.unseal_key(recipients),
             _ => None,
         });
-        let plaintext = self.create_cipher(key.ok_or(FileError::MissingKey { sequence })?).decrypt_blob(body);
+        let plaintext = self.create_cipher(key.ok_or(VaultError::MissingKey { sequence })?).decrypt_blob(body);
         Ok((header, plaintext.map_err(|error| to_error(error.to_string()))?))
     }
 
@@ -161,7 +161,7 @@ impl Keyring {
         }
         if self.keys.len() >= MAX_KEY_COUNT {
             let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
-            return Err(FileError::InvalidInput(message));
+            return Err(VaultError::InvalidInput(message));
         }
         let key = DataKey(generate_bytes());
         let earlier_keys = encode(&self.keys.values().map(|key| key.0).collect::<Vec<_>>());

@@ -8,12 +8,12 @@ use bucketlog_proof::{Digest, EntryKind, Policy, decode};
 use bytes::Bytes;
 use rangemap::RangeSet;
 
-use super::catalog::{Catalog, RecordOrigin, RecordOutcome};
-use super::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer, decompress_bytes};
-use super::error::{FileError, Result};
-use super::keyring::Keyring;
-use super::record::{Operation, PageReference, Record, Snapshot, clip_ranges, hash_chunk};
-use super::{Item, VaultPath};
+use crate::catalog::{Catalog, RecordOrigin, RecordOutcome};
+use crate::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer, decompress_bytes};
+use crate::error::{Result, VaultError};
+use crate::keyring::Keyring;
+use crate::record::{Operation, PageReference, Record, Snapshot, clip_ranges, hash_chunk};
+use crate::{Item, VaultPath};
 
 /// A snapshot is due once it would save a new device this many bytes beyond its own length.
 const SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 10;
@@ -128,7 +128,7 @@ impl Replica {
             {
                 Ok(*snapshot)
             }
-            _ => Err(FileError::Malformed { sequence: pointer.record, reason: "it has no valid snapshot".to_owned() }),
+            _ => Err(VaultError::Malformed { sequence: pointer.record, reason: "it has no valid snapshot".to_owned() }),
         }
     }
 
@@ -141,14 +141,14 @@ impl Replica {
                 .decrypt_entry(sequence, blob)
                 .and_then(|(_, frame)| decompress_bytes(sequence, &frame, PACK_BYTES));
             let page = page.ok().filter(|page| hash_chunk(page) == hash);
-            bytes.extend(page.ok_or_else(|| FileError::Malformed {
+            bytes.extend(page.ok_or_else(|| VaultError::Malformed {
                 sequence,
                 reason: format!("it is not the page with hash {hash}"),
             })?);
         }
         let catalog = Catalog::decode_pages(&bytes);
-        self.catalog =
-            catalog.map_err(|error| FileError::Malformed { sequence: snapshot.log_size, reason: error.to_string() })?;
+        self.catalog = catalog
+            .map_err(|error| VaultError::Malformed { sequence: snapshot.log_size, reason: error.to_string() })?;
         (self.log_size, self.metadata_start) = (snapshot.log_size, snapshot.log_size);
         self.compaction = snapshot.previous_compaction.clone();
         Ok(())
@@ -215,7 +215,7 @@ impl Replica {
 
     pub fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
         match version.filter(|version| *version >= self.log_size) {
-            Some(version) => Err(FileError::InvalidInput(format!(
+            Some(version) => Err(VaultError::InvalidInput(format!(
                 "version {version} does not exist yet; `bucketlog history` lists the versions"
             ))),
             None => self.catalog.list_tree(path, version),
@@ -274,7 +274,7 @@ impl Replica {
         let mut latest_keyring = self.keyring.clone();
         entries.iter().for_each(|item| latest_keyring.apply_entry(&item.entry));
         if let Some(item) = entries.iter().find(|item| latest_keyring.is_excluded_from(&item.entry)) {
-            return Err(FileError::MissingKey { sequence: item.entry.sequence });
+            return Err(VaultError::MissingKey { sequence: item.entry.sequence });
         }
         self.keyring.copy_keys(&latest_keyring);
         Ok(latest_keyring)
@@ -343,7 +343,7 @@ pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry) -> Result<Vec<u8>> {
     let mut operations = decode::<Record>(&bytes).into_iter().flat_map(|record| record.operations);
     let chunk =
         operations.find_map(|operation| if let Operation::InlineChunk(chunk) = operation { Some(chunk) } else { None });
-    chunk.ok_or_else(|| FileError::Malformed { sequence, reason: "it has no chunks".to_owned() })
+    chunk.ok_or_else(|| VaultError::Malformed { sequence, reason: "it has no chunks".to_owned() })
 }
 
 fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {
@@ -353,5 +353,5 @@ fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {
         frame.extend(keyring.decrypt_entry(sequence, blob)?.1);
     }
     let record = decode(&decompress_bytes(sequence, &frame, MAX_RECORD_BYTES)?);
-    record.map_err(|error| FileError::Malformed { sequence, reason: error.to_string() })
+    record.map_err(|error| VaultError::Malformed { sequence, reason: error.to_string() })
 }

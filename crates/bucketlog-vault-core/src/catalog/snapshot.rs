@@ -11,8 +11,8 @@ use bucketlog_proof::{Digest, encode};
 use super::chunks::{PackInfo, Placement};
 use super::summary::{PathHash, hash_path};
 use super::{Catalog, ChunkLocation, Version, VersionState, VersionSummary};
-use crate::files::VaultPath;
-use crate::files::envelope::PACK_BYTES;
+use crate::VaultPath;
+use crate::envelope::PACK_BYTES;
 
 const MEAN_PAGE_ROWS: u16 = 2048;
 
@@ -53,7 +53,8 @@ impl Catalog {
     pub fn encode_history_pages(&self) -> Vec<Vec<u8>> {
         let (mut rows, mut summaries) = (Vec::new(), self.summaries.clone());
         for (path, versions) in &self.versions {
-            if versions.iter().all(|version| version.node().is_none()) {
+            let is_restorable = |version: &Version| version.node().is_some_and(|node| self.chunks.has_content(node));
+            if self.get_current(path).is_none() && !versions.iter().any(is_restorable) {
                 summaries.insert(hash_path(path), self.list_summaries(path));
                 continue;
             }

@@ -1,11 +1,11 @@
 //! Encrypts a key to the X25519 form of a profile's Ed25519 key.
 
-use aws_lc_rs::digest::{SHA512, digest};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, PublicKey};
 use curve25519_dalek::MontgomeryPoint;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest, Sha512};
 
 use crate::keys::derive_key;
 use crate::{BlobCipher, DataKey, Keys};
@@ -37,8 +37,8 @@ impl SealedKey {
 impl SealingSecret {
     pub fn new(keys: &Keys) -> Self {
         // RFC 8032: the secret scalar is the clamped first half of SHA-512(seed).
-        let expanded_seed = digest(&SHA512, &keys.derive_signing_seed());
-        let scalar = *expanded_seed.as_ref().first_chunk().expect("SHA-512 yields 64 bytes");
+        let expanded_seed = Sha512::digest(keys.derive_signing_seed());
+        let scalar = *expanded_seed.first_chunk().expect("SHA-512 yields 64 bytes");
         Self { public_key: keys.signing_key().public_key(), scalar }
     }
 

@@ -7,14 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey};
 
-use super::VaultPath;
-use super::catalog::ChunkLocation;
-use super::envelope::{MAX_KEY_ENTRIES, SnapshotPointer};
+use crate::VaultPath;
+use crate::catalog::ChunkLocation;
+use crate::envelope::{MAX_KEY_ENTRIES, SnapshotPointer};
 
 /// The [`ChunkLocation::pack`] of the inline chunk of the same record, whose sequence number is not known yet.
 pub const OWN_RECORD: u64 = u64::MAX;
 /// The permission bits that are stored. Set-user-ID, set-group-ID and sticky bits are not.
-pub(super) const MODE_MASK: u32 = 0o777;
+pub const MODE_MASK: u32 = 0o777;
 
 /// A time as the file system stores it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -26,11 +26,13 @@ pub struct Timestamp {
 }
 
 impl Timestamp {
-    pub(super) fn now() -> Self {
+    /// Reads the system clock, which a browser does not have.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn now() -> Self {
         Self::from_system_time(SystemTime::now())
     }
 
-    pub(super) fn from_system_time(time: SystemTime) -> Self {
+    pub fn from_system_time(time: SystemTime) -> Self {
         let duration = time.duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { seconds: duration.as_secs() as i64, nanoseconds: duration.subsec_nanos() }
     }
@@ -77,7 +79,7 @@ impl Node {
         if let Content::File { size, .. } = self.content { size } else { 0 }
     }
 
-    pub(super) fn chunks(&self) -> &[Digest] {
+    pub fn chunks(&self) -> &[Digest] {
         if let Content::File { chunks, .. } = &self.content { chunks } else { &[] }
     }
 }

@@ -3,11 +3,11 @@
 //! Each blob's key is derived from the data key and a random 256-bit salt. No counter is stored, so devices need no
 //! coordination and a profile restored from a backup cannot repeat a nonce.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest};
 
+use crate::aead::{TAG_BYTES, open_in_place, seal_in_place};
 use crate::keys::{derive_first_bucket, derive_key};
 use crate::{BucketAccess, DataKey};
 
@@ -19,7 +19,6 @@ pub const ENVELOPE_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 const VERSION: u8 = 1;
 const SALT_BYTES: usize = 32;
 const HEADER_BYTES: usize = 1 + SALT_BYTES;
-const TAG_BYTES: usize = 16;
 
 const _: () = assert!(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES <= MAX_BLOB_BYTES);
 
@@ -61,11 +60,8 @@ impl BlobCipher {
         blob.extend(generate_bytes::<SALT_BYTES>());
         blob.extend(plaintext);
         let (header, body) = blob.split_at_mut(HEADER_BYTES);
-        let (key, nonce) = self.derive_blob_key(&header[1..]);
-        let tag = key
-            .seal_in_place_separate_tag(nonce, Aad::from(&*header), body)
-            .expect("the plaintext length is within the AES-GCM limit");
-        blob.extend(tag.as_ref());
+        let tag = seal_in_place(&self.derive_blob_key(&header[1..]), header, body);
+        blob.extend(tag);
         Ok(blob)
     }
 
@@ -77,9 +73,10 @@ impl BlobCipher {
         if header[0] != VERSION {
             return Err(CipherError::UnknownVersion { actual: header[0] });
         }
-        let (key, nonce) = self.derive_blob_key(&header[1..]);
         let mut plaintext = body.to_vec();
-        key.open_in_place(nonce, Aad::from(header), &mut plaintext).map_err(|_| CipherError::Authentication)?;
+        if !open_in_place(&self.derive_blob_key(&header[1..]), header, &mut plaintext) {
+            return Err(CipherError::Authentication);
+        }
         plaintext.truncate(body.len() - TAG_BYTES);
         Ok(plaintext)
     }
@@ -90,11 +87,8 @@ impl BlobCipher {
         Digest(blake3::keyed_hash(&key, plaintext).into())
     }
 
-    /// The nonce is constant because the key encrypts one message.
-    fn derive_blob_key(&self, salt: &[u8]) -> (LessSafeKey, Nonce) {
-        let key = derive_key(&self.data_key.0, salt, &[b"bucketlog/blob-key/1", &self.bucket.0]);
-        let key = UnboundKey::new(&AES_256_GCM, &key).expect("an AES-256 key has 32 bytes");
-        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+    fn derive_blob_key(&self, salt: &[u8]) -> [u8; 32] {
+        derive_key(&self.data_key.0, salt, &[b"bucketlog/blob-key/1", &self.bucket.0])
     }
 }
 

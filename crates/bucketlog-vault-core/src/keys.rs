@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use hkdf::Hkdf;
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 
 use crate::{BlobCipher, RecoveryPhrase};
 
@@ -83,10 +84,8 @@ fn derive_signing_seed(entropy: &[u8]) -> [u8; 32] {
 /// Returns 32 bytes of HKDF-SHA-256 output. The parts of `info` are concatenated.
 pub(crate) fn derive_key(secret: &[u8], salt: &[u8], info: &[&[u8]]) -> [u8; 32] {
     let mut key = [0; 32];
-    Salt::new(HKDF_SHA256, salt)
-        .extract(secret)
-        .expand(info, HKDF_SHA256)
-        .and_then(|output| output.fill(&mut key))
+    Hkdf::<Sha256>::new(Some(salt), secret)
+        .expand_multi_info(info, &mut key)
         .expect("32 bytes is a valid HKDF-SHA-256 output length");
     key
 }

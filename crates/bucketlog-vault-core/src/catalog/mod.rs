@@ -15,8 +15,8 @@ pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};
 use self::summary::{PathHash, hash_path};
-use super::error::{FileError, Result};
-use super::{EditId, Node, Timestamp, VaultPath};
+use crate::error::{Result, VaultError};
+use crate::{EditId, Node, Timestamp, VaultPath};
 
 /// The approximate lengths of the parts of a snapshot, before compression.
 const VERSION_ROW_BYTES: u64 = 90;
@@ -126,12 +126,12 @@ impl Catalog {
             let (path, version) = (path.clone(), found.number);
             match &found.state {
                 VersionState::Stored(node) => items.push(Item { path, version, node: node.clone() }),
-                VersionState::Discarded => return Err(FileError::ContentDeleted { path, version }),
+                VersionState::Discarded => return Err(VaultError::ContentDeleted { path, version }),
                 VersionState::Removed => {}
             }
         }
         if items.is_empty() && !root.is_root() {
-            return Err(FileError::NotFound { path: root.clone() });
+            return Err(VaultError::NotFound { path: root.clone() });
         }
         Ok(items)
     }

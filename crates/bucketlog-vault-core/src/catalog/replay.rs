@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::chunks::Placement;
 use super::{Catalog, ChunkLocation, Conflict, Version, VersionState};
-use crate::files::VaultPath;
-use crate::files::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges, hash_chunk};
+use crate::VaultPath;
+use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges, hash_chunk};
 
 const IMPLICIT_DIRECTORY_MODE: u32 = 0o755;
 

@@ -4,9 +4,9 @@ use std::path::{Component, Path};
 
 use bucketlog_proof::{Digest, decode, encode};
 
-use super::catalog::{Catalog, ChunkLocation, RecordOrigin};
-use super::record::{Operation, Record};
-use super::{Content, EditId, Node, Timestamp, VaultPath};
+use crate::catalog::{Catalog, ChunkLocation, RecordOrigin};
+use crate::record::{Operation, Record};
+use crate::{Content, EditId, Node, Timestamp, VaultPath};
 
 /// Returns a valid encoded record with one operation, which the bytes of `choices` select.
 pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
@@ -68,7 +68,7 @@ pub fn decode_snapshot(bytes: &[u8]) {
     Catalog::decode_pages(bytes).as_ref().map(list_valid_tree).ok();
 }
 
-fn list_valid_tree(catalog: &Catalog) -> Vec<super::Item> {
+fn list_valid_tree(catalog: &Catalog) -> Vec<crate::Item> {
     let root = VaultPath::default();
     let items = catalog.list_tree(&root, None).expect("a current version is never discarded");
     for item in &items {

@@ -11,7 +11,7 @@ use bucketlog_proof::Digest;
 use rangemap::RangeSet;
 use smallvec::SmallVec;
 
-use crate::files::record::{Content, Node};
+use crate::record::{Content, Node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkLocation {

@@ -1,0 +1,29 @@
+//! The logic of a vault: the recovery phrase, the keys derived from it, encryption, and the replay of file records.
+//!
+//! It performs no I/O and builds for `wasm32-unknown-unknown`. `bucketlog-vault` adds the network and the disk.
+//! `docs/encryption.md` and `docs/file-format.md` specify the formats.
+
+mod aead;
+pub mod catalog;
+mod cipher;
+pub mod envelope;
+mod error;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+mod invitation;
+pub mod keyring;
+mod keys;
+pub mod path;
+mod phrase;
+pub mod record;
+pub mod replica;
+mod sealed;
+
+pub use catalog::Item;
+pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
+pub use error::VaultError;
+pub use invitation::{Invitation, InvitationError};
+pub use keys::{BucketAccess, DataKey, Keys};
+pub use path::VaultPath;
+pub use phrase::{PhraseError, RecoveryPhrase};
+pub use record::{Content, EditId, Node, Timestamp};

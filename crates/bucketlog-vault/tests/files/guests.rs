@@ -1,0 +1,73 @@
+//! Incorrect entries of a granted writer must not make the owner's `gc` delete anything.
+
+use bucketlog_proof::{Policy, encode};
+use bucketlog_vault::files::{EntryLog, GarbageOptions, Timestamp, VaultPath};
+use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
+use bucketlog_vault_core::keyring::Keyring;
+use bucketlog_vault_core::record::{Compaction, Operation, PageReference, Record, Snapshot, hash_chunk};
+
+use crate::support::{TestBucket, generate_bytes, parse_path};
+
+#[tokio::test]
+async fn collection_keeps_every_version_whatever_a_guest_appends() {
+    for case in ["discard", "close", "false location", "false pack", "false page", "link", "snapshot", "compaction"] {
+        let (bucket, guest, path) = (TestBucket::new(), Keys::derive(&RecoveryPhrase::generate()), parse_path("file"));
+        bucket.set_policy(&Policy { writers: vec![guest.signing_key().public_key()], ..Policy::default() });
+        let (owner, texts) = (bucket.open_device().await, [100_000, 100_001].map(generate_bytes));
+        let first = owner.vault.write_file(&path, texts[0].clone(), None).await.unwrap().version;
+        let second = owner.vault.write_file(&path, texts[1].clone(), Some(first)).await.unwrap().version;
+        let blob = owner.log.append_blob("appended".into()).await.unwrap();
+
+        let mut keyring = Keyring::new(&guest, &bucket.get_access());
+        bucket.entries.lock().iter().for_each(|entry| keyring.apply_entry(entry));
+        let append_entry = async |link, body_kind, body: &[u8]| {
+            owner.log.append_blob(keyring.encrypt_entry(link, body_kind, &compress_bytes(body)).unwrap()).await.unwrap()
+        };
+        let pack = append_entry(Link::default(), BodyKind::Pack, &[0; 100_000]).await;
+        let (chunks, record) = (vec![(hash_chunk(&texts[0]), 100_000)], pack + 1);
+        let everything = Vec::from_iter(Some(0..record));
+        let compaction =
+            Compaction { history_pages: Vec::new(), obsolete_records: everything.clone(), obsolete_pages: Vec::new() };
+        let snapshot = Snapshot {
+            log_size: record,
+            key_entries: keyring.list_key_entries(),
+            pages: Vec::from_iter(
+                (case == "false page").then_some(PageReference { sequence: blob, hash: chunks[0].0 }),
+            ),
+            byte_count: 0,
+            previous_compaction: None,
+            compaction: (case == "compaction").then_some(compaction),
+        };
+        let pointer = Some(snapshot.to_pointer(record));
+        let false_link =
+            Link { range: 0..record + 1, runs: Vec::from_iter(Some(record..record + 1)), ..Link::default() };
+        let (operation, link) = match case {
+            "discard" => (
+                Operation::DiscardVersions { path: VaultPath::default(), log_size: record, keep_count: 0 },
+                Link::default(),
+            ),
+            "close" => (Operation::CloseEntries { ranges: everything }, Link::default()),
+            "false location" => (Operation::IndexPack { sequence: pack, chunks }, Link::default()),
+            "false pack" => (Operation::IndexPack { sequence: blob, chunks: Vec::new() }, Link::default()),
+            "link" => (Operation::AddReserve { sequence: blob }, false_link),
+            _ => (
+                Operation::Snapshot(snapshot.into()),
+                Link { snapshot: pointer.clone(), compaction: pointer, ..false_link },
+            ),
+        };
+        for (operations, link) in [(vec![operation], Link::default()), (Vec::new(), link)] {
+            let mut record = Record { device: 1, time: Timestamp::default(), operations };
+            record.sign_if_privileged(guest.signing_key());
+            append_entry(link, BodyKind::Record { parts: Vec::new() }, &encode(&record)).await;
+        }
+
+        let options = GarbageOptions { includes_unfinished: true, ..GarbageOptions::default() };
+        bucket.open_device().await.vault.collect_garbage(&options).await.unwrap();
+        assert_eq!(bucket.entries.lock()[blob as usize].blob, "appended", "{case}");
+        let device = bucket.open_device().await;
+        for (version, text) in [first, second].into_iter().zip(texts) {
+            assert!(device.vault.read_file(&path, Some(version)).await.is_ok_and(|actual| actual == text), "{case}");
+        }
+    }
+}
