@@ -1,5 +1,6 @@
 //! Load generator, fault injector and history checker for Bucketlog. It runs on Linux.
 
+mod autosave;
 mod checker;
 mod cluster;
 mod devices;
@@ -33,6 +34,7 @@ use clap::{Parser, Subcommand};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
+use crate::autosave::{AutosaveOptions, measure_autosave};
 use crate::links::LinkOptions;
 use crate::node::NodeCommand;
 use crate::options::{CommonOptions, RunOptions};
@@ -69,6 +71,8 @@ enum Command {
     Scenario(Box<ScenarioOptions>),
     /// Measure reads, subscriptions, uploads and restores, and their effect on small writes
     Reads(Box<ReadOptions>),
+    /// Measure a note's autosave, and a new device's first one after a long history
+    Autosave(Box<AutosaveOptions>),
     /// Measure one device on slow links, against plain TLS
     Links(Box<LinkOptions>),
     /// Measure the providers' memory and CPU time per connection and per request
@@ -84,6 +88,7 @@ fn main() -> ExitCode {
     let (plan, scenario) = match command {
         Command::Provider(command) => return get_exit_code(node::run_provider(command).map(|()| 0)),
         Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
+        Command::Autosave(options) => return get_exit_code(run_autosave(&options, json)),
         Command::Reads(options) => return get_exit_code(run_reads(&options, json)),
         Command::Transport(options) => return get_exit_code(run_transport(&options, json)),
         Command::Links(options) => return get_exit_code(run_links(&options, json)),
@@ -124,6 +129,15 @@ fn run_links(options: &LinkOptions, is_json: bool) -> Result<u8> {
 /// Returns the exit code.
 fn run_transport(options: &TransportOptions, is_json: bool) -> Result<u8> {
     let measure = async |available_cpus: &[usize]| measure_transport(options, available_cpus).await;
+    let report = run_on_generator_cpus(&options.common, measure)?;
+    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { toml::to_string(&report)? };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
+    Ok(0)
+}
+
+/// Returns the exit code.
+fn run_autosave(options: &AutosaveOptions, is_json: bool) -> Result<u8> {
+    let measure = async |available_cpus: &[usize]| measure_autosave(options, available_cpus).await;
     let report = run_on_generator_cpus(&options.common, measure)?;
     let text = if is_json { serde_json::to_string(&report)? + "\n" } else { toml::to_string(&report)? };
     std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
