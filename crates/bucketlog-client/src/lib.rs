@@ -47,6 +47,7 @@ mod open;
 mod policy;
 mod read;
 mod state;
+mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};

@@ -31,6 +31,11 @@ impl Bucket {
         self.set_access(key, Some(KeyAccess::Write)).await
     }
 
+    /// Lets `key` append, read and permanently delete.
+    pub async fn grant_deleter(&self, key: PublicKey) -> Result<Saved, Error> {
+        self.set_access(key, Some(KeyAccess::Delete)).await
+    }
+
     /// Lets `key` read, but not append.
     pub async fn grant_reader(&self, key: PublicKey) -> Result<Saved, Error> {
         self.set_access(key, Some(KeyAccess::Read)).await

@@ -157,6 +157,12 @@ pub enum Command {
         #[arg(long, conflicts_with_all = ["read_only", "auditor"])]
         delete: bool,
     },
+    /// Use the bucket that has replaced this profile's, after an import on another device
+    Switch {
+        /// Select this bucket instead; the owner thus undoes an import for all devices
+        #[arg(long, value_name = "N")]
+        bucket_index: Option<u32>,
+    },
     /// End another key's access to the bucket
     Revoke { key: PublicKey },
     /// List the keys that have access to the bucket

@@ -37,6 +37,8 @@ pub struct Imported {
     pub resumed_count: u64,
     /// What the owner paid, beyond the bucket's creation, to make the archive fit.
     pub cost: Credits,
+    /// True if the replaced bucket was unavailable, so it does not name its successor yet.
+    pub is_source_unavailable: bool,
 }
 
 impl Client {
@@ -46,6 +48,9 @@ impl Client {
     /// entry, a collapsed entry or a lost one becomes a delete entry that covers nothing. It continues
     /// in `owner`'s last bucket if that is empty or holds the start of this import, and otherwise creates the next one
     /// as [`Self::create_bucket`] does.
+    ///
+    /// If `owner` has the archive's bucket, that gets the new one as its [successor](Bucket::get_successor_index) and
+    /// accepts no more blobs. If its grants changed after the export, the new bucket takes those in one more entry.
     pub async fn import_archive(
         &self,
         archive: &Archive,
@@ -77,17 +82,19 @@ impl Client {
             }
         }
         imported.bucket.record_checkpoint(bucket.get_known_checkpoint(), Vec::new()).await?;
+        imported.is_source_unavailable = !self.replace_source(archive, &imported.bucket, imported.bucket_index).await?;
         Ok(imported)
     }
 
-    /// Returns the index of `owner`'s last bucket that is not an unfinished import, or `None` if it has no bucket.
+    /// Returns the index of `owner`'s last bucket that is not an unfinished import, or of its successor.
+    /// Returns `None` if it has no bucket.
     pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         for bucket_index in (1..bucket_count).rev() {
             let bucket = self.open_owned_bucket(owner, bucket_index).await?;
             let size = bucket.head().await?.checkpoint.size;
             if size > 0 && get_remaining_count(bucket.read(0).await?.header.write_id).is_none_or(|count| count < size) {
-                return Ok(Some(bucket_index));
+                return self.follow_successors(&owner.public_key(), bucket_index, owner).await.map(Some);
             }
         }
         Ok((bucket_count > 0).then_some(0))
@@ -135,7 +142,13 @@ impl Client {
             if !is_source && primaries.as_ref().is_none_or(|primaries| primaries.0.iter().all(is_member)) {
                 match count_imported_entries(&bucket, archive).await {
                     Ok(Some(resumed_count)) => {
-                        return Ok(Imported { bucket, bucket_index, resumed_count, cost: Credits::ZERO });
+                        return Ok(Imported {
+                            bucket,
+                            bucket_index,
+                            resumed_count,
+                            cost: Credits::ZERO,
+                            is_source_unavailable: false,
+                        });
                     }
                     // The bucket may be the one that is lost.
                     Err(error) if error.kind() != ErrorKind::Unavailable => return Err(error),
@@ -144,7 +157,13 @@ impl Client {
             }
         }
         let bucket = self.create_bucket(owner, bucket_count, primaries).await?;
-        Ok(Imported { bucket, bucket_index: bucket_count, resumed_count: 0, cost: Credits::ZERO })
+        Ok(Imported {
+            bucket,
+            bucket_index: bucket_count,
+            resumed_count: 0,
+            cost: Credits::ZERO,
+            is_source_unavailable: false,
+        })
     }
 }
 

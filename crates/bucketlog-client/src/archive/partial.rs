@@ -117,9 +117,9 @@ impl PartialArchive {
             ArchiveError::Io(error) => to_file_error(&partial_path, error),
             error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),
         })?;
-        output.get_mut().sync_all().map_err(|error| to_file_error(&partial_path, error))?;
-        let directory = final_path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let result = fs::rename(&partial_path, &final_path).and_then(|()| File::open(directory)?.sync_all());
+        let output = output.get_mut();
+        output.wait_for_sync().map_err(|error| to_file_error(&partial_path, error))?;
+        let result = bucketlog_fs::commit_file(&output.file, &partial_path, &final_path);
         result.map(|()| summary).map_err(|error| to_file_error(&final_path, error))
     }
 }
@@ -170,10 +170,6 @@ pub(super) struct SyncingFile {
 }
 
 impl SyncingFile {
-    fn sync_all(&mut self) -> io::Result<()> {
-        self.wait_for_sync().and_then(|()| self.file.sync_all())
-    }
-
     fn wait_for_sync(&mut self) -> io::Result<()> {
         self.sync.take().map_or(Ok(()), |sync| sync.join().expect("a sync does not panic"))
     }

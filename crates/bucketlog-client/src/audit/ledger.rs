@@ -6,6 +6,7 @@ use bucketlog_proof::audit::{
     AuditOperation, AuditRecord, ByteRange, CHALLENGE_DEADLINE_MS, ChallengeRequest, MAX_SAMPLE_COUNT,
 };
 use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
+use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::verdict::Fault;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint};
 use tokio::time::{Instant, sleep};
@@ -57,7 +58,7 @@ impl Bucket {
             checkpoint: checkpoint.clone(),
             bytes,
             sample_count,
-            nonce: rand::random(),
+            nonce: generate_u64() as u32,
             vote: None,
         });
         let requests: Vec<_> = requests.collect();

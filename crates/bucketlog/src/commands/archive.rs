@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::init::{describe_bucket, read_phrase};
 use super::market::{RequestOptions, print_import_request};
+use super::switch::{replace_other_buckets, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -36,6 +37,9 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
         format!("the export to {} is not complete{advice}", path.display())
     })?;
     warn_unless_fresh(context, &summary);
+    if summary.is_fresh {
+        warn_if_replaced(&session).await;
+    }
     let mut json = serde_json::to_value(summary)?;
     json["file"] = path.display().to_string().into();
     context.print_result(json, &format!("Exported to {}.\n{summary}", path.display()))
@@ -72,6 +76,9 @@ pub async fn import_archive(
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     let checkpoint = bucket.head().await?.checkpoint;
     profile.save_access(client.network_id(), &access)?;
+    profile.set_pinned(client.network_id(), false)?;
+    let (index, unavailable) = (imported.bucket_index, imported.is_source_unavailable.then(|| archive.id()));
+    replace_other_buckets(&client, keys.signing_key(), index, index, unavailable).await;
 
     warn_unless_fresh(context, &summary);
     let (mut json, text) = describe_bucket(&bucket);
@@ -80,7 +87,8 @@ pub async fn import_archive(
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
     json["cost"] = json!(imported.cost);
     let text = format!("{text}\nPaid for a larger plan: {} credits", imported.cost);
-    let advice = "This profile now uses the new bucket. Other devices switch with `bucketlog init --recover`.";
+    let advice =
+        "This profile now uses the new bucket. The old one is read-only, and other devices run `bucketlog switch`.";
     context.print_result(json, &format!("{summary}\nImported {} entries.\n{text}\n{advice}", summary.checkpoint.size))
 }
 

@@ -13,6 +13,7 @@ use super::archive::open_archive;
 use super::evidence::write_receipt_file;
 use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
+use super::switch::warn_if_replaced;
 use super::{SignalGuard, read_input};
 use crate::context::Context;
 use crate::output::{print_diagnostic, write_data};
@@ -117,7 +118,7 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
 
 pub async fn print_head(context: &Context) -> Result<()> {
     let session = context.open_session().await?;
-    let checkpoint = session.bucket.head().await?.checkpoint;
+    let checkpoint = tokio::join!(session.bucket.head(), warn_if_replaced(&session)).0?.checkpoint;
     let (mut json, text) = describe_bucket(&session.bucket);
     json["epoch"] = checkpoint.epoch.into();
     json["size"] = checkpoint.size.into();

@@ -53,6 +53,7 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let phrase = read_phrase()?;
     let keys = Keys::derive(&phrase);
+    let is_pinned = bucket_index.is_some();
     let bucket_index = match bucket_index {
         Some(index) => client.open_owned_bucket(keys.signing_key(), index).await.map(|_| index)?,
         None => client.find_current_bucket_index(keys.signing_key()).await?.with_context(|| {
@@ -63,6 +64,7 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
     profile.save_phrase(&phrase)?;
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     profile.save_access(client.network_id(), &access)?;
+    profile.set_pinned(client.network_id(), is_pinned)?;
     if let Err(error) = check_not_deleted(&client.get_agreement(bucket.id()).await?) {
         print_diagnostic(&format!("warning: {error}"));
     }

@@ -13,6 +13,7 @@ mod init;
 pub mod market;
 mod migrate;
 mod node;
+mod switch;
 
 use std::fs::File;
 use std::io::Read;
@@ -85,6 +86,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),
         Command::Audit(options) => block_on_threads(audit::audit_bucket(context, options)),
         Command::Grant { key, auditor: true, .. } => block_on(access::grant_auditor(context, key)),
+        Command::Switch { bucket_index } => block_on(switch::switch_bucket(context, bucket_index)),
         Command::Key => access::print_key(context),
         Command::Grant { key, read_only: true, .. } => block_on(access::grant_key(context, key, KeyAccess::Read)),
         Command::Grant { key, delete: true, .. } => block_on(access::grant_key(context, key, KeyAccess::Delete)),
@@ -101,6 +103,13 @@ pub fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow
     else {
         return error;
     };
+    if let Ok(Some(bucket_index)) =
+        block_on(async { timeout(AGREEMENT_TIMEOUT, switch::find_later_bucket(context)).await? })
+    {
+        return error.context(format!(
+            "the owner has created bucket {bucket_index}, which `bucketlog switch` selects after an import"
+        ));
+    }
     let fetch_agreement =
         async { Ok(timeout(AGREEMENT_TIMEOUT, context.create_transient_client()?.get_agreement(*bucket)).await??) };
     block_on(fetch_agreement).ok().and_then(|agreement| market::check_not_deleted(&agreement).err()).unwrap_or(error)

@@ -90,8 +90,8 @@ fn grant_and_revoke_control_appends_and_reads() {
     device.assert_failure(&["append", "-"], b"denied", 1, "not authorized");
 
     owner.user.get_json(&["grant", &key]);
-    assert_eq!(owner.user.read_blob(device.append_blob(b"from the device")), b"from the device");
-    assert_eq!(owner.user.get_json(&["head"])["size"], 5, "the blob and one key entry follow the second grant");
+    assert_eq!(device.append_blob(b"from the device"), 3);
+    assert_eq!(owner.user.read_blob(3), b"from the device");
     device.assert_failure(&["revoke", &key], b"", 1, "only the bucket's owner");
 
     let sequence = owner.user.get_json(&["revoke", &key])["sequence"].as_u64().unwrap();
@@ -227,6 +227,41 @@ fn destroying_history_takes_a_grant_that_says_so() {
     assert_eq!(owner.get_json(&["grants"])["deleters"][0], guest_key);
     assert_eq!(guest.get_json(&["rm", "note"])["deleted_pack_count"], 1);
     owner.assert_failure(&["history", "note"], b"", 1, "does not exist");
+}
+
+#[test]
+fn import_stops_other_devices_until_they_switch_and_keeps_revocations() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user: owner, phrase, .. } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    let [(guest, _), (revoked, revoked_key)] = [(); 2].map(|()| invite_guest(&cluster, &owner));
+    [&owner, &device, &guest].iter().for_each(|user| fs::write(user.get_path("note"), "text").unwrap());
+    owner.get_json(&["put", "note", "exported"]);
+    owner.get_json(&["export", "archive"]);
+    owner.get_json(&["revoke", &revoked_key]);
+    owner.get_json(&["put", "note", "later"]);
+    let imported = owner.get_json(&["import", "archive"]);
+    for (user, name) in [(&device, "device"), (&guest, "guest")] {
+        for arguments in [&["put", "note"][..], &["ls"], &["append", "-"], &["sync", "directory"]] {
+            user.assert_failure(arguments, b"", 1, "`bucketlog switch`");
+        }
+        assert!(String::from_utf8_lossy(&user.run_command(&["head"], b"").stderr).contains("`bucketlog switch`"));
+        assert_eq!(user.get_json(&["switch"])["bucket"], imported["bucket"]);
+        user.get_json(&["put", "note", name]);
+        assert_eq!(invite_guest(&cluster, &owner).0.get_stdout(&["get", name, "-"], b""), b"text");
+    }
+    revoked.assert_failure(&["switch", "--bucket-index", "1"], b"", 1, "not authorized");
+    let keys = Keys::derive(&phrase.parse().unwrap());
+    let result =
+        block_on(async { create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await?.append("raw").await });
+    assert!(matches!(result, Err(Error::Refused { .. })), "{result:?}");
+
+    device.get_stdout(&["init", "--recover", "--bucket-index", "0"], phrase.as_bytes());
+    assert_eq!(device.get_stdout(&["get", "later", "-"], b""), b"text");
+    owner.get_json(&["switch", "--bucket-index", "0"]);
+    guest.assert_failure(&["ls"], b"", 1, "`bucketlog switch`");
+    let sequence = device.append_blob(b"after the undo");
+    assert_eq!(cluster.recover_user(&phrase).read_blob(sequence), b"after the undo");
 }
 
 fn assert_no_access(user: &User, owner: &Owner) {

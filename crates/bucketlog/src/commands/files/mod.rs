@@ -153,7 +153,7 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
 pub async fn open_vault(session: &Session) -> Result<Vault> {
     let state_directory = session.profile.create_state_directory(&session.network)?;
     let options = VaultOptions {
-        allows_replaced_bucket: false,
+        allows_replaced_bucket: session.profile.is_pinned(&session.network),
         state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
         excluded_directory: Some(session.profile.directory().into()),
         tree_state_directory: Some(session.profile.directory().join("trees")),

@@ -1,0 +1,97 @@
+//! `switch`, and the checks that tell a profile that an import has replaced its bucket.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use bucketlog_client::Client;
+use bucketlog_proof::{BucketId, SigningKey};
+use bucketlog_vault::BucketAccess;
+use bucketlog_vault::files::FileError;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::init::describe_bucket;
+use crate::context::{Context, Session};
+use crate::output::print_diagnostic;
+
+/// How long a command waits for an earlier bucket, which may be lost.
+const EARLIER_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// With `bucket_index`, the owner selects the bucket for all devices, and any other key for this profile.
+pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {
+    let (Session { network, profile, keys, access, .. }, client) =
+        (context.open_session().await?, context.create_transient_client()?);
+    let key = keys.signing_key();
+    let is_owner = key.public_key() == access.owner;
+    let find_current = async {
+        match is_owner {
+            true => Ok(client.find_current_bucket_index(key).await?.unwrap_or(access.bucket_index)),
+            false => client.follow_successors(&access.owner, access.bucket_index, key).await,
+        }
+    };
+    let (bucket_index, current_index) = match bucket_index {
+        Some(index) if is_owner => (index, find_current.await.ok()),
+        Some(index) => (index, None),
+        None => {
+            (find_current.await.context("cannot find the current bucket; pass --bucket-index if it is known")?, None)
+        }
+    };
+    let access = BucketAccess { bucket_index, ..access };
+    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
+    let is_replaced = bucket.get_successor_index().await?.is_some();
+    if is_owner {
+        let current_index = current_index.unwrap_or(bucket_index);
+        if is_replaced || current_index != bucket_index {
+            bucket.copy_access(&client.open_owned_bucket(key, current_index).await?).await?;
+        }
+        replace_other_buckets(&client, key, bucket_index, bucket_index.max(current_index), None).await;
+    }
+    profile.save_access(&network, &access)?;
+    profile.set_pinned(&network, false)?;
+    let (mut json, text) = describe_bucket(&bucket);
+    json["bucket_index"] = bucket_index.into();
+    context.print_result(json, &text)
+}
+
+/// Makes `bucket_index` the successor of each other bucket up to `last_index` that has none. Warns of each failure.
+pub async fn replace_other_buckets(
+    client: &Client,
+    owner: &SigningKey,
+    bucket_index: u32,
+    last_index: u32,
+    unavailable: Option<BucketId>,
+) {
+    let replace_bucket = async |index: u32| {
+        let id = BucketId::derive(&owner.public_key(), index);
+        let replace = async {
+            let bucket = client.open_bucket(id, owner).await?;
+            if bucket.get_successor_index().await?.is_none() {
+                bucket.set_successor_index(bucket_index).await
+            } else {
+                Ok(())
+            }
+        };
+        if Some(id) == unavailable || !matches!(timeout(EARLIER_BUCKET_TIMEOUT, replace).await, Ok(Ok(()))) {
+            print_diagnostic(&format!(
+                "warning: bucket {index} is unavailable; check `bucketlog grants`, and if its primaries return, run \
+                 `bucketlog switch` to make it read-only"
+            ));
+        }
+    };
+    join_all((0..=last_index).filter(|index| *index != bucket_index).map(replace_bucket)).await;
+}
+
+/// For commands that work on a replaced bucket. An unavailable policy is left for the command to report.
+pub async fn warn_if_replaced(session: &Session) {
+    if let Ok(Some(bucket_index)) = session.bucket.get_successor_index().await {
+        print_diagnostic(&format!("warning: {}", FileError::BucketReplaced { bucket_index }));
+    }
+}
+
+/// Returns the index after that of the profile's bucket, if the ledger has such a bucket.
+pub async fn find_later_bucket(context: &Context) -> Result<Option<u32>> {
+    let client = context.create_transient_client()?;
+    let access = context.get_profile()?.load_access(client.network_id())?.context("the profile has no bucket")?;
+    let bucket_index = access.bucket_index.checked_add(1).context("the bucket has the highest index")?;
+    Ok(client.ledger().get_bucket(BucketId::derive(&access.owner, bucket_index)).await?.map(|_| bucket_index))
+}
