@@ -19,7 +19,10 @@ pub fn hash_leaf(bytes: &[u8]) -> Digest {
 
 /// Returns `SHA-256(0x01 || left || right)`.
 pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    Digest(Sha256::new_with_prefix([1]).chain_update(left.0).chain_update(right.0).finalize().into())
+    let mut input = [1; 65];
+    input[1..33].copy_from_slice(&left.0);
+    input[33..].copy_from_slice(&right.0);
+    Digest(Sha256::digest(input).into())
 }
 
 /// Returns the root of a tree of size 0.
@@ -97,6 +100,68 @@ impl InclusionPath {
     pub fn compute_root(&self, leaf_hash: Digest) -> Result<Digest, VerifyError> {
         compute_root(leaf_hash, self.index.into(), self.size.into(), &self.path)
     }
+
+    /// Lists the hashes from the leaf to the root, each computed on demand.
+    fn list_nodes(&self, leaf_hash: Digest) -> Result<impl Iterator<Item = Digest>, VerifyError> {
+        let (index, size) = (u64::from(self.index), u64::from(self.size));
+        if index >= size {
+            return Err(VerifyError::IndexOutOfRange { index, size });
+        }
+        if list_siblings(0, index, size).count() != self.path.len() {
+            return Err(VerifyError::PathLength { actual: self.path.len() });
+        }
+        let parents =
+            list_siblings(0, index, size).zip(self.path.iter()).scan(leaf_hash, move |node, (range, sibling)| {
+                *node = if range.start > index { hash_node(node, sibling) } else { hash_node(sibling, node) };
+                Some(*node)
+            });
+        Ok(std::iter::once(leaf_hash).chain(parents))
+    }
+}
+
+/// A path with the hashes along it, against which other paths of the same tree are checked with fewer hashes.
+#[derive(Clone, Debug)]
+pub struct HashedPath {
+    inclusion: InclusionPath,
+    /// `nodes[i]` is the sibling of `inclusion.path[i]`. The last one is the root.
+    nodes: Vec<Digest>,
+}
+
+impl HashedPath {
+    pub fn new(leaf_hash: Digest, inclusion: &InclusionPath) -> Result<Self, VerifyError> {
+        let mut nodes = Vec::with_capacity(inclusion.path.len() + 1);
+        nodes.extend(inclusion.list_nodes(leaf_hash)?);
+        Ok(Self { inclusion: inclusion.clone(), nodes })
+    }
+
+    pub fn root(&self) -> Digest {
+        self.nodes[self.nodes.len() - 1]
+    }
+
+    /// Returns true if `inclusion` leads from `leaf_hash` to this path's root and size, and then becomes that path.
+    ///
+    /// It hashes only up to the two leaves' lowest common ancestor, and compares the rest.
+    pub fn move_to(&mut self, leaf_hash: Digest, inclusion: &InclusionPath) -> bool {
+        let Ok(nodes) = inclusion.list_nodes(leaf_hash) else { return false };
+        if inclusion.size != self.inclusion.size {
+            return false;
+        }
+        let ancestor_level = u32::BITS - (inclusion.index ^ self.inclusion.index).leading_zeros();
+        let shared_count = list_siblings(ancestor_level, inclusion.index.into(), inclusion.size.into()).count();
+        let (new_count, old_count) = (inclusion.path.len() - shared_count, self.inclusion.path.len() - shared_count);
+        let old_length = self.nodes.len();
+        self.nodes.extend(nodes.take(new_count + 1));
+        let is_valid = self.nodes.pop() == Some(self.nodes[old_count])
+            && inclusion.path[new_count..] == self.inclusion.path[old_count..];
+        if is_valid {
+            self.nodes.drain(..old_count);
+            self.nodes.rotate_right(new_count);
+            self.inclusion = inclusion.clone();
+        } else {
+            self.nodes.truncate(old_length);
+        }
+        is_valid
+    }
 }
 
 /// Decodes a path with one allocation. A tree of at most `u32::MAX` leaves has no path of more than 32 hashes.
@@ -112,29 +177,43 @@ fn decode_path(reader: &mut impl io::Read) -> io::Result<Arc<[Digest]>> {
 /// A tree held in memory, such as one signature batch or one round's entry list.
 #[derive(Clone, Debug)]
 pub struct MerkleTree {
-    /// Leaves first. A node without a sibling is copied to the next level, which yields RFC 6962's shape.
-    levels: Vec<Vec<Digest>>,
+    /// Each level in turn, leaves first. A node without a sibling is copied to the next level, which yields RFC 6962's
+    /// shape.
+    nodes: Vec<Digest>,
+    size: usize,
 }
 
 impl MerkleTree {
     pub fn new(leaf_hashes: Vec<Digest>) -> Self {
-        let mut levels = vec![leaf_hashes];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(level.chunks(2).map(fold_peaks).collect());
+        let (size, mut nodes) = (leaf_hashes.len(), leaf_hashes);
+        let mut level = 0..size;
+        while level.len() > 1 {
+            for start in level.clone().step_by(2) {
+                nodes.push(fold_peaks(&nodes[start..level.end.min(start + 2)]));
+            }
+            level = level.end..nodes.len();
         }
-        Self { levels }
+        Self { nodes, size }
     }
 
     pub fn size(&self) -> u32 {
-        self.levels[0].len() as u32
+        self.size as u32
     }
 
     pub fn root(&self) -> Digest {
-        fold_peaks(&self.levels[self.levels.len() - 1])
+        self.nodes.last().copied().unwrap_or_else(get_empty_root)
+    }
+
+    fn list_levels(&self) -> impl Iterator<Item = &[Digest]> {
+        let (mut rest, mut length) = (&self.nodes[..], 2 * self.size);
+        std::iter::from_fn(move || {
+            length = length.div_ceil(2);
+            rest.split_off(..length).filter(|level| !level.is_empty())
+        })
     }
 
     pub fn prove_inclusion(&self, index: usize) -> InclusionPath {
-        let siblings = self.levels.iter().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
+        let siblings = self.list_levels().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
         let mut buffer = [Digest([0; 32]); u32::BITS as usize];
         let length = buffer.iter_mut().zip(siblings).map(|(slot, sibling)| *slot = *sibling).count();
         let path = if length == 0 { Arc::default() } else { buffer[..length].into() };
@@ -144,7 +223,7 @@ impl MerkleTree {
 
     /// Returns a perfect subtree's hash, for use with [`prove_consistency`].
     pub fn get_node(&self, node: NodeId) -> Result<Digest, Infallible> {
-        Ok(self.levels[usize::from(node.level)][node.index as usize])
+        Ok(self.list_levels().nth(node.level.into()).expect("the tree has the node")[node.index as usize])
     }
 }
 
@@ -279,9 +358,13 @@ fn hash_ranges<E>(
     ranges: impl Iterator<Item = Range<u64>>,
     mut get_node: impl FnMut(NodeId) -> Result<Digest, E>,
 ) -> Result<Vec<Digest>, E> {
-    ranges
-        .map(|range| Ok(fold_peaks(&list_aligned_subtrees(range).map(&mut get_node).collect::<Result<Vec<_>, E>>()?)))
-        .collect()
+    ranges.map(|range| hash_range(range, &mut get_node)).collect()
+}
+
+fn hash_range<E>(range: Range<u64>, get_node: &mut impl FnMut(NodeId) -> Result<Digest, E>) -> Result<Digest, E> {
+    let Some(first) = list_aligned_subtrees(range.clone()).next() else { return Ok(get_empty_root()) };
+    let (left, rest) = (get_node(first)?, range.start + (1 << first.level)..range.end);
+    Ok(if rest.is_empty() { left } else { hash_node(&left, &hash_range(rest, get_node)?) })
 }
 
 fn fold_peaks(peaks: &[Digest]) -> Digest {

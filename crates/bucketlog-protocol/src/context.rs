@@ -1,5 +1,6 @@
 //! The state that all buckets of a shard share.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bucketlog_proof::{
@@ -8,6 +9,7 @@ use bucketlog_proof::{
 
 use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
+use crate::batch_cache::BatchCache;
 use crate::bucket::Equivocations;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
@@ -56,6 +58,7 @@ pub(crate) struct Context<S> {
     pub identity: Identity,
     pub storage: S,
     pub verifier: Arc<CachingVerifier>,
+    batch_cache: RefCell<BatchCache>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
@@ -88,6 +91,7 @@ impl<S: Storage> Context<S> {
             identity,
             storage,
             verifier,
+            batch_cache: RefCell::default(),
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
@@ -157,7 +161,7 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
-        signature.verify(statement, &self.identity.network, &*self.verifier)
+        self.batch_cache.borrow_mut().verify_statement(statement, signature, &self.identity.network, &*self.verifier)
     }
 
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {
