@@ -117,9 +117,14 @@ impl SignedEntry {
 
     /// Returns the signature check that authenticates the entry.
     pub fn to_signed_digest(&self, network: &NetworkId) -> Result<SignedDigest, VerifyError> {
+        self.to_signed_digest_with_id(&self.entry.header.id(), network)
+    }
+
+    /// Like [`Self::to_signed_digest`], for a caller that has computed the entry's `id`.
+    pub fn to_signed_digest_with_id(&self, id: &Digest, network: &NetworkId) -> Result<SignedDigest, VerifyError> {
         let WriterSignature { inclusion, signature } = &self.signature;
         check_limit("entries per signature", inclusion.size as usize, MAX_ENTRIES_PER_SIGNATURE)?;
-        let root = inclusion.compute_root(hash_leaf(&self.entry.header.id().0))?;
+        let root = inclusion.compute_root(hash_leaf(&id.0))?;
         let digest = hash_entry_list(network, inclusion.size, &root);
         Ok(SignedDigest { signer: self.entry.header.writer, digest, signature: *signature })
     }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bucketlog_proof::entry::build_entry_tree;
 use bucketlog_proof::{
-    BucketId, Checkpoint, Digest, LogPosition, MerkleTree, NodeId, Proposal, Receipt, RoundValue, SignedEntry,
+    Checkpoint, Digest, LogPosition, MerkleTree, NodeId, Proposal, Receipt, RoundValue, SignedEntry,
     StatementSignature, Support, SupportKind,
 };
+use smallvec::SmallVec;
 
 use crate::ballot::Tally;
 use crate::storage::StagedId;
@@ -14,32 +15,23 @@ use crate::storage::StagedId;
 /// A round's entries, with their IDs and the tree over those.
 pub(crate) struct EntryList {
     pub entries: Arc<[SignedEntry]>,
-    pub ids: Vec<Digest>,
+    /// Most rounds have one entry.
+    pub ids: SmallVec<[Digest; 1]>,
     pub tree: MerkleTree,
 }
 
 impl EntryList {
     pub fn new(entries: Arc<[SignedEntry]>) -> Self {
-        let ids: Vec<Digest> = entries.iter().map(|signed| signed.entry.header.id()).collect();
+        let ids = entries.iter().map(|signed| signed.entry.header.id()).collect();
+        Self::with_ids(entries, ids)
+    }
+
+    pub fn with_ids(entries: Arc<[SignedEntry]>, ids: SmallVec<[Digest; 1]>) -> Self {
         Self { tree: build_entry_tree(ids.iter().copied()), entries, ids }
     }
 
     pub fn count_blob_bytes(&self) -> usize {
         self.entries.iter().map(|signed| signed.entry.blob.len()).sum()
-    }
-
-    /// Returns the end of the log after appending the entries at `start`.
-    pub fn extend_log(
-        &self,
-        bucket: BucketId,
-        start: &LogPosition,
-        mut visit_node: impl FnMut(NodeId, Digest),
-    ) -> LogPosition {
-        let mut end = start.clone();
-        for (signed, id) in self.entries.iter().zip(&self.ids) {
-            end.append_entry(bucket, *id, signed.entry.header.blob_length, &mut visit_node);
-        }
-        end
     }
 }
 
@@ -106,6 +98,8 @@ pub(crate) struct Candidate {
     pub checkpoint: Checkpoint,
     /// The end of the log at `checkpoint`.
     pub end: LogPosition,
+    /// The MMR nodes that the entries complete, in the order of their completion.
+    nodes: SmallVec<[(NodeId, Digest); 2]>,
     /// The statement that this primary has committed to. Its signature enters `supports` once that is durable.
     pub own_kind: Option<SupportKind>,
     pub supports: Supports,
@@ -122,7 +116,12 @@ impl Candidate {
         start: &LogPosition,
         live_byte_count: u64,
     ) -> Self {
-        let end = list.extend_log(proposal.bucket, start, |_, _| ());
+        let (mut end, mut nodes) = (start.clone(), SmallVec::new());
+        for (signed, id) in list.entries.iter().zip(&list.ids) {
+            end.append_entry(proposal.bucket, *id, signed.entry.header.blob_length, |node, hash| {
+                nodes.push((node, hash))
+            });
+        }
         let checkpoint = Checkpoint {
             bucket: proposal.bucket,
             epoch: proposal.epoch,
@@ -134,11 +133,35 @@ impl Candidate {
             is_sealed: proposal.is_seal(),
         };
         let (value, supports) = (proposal.to_value(), Supports::default());
-        Self { proposal, value, proposer_index, sender_index, list, staged, checkpoint, end, own_kind: None, supports }
+        Self {
+            proposal,
+            value,
+            proposer_index,
+            sender_index,
+            list,
+            staged,
+            checkpoint,
+            end,
+            nodes,
+            own_kind: None,
+            supports,
+        }
     }
 
     pub fn to_tally(&self, own_index: usize, incarnations: [u32; 3]) -> Tally<Digest> {
         self.supports.to_tally(self.value.proposal, own_index, self.proposer_index, incarnations)
+    }
+
+    /// Returns the inclusion path of the candidate's entry at `sequence`. `start` is the end of the log before the round.
+    pub fn prove_entry(&self, start: &LogPosition, sequence: u64) -> Vec<Digest> {
+        let get_order = |node: &NodeId| ((node.index + 1) << node.level, node.level);
+        let get_node =
+            |node: NodeId| match self.nodes.binary_search_by_key(&get_order(&node), |(other, _)| get_order(other)) {
+                Ok(index) => Ok(self.nodes[index].1),
+                Err(_) => start.frontier.list_peaks().find(|(peak, _)| *peak == node).map(|(_, hash)| hash).ok_or(node),
+            };
+        bucketlog_proof::mmr::prove_inclusion(sequence, self.checkpoint.size, get_node)
+            .expect("the path of a new leaf consists of old peaks and new nodes")
     }
 
     /// Returns the receipt for entry `entry_index`, if the proposer's vote is at hand.

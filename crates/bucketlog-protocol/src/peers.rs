@@ -1,6 +1,6 @@
 //! What a shard knows about other providers. Health is tracked per peer, not per bucket.
 
-use bucketlog_proof::{Digest, Primaries, ProviderId, ProviderRecord};
+use bucketlog_proof::{Digest, ProviderId, ProviderRecord};
 use foldhash::HashMap;
 
 use crate::timing::{PeerDelay, Timeouts};
@@ -66,7 +66,7 @@ impl Peer {
 
 #[derive(Default)]
 pub(crate) struct PeerTable {
-    peers: HashMap<ProviderId, Peer>,
+    peers: indexmap::IndexMap<ProviderId, Peer, foldhash::fast::RandomState>,
     pub link_secrets: HashMap<ProviderId, crate::LinkSecret>,
 }
 
@@ -85,7 +85,22 @@ impl PeerTable {
         peer.is_active = record.status.is_serving();
     }
 
-    pub fn get_incarnations(&self, primaries: &Primaries) -> [u32; 3] {
-        primaries.0.each_ref().map(|primary| self.get(primary).incarnation)
+    pub fn get_key(&mut self, provider: ProviderId) -> PeerKey {
+        let entry = self.peers.entry(provider);
+        let key = PeerKey(entry.index() as u32);
+        entry.or_default();
+        key
+    }
+}
+
+/// Finds a peer without hashing its ID. Peers are never removed.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerKey(u32);
+
+impl std::ops::Index<PeerKey> for PeerTable {
+    type Output = Peer;
+
+    fn index(&self, key: PeerKey) -> &Peer {
+        &self.peers[key.0 as usize]
     }
 }

@@ -2,13 +2,14 @@
 
 use bucketlog_proof::{Digest, SignedEntry};
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 use crate::RequestToken;
 
 pub(crate) struct QueuedEntry {
     pub entry: SignedEntry,
     /// The client requests that wait for this entry.
-    pub tokens: Vec<RequestToken>,
+    pub tokens: SmallVec<[RequestToken; 1]>,
     pub arrival_us: u64,
     /// The bucket's latest checkpointed round at arrival.
     pub arrival_round: u64,
@@ -71,7 +72,7 @@ impl EntryQueue {
             self.byte_count += entry.entry.blob.len();
             QueuedEntry {
                 entry,
-                tokens: Vec::new(),
+                tokens: SmallVec::new(),
                 arrival_us,
                 arrival_round,
                 is_delegated: false,

@@ -71,7 +71,10 @@ impl BucketTable {
             }
             self.timers.extend(deadline_us.map(|deadline_us| (deadline_us, id)));
         }
-        if slot.bucket.has_unproposed_work() && !std::mem::replace(&mut slot.is_queue_changed, true) {
+        if slot.bucket.has_unproposed_work()
+            && !slot.bucket.is_proposing()
+            && !std::mem::replace(&mut slot.is_queue_changed, true)
+        {
             self.changed_queues.push(id);
         }
         let needs_catch_up = slot.bucket.needs_catch_up(context) && !slot.bucket.is_handing_over();

@@ -99,7 +99,7 @@ impl Bucket {
             if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
                 return Ok(Admission::Duplicate { sequence });
             }
-            if let Err(refusal) = self.check_admission(context, &entry, is_delegated) {
+            if let Err(refusal) = self.check_admission(context, &entry, &id, is_delegated) {
                 return Ok(Admission::Refused(refusal));
             }
             if self.is_invalid_collapse(context, &entry.entry)? {
@@ -115,6 +115,7 @@ impl Bucket {
         &self,
         context: &Context<impl Storage>,
         entry: &SignedEntry,
+        id: &Digest,
         is_delegated: bool,
     ) -> Result<(), Refusal> {
         if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
@@ -148,7 +149,7 @@ impl Bucket {
         {
             return Err(Refusal::Overloaded);
         }
-        self.verify_entry(context, entry).map_err(|error| Refusal::Invalid(error.to_string()))
+        self.verify_entry(context, entry, id).map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {

@@ -1,12 +1,8 @@
 //! Extends the log to a checkpoint, and answers the clients whose entries it saves.
 
-use std::collections::BTreeMap;
-
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::mmr::prove_inclusion;
 use bucketlog_proof::{
-    Digest, Entry, EntryKind, EntryProof, LogPosition, NodeId, Policy, SignedCheckpoint, VerifiedCheckpoint,
-    VerifyError,
+    Entry, EntryKind, EntryProof, LogPosition, Policy, SignedCheckpoint, VerifiedCheckpoint, VerifyError,
 };
 
 use super::Bucket;
@@ -87,10 +83,12 @@ impl Bucket {
             self.abandoned_checkpoint = Some(Box::new(cosigned));
         }
         self.keep_lost_proposal(Some(&signed.checkpoint));
-        if let Some(round) = self.phase.end_round()
-            && let Some(candidate) = round.candidates.iter().find(|candidate| candidate.checkpoint == signed.checkpoint)
+        if let Some(mut round) = self.phase.end_round()
+            && let is_contested = round.candidates.len() > 1
+            && let Some(candidate) =
+                round.candidates.iter_mut().find(|candidate| candidate.checkpoint == signed.checkpoint)
         {
-            self.leadership.record_round(candidate.proposer_index, round.candidates.len() > 1, context.now_us());
+            self.leadership.record_round(candidate.proposer_index, is_contested, context.now_us());
             return self.commit_candidate(context, candidate, &signed);
         }
         if self.end.is_end_of(&signed.checkpoint) && self.unproven_deletion_count == 0 {
@@ -106,27 +104,20 @@ impl Bucket {
     fn commit_candidate(
         &mut self,
         context: &mut Context<impl Storage>,
-        candidate: &Candidate,
+        candidate: &mut Candidate,
         signed: &SignedCheckpoint,
     ) -> Result<(), StorageError> {
         if candidate.proposer_index == self.own_index {
             context.statistics.proposed_round_count += 1;
             context.statistics.ledger_round_count += u64::from(self.decision.is_some());
         }
-        let list = &candidate.list;
-        let mut nodes = BTreeMap::new();
-        let end = if self.queue.is_empty() {
-            candidate.end.clone()
-        } else {
-            nodes.extend(self.end.frontier.list_peaks());
-            list.extend_log(self.id(), &self.end, |node, hash| _ = nodes.insert(node, hash))
-        };
+        let (list, end) = (&candidate.list, std::mem::take(&mut candidate.end));
         let entries = NewEntries::Staged(candidate.staged, &list.entries);
         let policy = find_policy(list);
         let is_policy_changed = list.entries.last().is_some_and(|signed| signed.entry.header.kind.ends_round());
         let start = self.extend_log(context, entries, end, policy, Some(signed))?;
         if !self.queue.is_empty() {
-            self.answer_committed_entries(context, list, &start, signed, &nodes);
+            self.answer_committed_entries(context, candidate, &start, signed);
         }
         if is_policy_changed {
             self.refuse_unauthorized_entries(context);
@@ -204,23 +195,21 @@ impl Bucket {
         Ok(std::mem::replace(&mut self.end, end))
     }
 
-    /// Removes `list`'s entries from the queue and sends their proofs. `nodes` holds the old peaks and the new nodes.
+    /// Removes `candidate`'s entries from the queue and sends their proofs.
     fn answer_committed_entries(
         &mut self,
         context: &mut Context<impl Storage>,
-        list: &EntryList,
+        candidate: &Candidate,
         start: &LogPosition,
         signed: &SignedCheckpoint,
-        nodes: &BTreeMap<NodeId, Digest>,
     ) {
+        let list = &candidate.list;
         let mut byte_offset = start.byte_count;
         for ((id, entry), sequence) in list.ids.iter().zip(list.entries.iter()).zip(start.frontier.size()..) {
             if let Some(queued) = self.queue.get_mut(id) {
                 queued.is_saved = true;
                 for token in &queued.tokens {
-                    let path =
-                        prove_inclusion(sequence, signed.checkpoint.size, |node| nodes.get(&node).copied().ok_or(node))
-                            .expect("the path of a new leaf consists of old peaks and new nodes");
+                    let path = candidate.prove_entry(start, sequence);
                     let proof = EntryProof { sequence, byte_offset, path };
                     context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof });
                 }

@@ -138,8 +138,9 @@ impl Bucket {
     }
 
     /// Drops all state that belongs to the previous epoch or refers to its primaries by index.
-    fn enter_epoch(&mut self, context: &Context<impl Storage>, record: BucketRecord, role: Role) {
+    fn enter_epoch(&mut self, context: &mut Context<impl Storage>, record: BucketRecord, role: Role) {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
+        self.peer_keys = record.primaries.0.map(|primary| context.peers.get_key(primary));
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
         (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);

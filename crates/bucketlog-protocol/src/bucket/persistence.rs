@@ -42,6 +42,7 @@ impl Bucket {
         let own_index = state.info.record.primaries.get_index(&context.identity.key.public_key()).map_err(to_damage)?;
         let mut pending = state.pending.unwrap_or_default();
         let mut bucket = Self {
+            peer_keys: state.info.record.primaries.0.map(|primary| context.peers.get_key(primary)),
             is_released: pending.is_migrating && state.info.role == Role::Retired,
             info: state.info,
             own_index,

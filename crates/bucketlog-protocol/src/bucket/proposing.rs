@@ -57,7 +57,7 @@ impl Bucket {
         if is_overdue {
             self.spread_overdue_entries(context);
         }
-        if self.phase.round().is_some_and(|round| round.get_own_proposal().is_some()) {
+        if self.is_proposing() {
             return Ok(());
         }
         let leader_index = self.select_leader(context);
@@ -129,7 +129,8 @@ impl Bucket {
                 break;
             }
         }
-        let list = EntryList::new(entries.into());
+        let ids = self.queue.iter().take(entries.len()).map(|(id, _)| *id).collect();
+        let list = EntryList::with_ids(entries.into(), ids);
         let proposal = Proposal {
             bucket: self.id(),
             epoch: self.info.record.epoch,

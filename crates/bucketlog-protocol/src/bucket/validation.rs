@@ -21,6 +21,7 @@ impl Bucket {
         &self,
         context: &Context<impl Storage>,
         signed: &SignedEntry,
+        id: &Digest,
     ) -> Result<(), VerifyError> {
         check_field("bucket", self.id(), signed.entry.header.bucket)?;
         signed.entry.verify_blob()?;
@@ -30,7 +31,7 @@ impl Bucket {
             EntryKind::Delete => drop(Deletion::from_blob(&signed.entry.blob)?),
             EntryKind::Collapse => drop(bucketlog_proof::Collapse::from_blob(&signed.entry.blob)?),
         }
-        context.verifier.verify_signature(&signed.to_signed_digest(&context.identity.network)?)
+        context.verifier.verify_signature(&signed.to_signed_digest_with_id(id, &context.identity.network)?)
     }
 
     pub(super) fn find_in_log(
@@ -91,7 +92,10 @@ impl Bucket {
                 return Err(reject_proposal("a writer is not authorized"));
             }
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
-            self.verify_entry(context, signed)?;
+            // A forwarded entry was verified when it was queued.
+            if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
+                self.verify_entry(context, signed, id)?;
+            }
             if self.is_invalid_collapse(context, &signed.entry)? {
                 return Err(reject_proposal("a collapse entry removes an entry that must stay"));
             }
