@@ -1,13 +1,15 @@
 //! Index rows that have not been flushed.
 
+use std::collections::HashMap;
+use std::hash::BuildHasherDefault;
 use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use bucketlog_protocol::StorageError;
-use foldhash::{HashMap, HashMapExt};
 
+use super::rows::IdentityHasher;
 use super::{Key, Table, decode_row};
 use crate::journal::frame::Location;
 
@@ -56,7 +58,7 @@ impl Memtables {
 /// Rows are hashed, and sorted only once, by the thread that flushes them.
 #[derive(Default)]
 pub(crate) struct Memtable {
-    tables: [HashMap<Key, Span>; Table::COUNT],
+    tables: [HashMap<Key, Span, BuildHasherDefault<IdentityHasher>>; Table::COUNT],
     arena: Vec<u8>,
     /// The rows that delete or replace the row of an entry.
     pub obsolete_count: u64,
@@ -65,7 +67,7 @@ pub(crate) struct Memtable {
 impl Memtable {
     /// Returns an empty memtable that takes as many rows as this one without reallocating.
     fn build_successor(&self) -> Self {
-        let build_table = |table: &HashMap<_, _>| HashMap::with_capacity(table.len());
+        let build_table = |table: &HashMap<_, _, _>| HashMap::with_capacity_and_hasher(table.len(), Default::default());
         let arena = Vec::with_capacity(self.arena.len() * 9 / 8);
         Self { tables: self.tables.each_ref().map(build_table), arena, obsolete_count: 0 }
     }

@@ -99,9 +99,9 @@ impl Tree {
         let mut rows = Vec::new();
         for table_index in 0..Table::COUNT {
             for memtable in memtables {
-                rows.extend(memtable.list_rows(table_index));
-                rows.sort_unstable_by_key(|row| row.0.to_sort_key());
-                for (key, value) in rows.drain(..) {
+                rows.extend(memtable.list_rows(table_index).map(|(key, value)| (key.to_sort_key(), key, value)));
+                rows.sort_unstable_by_key(|row| row.0);
+                for (_, key, value) in rows.drain(..) {
                     let result = match value {
                         [] => ingestion.write_tombstone(key.as_slice()),
                         _ => ingestion.write(key.as_slice(), value),
