@@ -98,7 +98,7 @@ impl Recovery<'_> {
     fn list_named_buckets(&self, record: &DamagedRecord) -> Result<Vec<BucketId>, StorageError> {
         let mut rest = &record.body[..];
         let Ok(named) = BucketId::deserialize(&mut rest) else { return Ok(Vec::new()) };
-        if record.is_body_intact || self.state.get_head_row(&self.tree, self.hasher.hash_bucket(&named))?.is_some() {
+        if record.is_body_intact || self.state.get_head_prefix(&self.tree, self.hasher.hash_bucket(&named))?.is_some() {
             return Ok(vec![named]);
         }
         // Zeros or another filler are no ID, although they equal the bytes that follow them.

@@ -1,7 +1,6 @@
 //! Reads of buckets, entries, MMR nodes and checkpoints.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::prove_inclusion;
@@ -246,7 +245,7 @@ impl Shared {
     }
 
     pub fn get_head_prefix(&self, bucket: BucketKey) -> Result<Option<HeadPrefix>, StorageError> {
-        self.get_head_row(bucket)?.as_deref().map(HeadPrefix::from_row).transpose()
+        self.state.get_head_prefix(&self.tree, bucket).map_err(|error| self.handle_index_error(error))
     }
 
     /// Returns the default for an unknown bucket.
@@ -324,10 +323,6 @@ impl Shared {
             offset += length;
         }
         Ok(entries)
-    }
-
-    fn get_head_row(&self, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
-        self.state.get_head_row(&self.tree, bucket).map_err(|error| self.handle_index_error(error))
     }
 
     pub fn get_entry_row(

@@ -268,8 +268,8 @@ impl Recovery<'_> {
 
     fn replay_repair(&mut self, record: RepairRecord) -> Result<(), StorageError> {
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
-        let Some(head_row) = self.state.get_head_row(&self.tree, bucket_key)? else { return Ok(()) };
-        let log_key = HeadPrefix::from_row(&head_row)?.get_log_key(bucket_key);
+        let Some(prefix) = self.state.get_head_prefix(&self.tree, bucket_key)? else { return Ok(()) };
+        let log_key = prefix.get_log_key(bucket_key);
         let key = Key::for_entry(log_key, record.sequence);
         let row = self.state.read_row(&self.tree, log_key, &key, decode_row)?;
         if let Some(IndexedEntry::Row(row)) = row

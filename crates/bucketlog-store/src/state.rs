@@ -16,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, Head, HeadCache, Key, KeyHasher, Memtable, Memtables, Table, Tree, build_head_cache};
+use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, Table, Tree};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
@@ -33,7 +33,6 @@ pub(crate) struct State {
     /// One for each stripe. It is held from reading an entry's row until that row is replaced.
     row_locks: [Mutex<()>; STRIPE_COUNT],
     pub global: RwLock<GlobalState>,
-    pub head_cache: HeadCache,
     /// The size of the rows that writes have added since the last snapshot.
     pub unflushed_bytes: AtomicUsize,
     /// The journal position of the last snapshot.
@@ -91,8 +90,11 @@ pub(crate) struct Snapshot {
 impl State {
     pub fn new(snapshot: Snapshot, hasher: KeyHasher, head_cache_bytes: u64) -> Self {
         Self {
-            head_cache: build_head_cache(head_cache_bytes),
-            stripes: snapshot.stripes.into_iter().map(|summary| RwLock::new(Stripe::new(summary, hasher))).collect(),
+            stripes: snapshot
+                .stripes
+                .into_iter()
+                .map(|summary| RwLock::new(Stripe::new(summary, hasher, head_cache_bytes as usize / STRIPE_COUNT)))
+                .collect(),
             row_locks: Default::default(),
             global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
             unflushed_bytes: AtomicUsize::new(0),
@@ -125,11 +127,30 @@ impl State {
         tree.get_value(key)?.as_deref().map(decode_value).transpose()
     }
 
-    pub fn get_head_row(&self, tree: &Tree, bucket: BucketKey) -> Result<Option<Arc<[u8]>>, StorageError> {
-        // The cache discards the loaded row if a write inserts a newer one meanwhile. `Err(None)` is a missing row.
-        let load_row =
-            || self.read_row(tree, bucket, &Key::for_head(bucket), |value| Ok(value.into())).map_err(Some)?.ok_or(None);
-        self.head_cache.get_or_insert_with(&bucket, load_row).map(Some).or_else(|error| error.map_or(Ok(None), Err))
+    pub fn get_head_prefix(&self, tree: &Tree, bucket: BucketKey) -> Result<Option<HeadPrefix>, StorageError> {
+        self.read_head_row(tree, bucket, |_, row| HeadPrefix::from_row(row))
+    }
+
+    fn read_head_row<T>(
+        &self,
+        tree: &Tree,
+        bucket: BucketKey,
+        decode_head: impl FnOnce(&Stripe, &[u8]) -> Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        let stripe = self.get_stripe(bucket).read();
+        if let Some(row) = stripe.heads.get_row(bucket) {
+            return decode_head(&stripe, row).map(Some);
+        }
+        let eviction_count = stripe.heads.eviction_count();
+        drop(stripe);
+        let Some(row) = self.read_row(tree, bucket, &Key::for_head(bucket), |value| Ok(value.to_vec()))? else {
+            return Ok(None);
+        };
+        let mut stripe = self.get_stripe(bucket).write();
+        if stripe.heads.eviction_count() == eviction_count && stripe.heads.get_row(bucket).is_none() {
+            stripe.heads.insert_row(bucket, &row);
+        }
+        decode_head(&stripe, &row).map(Some)
     }
 
     pub fn load_head(
@@ -138,8 +159,7 @@ impl State {
         key: BucketKey,
         bucket: BucketId,
     ) -> Result<Option<Head<'static>>, StorageError> {
-        let decode_head = |row: Arc<[u8]>| self.get_stripe(key).read().summary.providers.decode_head(bucket, &row);
-        self.get_head_row(tree, key)?.map(decode_head).transpose()
+        self.read_head_row(tree, key, |stripe, row| stripe.summary.providers.decode_head(bucket, row))
     }
 
     /// Freezes all memtables at the record that `write_record` returns, and adds the snapshot row. Returns the

@@ -6,7 +6,7 @@ use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
 use crate::index::{
-    BucketKey, EntryRow, Head, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row,
+    BucketKey, EntryRow, Head, HeadTable, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row,
 };
 use crate::journal::frame::Location;
 use crate::record::{EntrySummary, UpdateRecord};
@@ -16,6 +16,7 @@ use crate::record::{EntrySummary, UpdateRecord};
 pub(crate) struct Stripe {
     pub summary: StripeSummary,
     pub memtables: Memtables,
+    pub heads: HeadTable,
     hasher: KeyHasher,
 }
 
@@ -32,8 +33,8 @@ pub(crate) struct StripeSummary {
 }
 
 impl Stripe {
-    pub fn new(summary: StripeSummary, hasher: KeyHasher) -> Self {
-        Self { summary, memtables: Memtables::default(), hasher }
+    pub fn new(summary: StripeSummary, hasher: KeyHasher, max_head_bytes: usize) -> Self {
+        Self { summary, memtables: Memtables::default(), heads: HeadTable::new(max_head_bytes), hasher }
     }
 
     pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {

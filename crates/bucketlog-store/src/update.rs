@@ -108,7 +108,7 @@ impl State {
 
     pub fn store_head(&self, stripe: &mut Stripe, bucket_key: BucketKey, head: Head<'_>) {
         let row = stripe.summary.providers.build_row(head.prefix, &head.info, head.end, head.checkpoint);
-        self.head_cache.insert(bucket_key, stripe.memtables.active.insert_row(Key::for_head(bucket_key), &row).into());
+        stripe.heads.insert_row(bucket_key, stripe.memtables.active.insert_row(Key::for_head(bucket_key), &row));
     }
 
     /// Points `row`, which is at `key` of `stripe`, at the entry's new copy.

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::Limits;
@@ -13,16 +12,10 @@ use bucketlog_proof::{
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::{BucketInfo, Role};
 use foldhash::HashMap;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 
 use super::varint::{self, Varint};
 use super::{BucketKey, decode_row};
 use crate::journal::frame::Location;
-
-/// The memory that the cache uses for a row in addition to its bytes.
-const CACHE_ROW_OVERHEAD_BYTES: u64 = 80;
-const CACHE_SHARD_COUNT: usize = 8;
 
 pub(crate) struct Head<'a> {
     pub prefix: HeadPrefix,
@@ -192,26 +185,4 @@ impl BorshDeserialize for ProviderTable {
         let providers = Vec::<ProviderId>::deserialize_reader(reader)?;
         Ok(Self { numbers: providers.iter().copied().zip(0..).collect(), providers })
     }
-}
-
-/// Encoded head rows. Every write of a head also replaces it here.
-pub(crate) type HeadCache = Cache<BucketKey, Arc<[u8]>, RowWeighter, foldhash::fast::RandomState>;
-
-#[derive(Clone)]
-pub(crate) struct RowWeighter;
-
-impl Weighter<BucketKey, Arc<[u8]>> for RowWeighter {
-    fn weight(&self, _bucket: &BucketKey, row: &Arc<[u8]>) -> u64 {
-        row.len() as u64 + CACHE_ROW_OVERHEAD_BYTES
-    }
-}
-
-pub(crate) fn build_head_cache(capacity_bytes: u64) -> HeadCache {
-    let options = OptionsBuilder::new()
-        .shards(CACHE_SHARD_COUNT)
-        .estimated_items_capacity((capacity_bytes / 320) as usize)
-        .weight_capacity(capacity_bytes)
-        .build()
-        .expect("both capacities are set");
-    Cache::with_options(options, RowWeighter, Default::default(), DefaultLifecycle::default())
 }

@@ -4,6 +4,7 @@
 //! together with a snapshot of the state that says where replay starts.
 
 mod head;
+mod head_table;
 mod memtable;
 mod rows;
 mod tiers;
@@ -11,7 +12,8 @@ mod tree;
 pub(crate) mod varint;
 mod writeback;
 
-pub(crate) use head::{Head, HeadCache, HeadPrefix, ProviderTable, build_head_cache};
+pub(crate) use head::{Head, HeadPrefix, ProviderTable};
+pub(crate) use head_table::HeadTable;
 pub(crate) use memtable::{Memtable, Memtables};
 pub(crate) use rows::{BlobState, BucketKey, EntryRow, IndexedEntry, Key, KeyHasher, Table, decode_row};
 pub(crate) use tree::Tree;
