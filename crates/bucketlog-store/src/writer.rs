@@ -10,9 +10,10 @@ use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
 use crate::index::{BlobState, Head, IndexedEntry, Key};
+use crate::journal::EncodedRecords;
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::progress::build_input_error;
-use crate::record::{EntrySummary, RepairRecord, UpdateRecord, list_deletions};
+use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, RepairRecord, UpdateRecord, list_deletions};
 use crate::update::PreparedUpdate;
 
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
@@ -22,12 +23,9 @@ const MAX_WRITE_BYTES: usize = 128 << 20;
 impl Storage for Store {
     fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
         check_write_size(entries.iter().map(|signed| &signed.entry))?;
-        let mut appender = self.shared.journal.start_append()?;
-        let position = appender.get_end();
-        for signed in entries {
-            appender.append_record(RecordKind::Entry, &(&signed.entry, &signed.signature));
-        }
-        Ok(StagedId { position, length: (appender.get_end() - position) as u32 })
+        let records = EncodedRecords::from_entries(entries.iter().map(|signed| (&signed.entry, &signed.signature)));
+        let Location { position, length } = self.shared.journal.start_append()?.append_encoded(&records);
+        Ok(StagedId { position, length })
     }
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
@@ -148,9 +146,10 @@ impl Store {
             horizon: if update.is_info_changed { update.info.horizon } else { Default::default() },
         };
         let bucket_key = shared.hasher.hash_bucket(&record.bucket);
+        let encoded = EncodedRecords::from_record(RecordKind::Update, &record);
         if record.is_pending_only() {
             let mut stripe = shared.state.get_stripe(bucket_key).write();
-            let location = shared.journal.start_append()?.append_record(RecordKind::Update, &record);
+            let location = shared.journal.start_append()?.append_encoded(&encoded);
             stripe.apply_pending(record.bucket, record.pending);
             shared.schedule_flush(0);
             return Ok(location.get_end());
@@ -173,7 +172,7 @@ impl Store {
             // The anchor's leaves must be in journal order.
             let mut global = shared.state.global.write();
             let mut appender = shared.journal.start_append()?;
-            let location = appender.append_record(RecordKind::Update, &update.record);
+            let location = appender.append_encoded(&encoded);
             global.add_update(&shared.journal.segments, &update, location);
             global.write_full_chunk(&mut appender);
             location
@@ -202,14 +201,15 @@ impl Store {
             NewEntries::None => Ok(Vec::new()),
             NewEntries::Copied { entries, deleted_by } => {
                 check_write_size(entries.iter())?;
-                // The IDs are hashed before the journal is locked.
-                let summarize_copy = |(entry, &deleted_by)| summarize_entry(entry, deleted_by, Location::default());
-                let mut summaries: Vec<_> = entries.iter().zip(deleted_by).map(summarize_copy).collect();
-                let mut appender = self.shared.journal.start_append()?;
-                for (summary, entry) in summaries.iter_mut().zip(entries) {
-                    summary.location = appender.append_record(RecordKind::Entry, entry);
-                }
-                Ok(summaries)
+                let records = EncodedRecords::from_entries(entries.iter().map(|entry| (entry, ())));
+                let mut end = self.shared.journal.start_append()?.append_encoded(&records).position;
+                let summarize_copy = |(entry, &deleted_by): (&Entry, _)| {
+                    let location =
+                        Location { position: end, length: EMPTY_ENTRY_RECORD_BYTES + entry.blob.len() as u32 };
+                    end = location.get_end();
+                    summarize_entry(entry, deleted_by, location)
+                };
+                Ok(entries.iter().zip(deleted_by).map(summarize_copy).collect())
             }
             NewEntries::Staged(staged, entries) => {
                 let mut summaries = Vec::with_capacity(entries.len());

@@ -4,6 +4,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 
+use super::EncodedRecords;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 
 /// The smallest unit of a write.
@@ -95,6 +96,17 @@ impl Batch {
 
     pub fn append_record(&mut self, seed: u64, kind: RecordKind, body: &impl BorshSerialize) -> Location {
         self.append_frame(seed, kind, |buffer| body.serialize(buffer).expect("writing to memory cannot fail"))
+    }
+
+    pub fn append_encoded(&mut self, seed: u64, records: &EncodedRecords<'_>) -> Location {
+        let position = self.get_end();
+        for (header, parts) in records.list_records() {
+            let header_bytes = header.to_bytes(seed, self.get_end());
+            self.buffer.reserve(header.get_record_length());
+            self.buffer.storage.extend_from_slice(&header_bytes);
+            parts.iter().for_each(|part| self.buffer.storage.extend_from_slice(part));
+        }
+        Location { position, length: (self.get_end() - position) as u32 }
     }
 
     /// Appends the record that ends the batch at a multiple of `alignment`, so that no write touches a durable sector.

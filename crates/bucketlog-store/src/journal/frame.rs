@@ -72,8 +72,15 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn new(kind: RecordKind, body: &[u8]) -> Self {
-        assert!(body.len() <= MAX_BODY_BYTES, "{kind:?} record of {} bytes exceeds MAX_BODY_BYTES", body.len());
-        Self { kind, body_length: body.len() as u32, body_checksum: crc32fast::hash(body) }
+        Self::from_parts(kind, &[body])
+    }
+
+    /// Returns the header of the body that is the concatenation of `parts`.
+    pub fn from_parts(kind: RecordKind, parts: &[&[u8]]) -> Self {
+        let (length, mut hasher) = (parts.iter().map(|part| part.len()).sum::<usize>(), crc32fast::Hasher::new());
+        assert!(length <= MAX_BODY_BYTES, "{kind:?} record of {length} bytes exceeds MAX_BODY_BYTES");
+        parts.iter().for_each(|part| hasher.update(part));
+        Self { kind, body_length: length as u32, body_checksum: hasher.finalize() }
     }
 
     /// Returns the header that `bytes` starts with, if its checksum is valid at `position`.

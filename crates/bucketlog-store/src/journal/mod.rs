@@ -5,6 +5,7 @@
 
 mod batch;
 pub(crate) mod compacted;
+mod encoded;
 pub(crate) mod file;
 pub(crate) mod frame;
 pub(crate) mod scan;
@@ -21,6 +22,7 @@ use bucketlog_protocol::storage::JournalSequence;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
+pub(crate) use self::encoded::EncodedRecords;
 use self::frame::{Header, Location, RecordKind};
 use self::segments::Segments;
 use crate::directory::{DiskIdentity, EncodedIdentity};
@@ -221,6 +223,11 @@ pub(crate) struct Appender<'a> {
 impl Appender<'_> {
     pub fn get_end(&self) -> u64 {
         self.queue.open_batch.get_end()
+    }
+
+    /// Returns the location of all of `records`.
+    pub fn append_encoded(&mut self, records: &EncodedRecords<'_>) -> Location {
+        self.queue.open_batch.append_encoded(self.journal.seed, records)
     }
 
     pub fn append_record(&mut self, kind: RecordKind, body: &impl BorshSerialize) -> Location {
