@@ -8,6 +8,7 @@ pub(crate) mod compacted;
 mod encoded;
 pub(crate) mod file;
 pub(crate) mod frame;
+mod recent;
 pub(crate) mod scan;
 pub(crate) mod segments;
 pub(crate) mod sync;
@@ -24,6 +25,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use self::batch::{AlignedBuffer, Batch};
 pub(crate) use self::encoded::EncodedRecords;
 use self::frame::{Header, Location, RecordKind};
+use self::recent::RecentBatches;
 use self::segments::Segments;
 use crate::directory::{DiskIdentity, EncodedIdentity};
 use crate::progress::{Progress, is_data_unreadable};
@@ -49,6 +51,7 @@ pub(crate) struct Journal {
     pub segments: Segments,
     end: AtomicU64,
     queue: Mutex<Queue>,
+    recent_batches: RecentBatches,
     /// Wakes the sync thread.
     work_available: Condvar,
     /// Wakes threads in [`Journal::block_until_durable`].
@@ -97,6 +100,7 @@ impl Journal {
                 is_idle: false,
                 is_closing: false,
             }),
+            recent_batches: RecentBatches::default(),
             work_available: Condvar::new(),
             sync_completed: Condvar::new(),
         }
@@ -179,6 +183,9 @@ impl Journal {
             if location.get_end() > self.progress.get_durable_sequence() {
                 return Ok(None);
             }
+        }
+        if let Some(bytes) = self.recent_batches.read_bytes(location, self.get_end()) {
+            return Ok(Some(bytes));
         }
         match self.segments.read_bytes(location) {
             Err(error) if is_data_unreadable(&error) => Ok(None),

@@ -97,6 +97,7 @@ impl<'a> SyncWorker<'a> {
             } else {
                 queue.open_batch.buffer = AlignedBuffer::default();
                 (self.spare_buffer, self.zeros) = Default::default();
+                journal.recent_batches.clear();
                 queue.is_idle = true;
                 if !journal.has_free_space.load(Ordering::Relaxed) {
                     journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
@@ -152,6 +153,7 @@ impl<'a> SyncWorker<'a> {
         journal.is_disk_full.store(false, Ordering::Relaxed);
         self.file.as_mut().expect("write_batch opens the file").sync()?;
         journal.sync_count.fetch_add(1, Ordering::Relaxed);
+        journal.recent_batches.add_batch(&batch);
         journal.progress.set_durable_sequence(batch.get_end());
         journal.queue.lock().closed_batch = None;
         journal.sync_completed.notify_all();
