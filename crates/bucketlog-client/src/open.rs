@@ -124,7 +124,7 @@ impl Client {
     pub fn attach_bucket(&self, record: BucketRecord, key: SigningKey, known: Option<Checkpoint>) -> Bucket {
         let known = KnownCheckpoints::new(known.unwrap_or_else(|| Checkpoint::initial(record.bucket)));
         let verified = bucketlog_client_core::BucketState::new(record, known, None, false);
-        self.build_handle(Arc::new(BucketState::new(verified, key.clone())), key)
+        self.build_handle(Arc::new(BucketState::new(verified, key.clone(), None)), key)
     }
 
     /// Gets the records of `bucket` and of its primaries with one call to the ledger, and stores them.

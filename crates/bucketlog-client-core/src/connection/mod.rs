@@ -27,6 +27,8 @@ const LARGE_WRITE_BYTES: usize = 64 << 10;
 pub(crate) struct Connection {
     pub id: ConnectionId,
     pub started_at: Duration,
+    /// The time until the provider's first packet of the handshake, or 0 before that.
+    pub first_packet_delay: Duration,
     /// The shortest round trip, or `None` until the handshake has ended.
     pub round_trip: Option<Duration>,
     /// The IDs of the attempts that were sent on it, or that wait for the handshake.
@@ -67,6 +69,7 @@ impl Connection {
         Self {
             id,
             started_at: now,
+            first_packet_delay: Duration::ZERO,
             round_trip: None,
             request_ids: BTreeSet::new(),
             progress: Progress::default(),

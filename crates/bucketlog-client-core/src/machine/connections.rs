@@ -27,6 +27,14 @@ impl Provider {
 }
 
 impl ClientCore {
+    /// Reports that TCP has connected, which shows how long the rest of the handshake may take. It is optional.
+    pub fn handle_handshake_progress(&mut self, connection: ConnectionId, now: Now) {
+        let Some(provider_index) = self.find_connection(connection, now) else { return };
+        let now = self.now;
+        let connection = self.edit_connection(provider_index);
+        connection.first_packet_delay = now - connection.started_at;
+    }
+
     /// Reports that the handshake of `connection` has succeeded.
     pub fn handle_opened(&mut self, connection: ConnectionId, now: Now) {
         let Some(provider_index) = self.find_connection(connection, now) else { return };

@@ -102,34 +102,40 @@ impl ClientCore {
 
     /// Asks the ledger if all known primaries may be gone. Returns the time at which to consider that again.
     pub(super) fn check_epoch_at_ledger(&mut self, operation: &PendingOperation) -> Duration {
-        let candidates = operation.list_candidates();
-        let attempt_count = operation.retries.attempt_count as usize;
-        if attempt_count < 3 && self.now < operation.progress_at + LEDGER_LOOKUP_INTERVAL {
-            return operation.progress_at + LEDGER_LOOKUP_INTERVAL;
-        }
-        let is_serving = |index: &&usize| match operation.find_attempt(**index) {
-            Some(attempt) if attempt.phase == Phase::Acknowledged => true,
-            _ => operation.retries.failures.is_overloaded(&self.providers[**index].id),
-        };
-        let has_serving_majority = 2 * candidates.iter().filter(is_serving).count() > candidates.len();
-        let is_progressing =
-            operation.progress_at > operation.started_at && self.now < operation.progress_at + LEDGER_LOOKUP_INTERVAL;
-        // The last primary gets its timeout, or its failure, before the ledger is asked.
-        let is_last_pending = attempt_count <= candidates.len()
-            && operation.attempts.last().is_some_and(|last| self.now < last.wait.progress_at + LEDGER_LOOKUP_INTERVAL);
         let is_exempt =
             matches!(operation.request.target, Target::Once(_)) || matches!(operation.purpose, Purpose::Lookup);
+        let attempt_count = operation.retries.attempt_count as usize;
+        if is_exempt || attempt_count < operation.list_candidates().len() {
+            return Duration::MAX;
+        }
+        let is_needed = !self.has_live_attempt(operation) && !self.has_serving_majority(operation);
         let mut bucket = operation.request.bucket.lock();
-        if attempt_count >= candidates.len()
-            && !(has_serving_majority || is_progressing || is_last_pending || is_exempt)
-            && self.now >= bucket.ledger_lookup_at
-            && self.ledger_lookup_count < MAX_LEDGER_LOOKUPS
-        {
+        if is_needed && self.now >= bucket.ledger_lookup_at && self.ledger_lookup_count < MAX_LEDGER_LOOKUPS {
             bucket.ledger_lookup_at = Duration::MAX;
             drop(bucket);
             self.ledger_lookup_count += 1;
             self.outputs.push_back(Output::LookUpBucket { bucket: operation.request.bucket.clone() });
         }
         self.now + LEDGER_LOOKUP_INTERVAL
+    }
+
+    /// Returns true while a transfer makes progress, or a first attempt at a candidate may still be answered.
+    fn has_live_attempt(&self, operation: &PendingOperation) -> bool {
+        let is_first_pass = operation.retries.attempt_count as usize <= operation.list_candidates().len();
+        operation.attempts.iter().any(|attempt| {
+            let has_progressed = attempt.phase == Phase::Sent && attempt.wait.progress_at > attempt.wait.started_at;
+            (is_first_pass || has_progressed)
+                && self.now < attempt.wait.progress_at + self.get_timeout(attempt).max(LEDGER_LOOKUP_INTERVAL)
+        })
+    }
+
+    /// Returns true if a majority of the candidates, and so an honest one, has sent a receipt or reported overload.
+    fn has_serving_majority(&self, operation: &PendingOperation) -> bool {
+        let is_serving = |index: &&usize| {
+            operation.find_attempt(**index).is_some_and(|attempt| attempt.phase == Phase::Acknowledged)
+                || operation.retries.failures.is_overloaded(&self.providers[**index].id)
+        };
+        let candidates = operation.list_candidates();
+        2 * candidates.iter().filter(is_serving).count() > candidates.len()
     }
 }

@@ -84,7 +84,10 @@ impl Job {
         shared: &Arc<Shared>,
     ) {
         // At least one honest primary has given such a refusal, so a dispute would only cost its deposit.
-        let is_invalid = matches!(result, Err(OperationError::Refused(Refusal::Unauthorized | Refusal::Limit(_))));
+        let is_invalid = matches!(
+            result,
+            Err(OperationError::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }))
+        );
         let mut release = None;
         if result.is_ok() || is_invalid {
             let tokens = self.receipts.iter().filter_map(|(kept, token)| token.as_ref().filter(|_| !kept.is_overdue()));

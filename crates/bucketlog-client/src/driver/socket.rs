@@ -38,8 +38,9 @@ impl Socket {
     pub fn spawn(shared: Arc<Shared>, core: CoreHandle, id: ConnectionId, provider: ProviderId) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
+            let report_progress = || core.send_input(move |task, now| task.core.handle_handshake_progress(id, now));
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
-            let reason = match Box::pin(open_stream(&shared, provider)).await {
+            let reason = match Box::pin(open_stream(&shared, provider, &report_progress)).await {
                 Ok(stream) => {
                     core.send_input(move |task, now| task.core.handle_opened(id, now));
                     let Err(error) = tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &core, id));
@@ -60,6 +61,7 @@ impl Socket {
 async fn open_stream(
     shared: &Arc<Shared>,
     provider: ProviderId,
+    report_progress: &(dyn Fn() + Sync),
 ) -> Result<Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<>>>, String> {
     let address = match shared.resolve_address(&provider).await {
         Ok(address) => address.ok_or("its address is unknown: it is not registered")?,
@@ -67,6 +69,7 @@ async fn open_stream(
     };
     let handshake = async {
         let stream = shared.config.connector.open_stream(&address).await?;
+        report_progress();
         stream.set_nodelay(true)?;
         shared.tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider).await
     };

@@ -8,7 +8,7 @@ pub(crate) mod stored;
 use std::sync::Arc;
 
 use bucketlog_client_core::CheckpointUpdate;
-use bucketlog_proof::{BucketId, SigningKey};
+use bucketlog_proof::{BucketId, SignedCheckpoint, SigningKey};
 use parking_lot::Mutex;
 
 pub use self::disk::DiskStore;
@@ -34,9 +34,14 @@ pub(crate) struct BucketState {
 }
 
 impl BucketState {
-    pub fn new(verified: bucketlog_client_core::BucketState, key: SigningKey) -> Self {
+    pub fn new(
+        verified: bucketlog_client_core::BucketState,
+        key: SigningKey,
+        signed: Option<SignedCheckpoint>,
+    ) -> Self {
         let (id, is_stored) = (verified.id(), verified.is_stored());
-        Self { id, key, is_stored, verified: Arc::new(verified), signatures: is_stored.then(Box::default) }
+        let signatures = is_stored.then(|| Box::new(Mutex::new(LatestSignatures::new(signed))));
+        Self { id, key, is_stored, verified: Arc::new(verified), signatures }
     }
 }
 

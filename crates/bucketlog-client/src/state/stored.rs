@@ -106,9 +106,9 @@ impl StoredBucket {
     pub fn into_state(self, key: SigningKey) -> Result<BucketState, Error> {
         let mut records = self.epochs.values().map(|(record, _)| *record);
         let current = records.next_back().ok_or_else(|| StoreError::Missing { key: "epochs".to_owned() })?;
-        let state = bucketlog_client_core::BucketState::new(current, self.known, self.signed, true);
+        let state = bucketlog_client_core::BucketState::new(current, self.known, self.signed.clone(), true);
         records.filter(|record| record.bucket == current.bucket).for_each(|record| _ = state.insert_record(record));
-        Ok(BucketState::new(state, key))
+        Ok(BucketState::new(state, key, self.signed))
     }
 
     pub fn apply_change(&mut self, change: &Change) -> Result<(), Error> {
