@@ -1,6 +1,6 @@
-//! Runs the pack transfers of one operation in parallel, as many as the connection carries in about a second.
+//! Runs the pack transfers of one operation in parallel, as many as keep the link busy.
 //!
-//! With a fixed number, the transfers on a slow connection would share it until all of them exceeded their timeout.
+//! With a fixed number, an upload on a slow link would encrypt packs minutes before it sends them.
 
 use std::time::Duration;
 
@@ -11,22 +11,27 @@ use super::vault::join_task;
 
 /// The most packs in flight, which bounds the memory of a transfer.
 const MAX_WINDOW: usize = 24;
-const INITIAL_WINDOW: usize = 2;
+/// One transfer uses the link while the other waits for its round trip.
+const MIN_WINDOW: usize = 2;
 /// The window grows by one after each faster transfer, and shrinks by one after each slower one.
+/// On a link where no transfer is that fast, twice the shortest latency replaces it.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 
 /// Spawns `transfers` and returns their outputs in order. Dropping the stream aborts those that are running.
 pub(super) fn run_transfers<T: Send + 'static>(
     transfers: impl Iterator<Item = impl Future<Output = T> + Send + 'static>,
 ) -> impl Stream<Item = T> + Unpin {
-    let (mut transfers, mut running, mut window) = (transfers.fuse(), FuturesOrdered::new(), INITIAL_WINDOW);
+    let (mut transfers, mut running, mut window) = (transfers.fuse(), FuturesOrdered::new(), MIN_WINDOW);
+    let mut min_latency = Duration::MAX;
     stream::poll_fn(move |context| {
         for transfer in transfers.by_ref().take(window.saturating_sub(running.len())) {
             let start = Instant::now();
             running.push_back(join_task(tokio::spawn(async move { (transfer.await, start.elapsed()) })));
         }
         let adjust_window = |(output, latency)| {
-            window = if latency < TARGET_LATENCY { window + 1 } else { window - 1 }.clamp(1, MAX_WINDOW);
+            min_latency = min_latency.min(latency);
+            window = if latency < TARGET_LATENCY.max(2 * min_latency) { window + 1 } else { window - 1 }
+                .clamp(MIN_WINDOW, MAX_WINDOW);
             output
         };
         running.poll_next_unpin(context).map(|result| result.map(adjust_window))
