@@ -16,6 +16,8 @@ use crate::atomic_file::PRIVATE_MODE;
 use crate::files::{Content, Node};
 
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
+/// Staged items are spread over subdirectories, because the kernel serializes the creations in one directory.
+const ITEMS_PER_SUBDIRECTORY: usize = 128;
 /// An aligned block of this many zeros becomes a hole.
 const BLOCK_BYTES: usize = 4096;
 
@@ -34,6 +36,7 @@ pub(in crate::files) struct StagingDirectory {
     pub path: PathBuf,
     /// The staged paths that the stored sync state names. One that is missing counts as renamed.
     pub pending_paths: BTreeSet<PathBuf>,
+    item_count: usize,
     _lock: File,
 }
 
@@ -51,8 +54,18 @@ impl StagingDirectory {
         match lock.try_lock() {
             Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
             // NFS cannot lock a directory.
-            _ => Ok(Self { path, pending_paths: BTreeSet::new(), _lock: lock }),
+            _ => Ok(Self { path, pending_paths: BTreeSet::new(), item_count: 0, _lock: lock }),
         }
+    }
+
+    /// Returns an unused path.
+    pub fn allocate_path(&mut self) -> io::Result<PathBuf> {
+        let subdirectory = self.path.join((self.item_count / ITEMS_PER_SUBDIRECTORY).to_string());
+        if self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
+            fs::create_dir(&subdirectory)?;
+        }
+        self.item_count += 1;
+        Ok(subdirectory.join(self.item_count.to_string()))
     }
 
     fn remove_files(&self) -> io::Result<()> {
@@ -63,7 +76,8 @@ impl StagingDirectory {
             let unused_path = self.path.with_file_name(generate_staging_name());
             return fs::rename(&self.path, &unused_path).and_then(|()| remove_path(&unused_path));
         }
-        let paths = self.path.read_dir()?.flatten().map(|entry| entry.path());
+        let subdirectories = self.path.read_dir()?.flatten().flat_map(|entry| entry.path().read_dir());
+        let paths = subdirectories.flatten().flatten().map(|entry| entry.path());
         paths.filter(|path| !self.pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
     }
 }

@@ -3,6 +3,7 @@
 //! Downloads are installed in batches: flush the staged items, store their intents, rename them, flush the directories,
 //! and store the bases. After a kill or a power loss, an intent whose staged item is missing was therefore executed.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io;
@@ -175,10 +176,10 @@ impl Trees {
     /// Installs the directories, links and empty files among `downloads`, and returns the other files.
     fn stage_downloads(&mut self, downloads: Vec<PlannedDownload>) -> Result<Vec<Arc<Download>>> {
         let (mut chunkless_items, mut files) = (Vec::new(), Vec::new());
-        for (index, plan) in downloads.into_iter().rev().enumerate() {
+        for plan in downloads.into_iter().rev() {
             let staged_path =
-                match self.check_destination(&plan.item).and_then(|()| self.get_staging_path(&plan.item.path)) {
-                    Ok(directory) => directory.join(index.to_string()),
+                match self.check_destination(&plan.item).and_then(|()| self.allocate_staged_path(&plan.item.path)) {
+                    Ok(path) => path,
                     Err(error) => {
                         self.fail_local_path(&plan.item.path, error);
                         continue;
@@ -211,17 +212,17 @@ impl Trees {
         Err(io::Error::other(message + "; move it or choose another target"))
     }
 
-    /// Returns the staging directory on the mount of the parent of `path`, after creating it if necessary.
-    fn get_staging_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
+    /// Returns an unused path in the staging directory on the mount of the parent of `path`.
+    fn allocate_staged_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
         let mapping = &self.local.mapping;
         let parent = match path.parent().and_then(|parent| self.find_mount_root(&parent)) {
             Some(mount_root) => mapping.to_local(&mount_root),
             None => mapping.local.parent().unwrap_or(&mapping.local).to_owned(),
         };
-        if !self.staging_directories.contains_key(&parent) {
-            self.staging_directories.insert(parent.clone(), StagingDirectory::create(&parent)?);
+        match self.staging_directories.entry(parent.clone()) {
+            Entry::Occupied(entry) => entry.into_mut().allocate_path(),
+            Entry::Vacant(entry) => entry.insert(StagingDirectory::create(&parent)?).allocate_path(),
         }
-        Ok(self.staging_directories[&parent].path.clone())
     }
 
     /// Returns true if this pass has found or created a directory as the parent. No write passes through a link.
