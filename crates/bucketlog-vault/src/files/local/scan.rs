@@ -20,7 +20,8 @@ pub(in crate::files) struct LocalItem {
     /// A regular file's list of chunks is empty until the file is read.
     pub node: Node,
     pub fingerprint: Fingerprint,
-    /// True for a regular file that cannot change without a new fingerprint, once it is flushed.
+    /// True for a regular file that cannot change without a new fingerprint, once it is flushed, and for a
+    /// directory that can hold such files.
     pub is_cacheable: bool,
     /// Set for a mount point.
     pub mount: Option<Box<DirectoryId>>,

@@ -180,7 +180,7 @@ impl Trees {
         let mut outdated_paths = Vec::new();
         for (path, path_state) in state.tree.walk_tree(&mapping.remote) {
             let Some((fingerprint, content)) = &path_state.cache else { continue };
-            match items.get_mut(path).filter(|item| item.is_cacheable && item.fingerprint == *fingerprint) {
+            match items.get_mut(path).filter(|item| item.fingerprint == *fingerprint) {
                 Some(item) => item.node.content = content.clone(),
                 None => outdated_paths.push(path.clone()),
             }

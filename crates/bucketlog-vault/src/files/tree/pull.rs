@@ -19,8 +19,8 @@ use super::state::SyncState;
 use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
-    LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, create_chunkless_item, flush_paths, remove_item,
-    rename_path, restore_mode, set_mode, set_modified,
+    Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, create_chunkless_item, flush_paths,
+    is_within_resolution, read_clock, remove_item, rename_path, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::{Conflict, Content, Item, SkipReason, VaultPath};
@@ -266,7 +266,7 @@ impl Trees {
                 Some(Ok(true)) => {
                     parents.extend(self.local.mapping.to_local(path).parent().map(Path::to_owned));
                     self.record_download(path, base);
-                    self.local.items.insert(path.clone(), local);
+                    self.add_installed_item(path, local);
                 }
                 Some(Ok(false)) if self.command == Command::Sync => self.needs_next_pass = true,
                 Some(Ok(false)) => self.fail_local_path(path, io::Error::other(SkipReason::Changing.to_string())),
@@ -278,6 +278,23 @@ impl Trees {
         self.state.save()?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clear());
         Ok(())
+    }
+
+    /// Also caches a file's contents, so that the next pass does not read it. Its change time is recent, but any write
+    /// would replace the old modification time that it has just been given.
+    fn add_installed_item(&mut self, path: &VaultPath, mut item: LocalItem) {
+        item.is_cacheable =
+            path.parent().and_then(|parent| self.local.items.get(&parent)).is_some_and(|parent| parent.is_cacheable);
+        if self.command == Command::Sync
+            && item.is_cacheable
+            && item.node.size() > 0
+            && !is_within_resolution(item.node.modified, read_clock())
+            && let Ok(fingerprint) = self.local.mapping.to_local(path).symlink_metadata().as_ref().map(Fingerprint::new)
+            && fingerprint == (Fingerprint { changed: fingerprint.changed, ..item.fingerprint })
+        {
+            self.state.tree.set_cache(path, Some((fingerprint, item.node.content.clone())));
+        }
+        self.local.items.insert(path.clone(), item);
     }
 
     fn set_download_intent(&mut self, Download { plan, file }: &Download, base: &Base) {
