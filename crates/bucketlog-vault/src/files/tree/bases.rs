@@ -10,7 +10,7 @@ use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
 use crate::files::{SkipReason, VaultPath};
 
-/// Ends the intents whose effect the remote or local tree shows. A remote change that is not in the log keeps its
+/// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
 pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
     let mut bases = Vec::new();
@@ -24,8 +24,8 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                     let node = summary.node.map(|node| (node.content_id, node.modified));
                     summary.number >= base.version && node == Some((base.content_id, base.local_modified))
                 };
-                let Some(summary) = remote.list_summaries(path).into_iter().find(is_upload) else { continue };
-                Some(Base { version: summary.number, ..base.clone() })
+                let summary = remote.list_summaries(path).into_iter().find(is_upload);
+                summary.map(|summary| Base { version: summary.number, ..base.clone() }).or(state.base.clone())
             }
             Intent::RemoveRemote { version } => {
                 let summaries = remote.list_summaries(path);
@@ -164,9 +164,12 @@ pub(super) fn infer_bases(
     command: Command,
     copies: &BTreeSet<VaultPath>,
 ) {
-    let is_missing = |path: &&VaultPath| !local.items.contains_key(*path);
-    let missing_paths = copies.iter().flat_map(|root| synced.walk_bases(root)).map(|(path, _)| path).filter(is_missing);
-    let mut bases: Vec<(VaultPath, Option<Base>)> = missing_paths.map(|path| (path.clone(), None)).collect();
+    let mut bases = Vec::new();
+    for (path, base) in copies.iter().flat_map(|root| synced.walk_bases(root)) {
+        let to_base =
+            |item: &LocalItem| Base { local_mode: item.node.mode, remote_mode: item.node.mode, ..base.clone() };
+        bases.push((path.clone(), local.items.get(path).filter(|item| has_content(item, base)).map(to_base)));
+    }
     let mut inferred_parents = BTreeSet::new();
     for (path, item) in local.items.iter().rev() {
         let current = remote.get_current(path);

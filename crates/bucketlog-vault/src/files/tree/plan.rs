@@ -226,6 +226,13 @@ impl Planner<'_> {
             None => (true, !is_put),
         };
         if is_remote_mode_changed && !is_put {
+            // The contents need a base even if the pass ends before the modes are merged. In this one, both have changed.
+            if base.is_none() {
+                self.plan.bases.push((
+                    path.clone(),
+                    Some(Base { local_mode: remote_mode, ..Base::for_copy(version, summary, item) }),
+                ));
+            }
             let mode = if is_local_mode_changed { intersect_modes(remote_mode, local_mode) } else { remote_mode };
             return self.plan.local_attributes.push((Item { path: path.clone(), version, node: node.clone() }, mode));
         }

@@ -353,10 +353,13 @@ impl Trees {
             match set_attributes().with_path(&local_path) {
                 Ok(local) => {
                     let mut base = Base::new(item.version, item.node.to_summary(), &local);
-                    // The next pass stores a merged mode, as a local change.
                     let (remote_mode, is_root) = (item.node.mode & MODE_MASK, item.path == self.local.mapping.remote);
-                    if self.command == Command::Sync && !is_root && base.local_mode == mode && mode != remote_mode {
-                        (base.local_mode, self.needs_next_pass) = (remote_mode, true);
+                    if mode != remote_mode && base.local_mode == mode && !is_root {
+                        // The next `sync` stores a merged mode. After `get`, it also decides which side had changed.
+                        let previous = self.state.tree.get_base(&item.path).filter(|_| self.command != Command::Sync);
+                        (base.local_mode, base.remote_mode) = previous
+                            .map_or((remote_mode, base.remote_mode), |base| (base.local_mode, base.remote_mode));
+                        self.needs_next_pass |= self.command == Command::Sync;
                     }
                     self.record_download(&item.path, base);
                 }
