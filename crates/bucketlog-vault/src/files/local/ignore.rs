@@ -23,26 +23,11 @@ static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
 #[derive(Default)]
 pub(super) struct IgnoreRules {
     /// By the directory of the ignore file.
-    files: BTreeMap<VaultPath, Gitignore>,
+    pub files: BTreeMap<VaultPath, Gitignore>,
     pub includes_editor_rules: bool,
 }
 
 impl IgnoreRules {
-    /// Loads `path` as the ignore file of `directory`.
-    pub fn load_file(&mut self, directory: &VaultPath, path: &Path) -> io::Result<()> {
-        let parse_file = || {
-            let metadata = path.metadata()?;
-            if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
-                return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
-            }
-            let text = std::fs::read_to_string(path)?;
-            parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
-        };
-        let rules = parse_file().map_err(|error| io::Error::other(format!("cannot load {IGNORE_FILE_NAME}: {error}")));
-        self.files.insert(directory.clone(), rules?);
-        Ok(())
-    }
-
     /// Returns true if a rule matches `path` itself. The caller checks its ancestors.
     pub fn is_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
         for directory in (!self.files.is_empty()).then(|| path.list_ancestors().skip(1)).into_iter().flatten() {
@@ -54,6 +39,18 @@ impl IgnoreRules {
         }
         self.includes_editor_rules && !is_directory && EDITOR_RULES.matched(path.name(), false).is_ignore()
     }
+}
+
+pub(super) fn load_ignore_file(path: &Path) -> io::Result<Gitignore> {
+    let parse_file = || {
+        let metadata = path.metadata()?;
+        if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
+            return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
+        }
+        let text = std::fs::read_to_string(path)?;
+        parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
+    };
+    parse_file().map_err(|error| io::Error::other(format!("cannot load {IGNORE_FILE_NAME}: {error}")))
 }
 
 fn parse_rules<'a>(lines: impl Iterator<Item = &'a str>) -> io::Result<Gitignore> {

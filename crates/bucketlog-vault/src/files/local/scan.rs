@@ -7,13 +7,20 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use ignore::gitignore::Gitignore;
+use rayon::prelude::*;
+
 use super::identity::{Mount, is_within_resolution, read_clock};
-use super::ignore::{IGNORE_FILE_NAME, IgnoreRules};
+use super::ignore::{IGNORE_FILE_NAME, IgnoreRules, load_ignore_file};
 use super::staging::is_staging_name;
 use super::{DirectoryId, Fingerprint, PathMapping, SkipReason, Skipped};
 use crate::files::error::{IoContext, Result};
 use crate::files::record::MODE_MASK;
 use crate::files::{Content, Node, Timestamp, VaultPath};
+
+/// Fewer directories or entries than these are read without other threads.
+const DIRECTORIES_PER_TASK: usize = 16;
+const ENTRIES_PER_TASK: usize = 512;
 
 #[derive(Clone)]
 pub(in crate::files) struct LocalItem {
@@ -75,22 +82,33 @@ impl LocalTree {
         let mut rules = IgnoreRules::default();
         rules.includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
         let (items, skipped, root) = (BTreeMap::new(), BTreeMap::new(), &mapping.local);
-        let mut scan = Scan {
-            tree: Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules },
-            excluded: excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino())),
-            start_time: read_clock(),
-            items: Vec::new(),
-            directories: Vec::new(),
-        };
-        let parent_mount = Mount::read(root.parent().unwrap_or(root), None).with_path(root)?;
-        scan.add_entry(mapping.remote.clone(), root, root.symlink_metadata(), parent_mount);
-        while let Some((path, item, parent_mount)) = scan.directories.pop() {
-            match scan.list_directory(&path, parent_mount) {
-                Ok(mount) => scan.items.push((path, LocalItem { mount, ..item })),
-                Err(error) => scan.tree.skip_path(path, SkipReason::from(error)),
+        let mut tree = Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules };
+        let excluded = excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino()));
+        let reader = DirectoryReader { excluded, start_time: read_clock() };
+        let mount = Mount::read(root.parent().unwrap_or(root), None).with_path(root)?;
+        let (mut items, mut directories) = (Vec::new(), Vec::new());
+        let root_entry = reader.read_entry(mapping.remote.clone(), root, root.symlink_metadata(), mount);
+        tree.add_entries(root_entry.into_iter().collect(), mount, &mut items, &mut directories);
+        while !directories.is_empty() {
+            let level = std::mem::take(&mut directories);
+            let list_directory = |(path, _, mount): &UnlistedDirectory| reader.list_directory(&tree, path, *mount);
+            let listings: Vec<_> = level.par_iter().with_min_len(DIRECTORIES_PER_TASK).map(list_directory).collect();
+            for ((path, item, _), listing) in level.into_iter().zip(listings) {
+                match listing {
+                    Ok(Listing { mount, mount_point_id, rules, staging_paths, entries }) => {
+                        tree.rules.files.extend(rules.map(|rules| (path.clone(), rules)));
+                        tree.staging_paths.extend(staging_paths);
+                        items.push((
+                            path,
+                            LocalItem { mount: mount_point_id, is_cacheable: mount.has_writeback, ..item },
+                        ));
+                        tree.add_entries(entries, mount, &mut items, &mut directories);
+                    }
+                    Err(error) => tree.skip_path(path, error.into()),
+                }
             }
         }
-        let tree = Self { items: scan.items.into_iter().collect(), ..scan.tree };
+        tree.items = items.into_iter().collect();
         tree.check_mounts().map(|()| tree)
     }
 
@@ -131,6 +149,24 @@ impl LocalTree {
         self.skipped.iter().filter_map(to_skipped).collect()
     }
 
+    /// Sorts the `entries` of one directory into `items`, `directories` and the skipped paths.
+    fn add_entries(
+        &mut self,
+        entries: Vec<Entry>,
+        mount: Mount,
+        items: &mut Vec<(VaultPath, LocalItem)>,
+        directories: &mut Vec<UnlistedDirectory>,
+    ) {
+        for Entry { path, is_directory, item } in entries {
+            match item {
+                _ if !self.is_selected(&path, is_directory) => drop(self.skipped.insert(path, None)),
+                Ok(item) if is_directory => directories.push((path, item, mount)),
+                Ok(item) => items.push((path, item)),
+                Err(reason) => self.skip_path(path, reason),
+            }
+        }
+    }
+
     /// The root and its ancestors sort first, and are always selected.
     fn is_selected(&self, path: &VaultPath, is_directory: bool) -> bool {
         *path <= self.mapping.remote
@@ -156,56 +192,80 @@ impl From<io::Error> for SkipReason {
     }
 }
 
-struct Scan {
-    tree: LocalTree,
+/// A directory, and the mount of its parent.
+type UnlistedDirectory = (VaultPath, LocalItem, Mount);
+
+struct Entry {
+    path: VaultPath,
+    is_directory: bool,
+    item: Result<LocalItem, SkipReason>,
+}
+
+struct Listing {
+    mount: Mount,
+    mount_point_id: Option<Box<DirectoryId>>,
+    rules: Option<Gitignore>,
+    staging_paths: Vec<PathBuf>,
+    entries: Vec<Entry>,
+}
+
+struct DirectoryReader {
     /// The device and inode numbers of the excluded directory.
     excluded: Option<(u64, u64)>,
     start_time: Timestamp,
-    items: Vec<(VaultPath, LocalItem)>,
-    /// The directories that are not listed yet, each with the mount of its parent.
-    directories: Vec<(VaultPath, LocalItem, Mount)>,
 }
 
-impl Scan {
-    /// Adds the children of `path`. Returns its ID if it is a mount point.
-    fn list_directory(&mut self, path: &VaultPath, parent_mount: Mount) -> io::Result<Option<Box<DirectoryId>>> {
-        let directory = self.tree.mapping.to_local(path);
+impl DirectoryReader {
+    fn list_directory(&self, tree: &LocalTree, path: &VaultPath, parent_mount: Mount) -> io::Result<Listing> {
+        let directory = tree.mapping.to_local(path);
         let mount = Mount::read(&directory, Some(parent_mount))?;
-        let id = if mount.id == parent_mount.id { None } else { Some(Box::new(DirectoryId::read(&directory)?)) };
-        let mut children = Vec::new();
+        let mount_point_id =
+            (mount.id != parent_mount.id).then(|| DirectoryId::read(&directory).map(Box::new)).transpose()?;
+        let (mut rules, mut staging_paths, mut children) = (None, Vec::new(), Vec::new());
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
-            let name = entry.file_name();
-            if name == IGNORE_FILE_NAME && matches!(self.tree.selection, Selection::Unignored { .. }) {
-                self.tree.rules.load_file(path, &entry.path())?;
+            let child = path.join(entry.file_name().as_bytes()).map_err(io::Error::other)?;
+            if is_staging_name(child.name()) {
+                staging_paths.push(entry.path());
+                continue;
             }
-            match is_staging_name(&name) {
-                true => self.tree.staging_paths.push(entry.path()),
-                false => children.push((path.join(name.as_bytes()).map_err(io::Error::other)?, entry)),
+            match &tree.selection {
+                Selection::Paths(paths) if !paths.contains(&child) => continue,
+                Selection::Unignored { .. } if child.name() == IGNORE_FILE_NAME => {
+                    rules = Some(load_ignore_file(&entry.path())?)
+                }
+                _ => {}
             }
+            children.push((child, entry));
         }
-        children.into_iter().for_each(|(child, entry)| self.add_entry(child, &entry.path(), entry.metadata(), mount));
-        Ok(id)
+        children.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let children = children.into_par_iter().with_min_len(ENTRIES_PER_TASK);
+        let entries =
+            children.filter_map(|(child, entry)| self.read_entry(child, &entry.path(), entry.metadata(), mount));
+        Ok(Listing { mount, mount_point_id, rules, staging_paths, entries: entries.collect() })
     }
 
-    fn add_entry(&mut self, path: VaultPath, local_path: &Path, metadata: io::Result<Metadata>, mount: Mount) {
-        if !self.tree.is_selected(&path, metadata.as_ref().is_ok_and(Metadata::is_dir)) {
-            self.tree.skipped.insert(path, None);
-            return;
-        }
-        if metadata.as_ref().is_ok_and(|metadata| Some((metadata.dev(), metadata.ino())) == self.excluded) {
-            return self.tree.skip_path(path, SkipReason::Excluded);
-        }
-        match metadata.and_then(|metadata| LocalItem::read(local_path, &metadata)) {
-            Ok(Some(item)) if item.node.is_directory() => self.directories.push((path, item, mount)),
+    /// Returns `None` if the path no longer exists.
+    fn read_entry(
+        &self,
+        path: VaultPath,
+        local_path: &Path,
+        metadata: io::Result<Metadata>,
+        mount: Mount,
+    ) -> Option<Entry> {
+        let is_directory = metadata.as_ref().is_ok_and(Metadata::is_dir);
+        let is_excluded =
+            metadata.as_ref().is_ok_and(|metadata| Some((metadata.dev(), metadata.ino())) == self.excluded);
+        let item = match metadata.and_then(|metadata| LocalItem::read(local_path, &metadata)) {
+            _ if is_excluded => Err(SkipReason::Excluded),
             Ok(Some(item)) => {
                 let is_recent = is_within_resolution(item.fingerprint.changed, self.start_time);
-                let is_cacheable = item.is_unread() && mount.has_writeback && !is_recent;
-                self.items.push((path, LocalItem { is_cacheable, ..item }));
+                Ok(LocalItem { is_cacheable: item.is_unread() && mount.has_writeback && !is_recent, ..item })
             }
-            Ok(None) => self.tree.skip_path(path, SkipReason::UnsupportedType),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => self.tree.skip_path(path, error.into()),
-        }
+            Ok(None) => Err(SkipReason::UnsupportedType),
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            Err(error) => Err(error.into()),
+        };
+        Some(Entry { path, is_directory, item })
     }
 }
