@@ -15,6 +15,8 @@ const UNMOUNTED_DISK_NAME: &str = "unmounted";
 pub(super) struct Device {
     /// The running command, and [`Self::edit_count`] at its start unless a disk was absent since.
     pub process: Option<(Process, Option<usize>)>,
+    /// A process between two commands.
+    pub idle_process: Option<Process>,
     pub home: PathBuf,
     pub machine: Rc<Machine>,
     pub edit_count: Rc<Cell<usize>>,
@@ -33,6 +35,7 @@ impl Device {
         let edit_count = Rc::new(Cell::new(1));
         Self {
             process: None,
+            idle_process: None,
             home,
             machine: Rc::new(machine),
             edit_count,
@@ -55,7 +58,7 @@ impl Device {
 
     pub fn kill_process(&mut self) {
         self.machine.is_killed.set(true);
-        self.process = None;
+        (self.process, self.idle_process) = (None, None);
     }
 
     /// Replaces the nested mount, or else the whole directory, with an empty directory.
@@ -87,7 +90,7 @@ impl Device {
         } else {
             fs::rename(&self.home, &home).unwrap();
         }
-        self.home = home;
+        (self.home, self.idle_process) = (home, None);
         if let Some(mount_point) = &mut *self.machine.mount_point.borrow_mut() {
             *mount_point = self.get_directory().join(MOUNT_NAME);
         }

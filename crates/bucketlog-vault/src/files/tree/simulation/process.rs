@@ -1,11 +1,13 @@
-//! One command on one device. It runs only while the scheduler steps it.
+//! A process on one device. It runs only while the scheduler steps it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
 use futures::future::{FutureExt, LocalBoxFuture};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::OnceCell;
 
 use super::machine::Machine;
 use super::network::Connection;
@@ -36,6 +38,38 @@ pub(super) struct Process {
     machine: Rc<Machine>,
     /// The tasks that the command spawns are on its own runtime, and so end with it.
     task: Option<(LocalBoxFuture<'static, Result<SyncReport>>, Runtime)>,
+    application: Rc<Application>,
+}
+
+/// What a process keeps between its commands.
+struct Application {
+    vault: OnceCell<Vault>,
+    connection: Arc<Connection>,
+    options: VaultOptions,
+    directory: PathBuf,
+    remote: VaultPath,
+}
+
+impl Application {
+    async fn run_program(self: Rc<Self>, program: Program) -> Result<SyncReport> {
+        let Self { vault, connection, options, directory, remote } = &*self;
+        let open_vault =
+            || async { Vault::open(connection.clone(), &KEYS, &KEYS.derive_owner_access(), options.clone()).await };
+        let vault = vault.get_or_try_init(open_vault).await?;
+        match program {
+            Program::Sync { is_continuous } => {
+                return SyncSession::new(vault, directory, remote, is_continuous).run_sync().await?.into_result();
+            }
+            Program::Put => vault.put_tree(directory, remote).await.map(drop)?,
+            Program::Get => vault.get_tree(remote, directory, None).await.map(drop)?,
+            Program::CollectGarbage => {
+                let options = GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..Default::default() };
+                vault.collect_garbage(&options).await.map(drop)?;
+            }
+            Program::Remove(path) => vault.delete_tree(&path).await.map(drop)?,
+        }
+        Ok(SyncReport::default())
+    }
 }
 
 impl Process {
@@ -54,30 +88,27 @@ impl Process {
             tree_state_directory: Some(profile.join("trees")),
             ..VaultOptions::default()
         };
-        let (log, command) = (connection.clone(), program.clone());
-        let run_command = async move {
-            let vault = Vault::open(log, &KEYS, &KEYS.derive_owner_access(), options).await?;
-            match command {
-                Program::Sync { is_continuous } => {
-                    return SyncSession::new(&vault, &directory, &remote, is_continuous)
-                        .run_sync()
-                        .await?
-                        .into_result();
-                }
-                Program::Put => vault.put_tree(&directory, &remote).await.map(drop)?,
-                Program::Get => vault.get_tree(&remote, &directory, None).await.map(drop)?,
-                Program::CollectGarbage => {
-                    let options =
-                        GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..Default::default() };
-                    vault.collect_garbage(&options).await.map(drop)?;
-                }
-                Program::Remove(path) => vault.delete_tree(&path).await.map(drop)?,
-            }
-            Ok(SyncReport::default())
-        };
+        let application =
+            Rc::new(Application { vault: OnceCell::new(), connection: connection.clone(), options, directory, remote });
         machine.is_killed.set(false);
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        Self { program, connection, machine: machine.clone(), task: Some((run_command.boxed_local(), runtime)) }
+        let task = Some((application.clone().run_program(program.clone()).boxed_local(), runtime));
+        Self { program, connection, machine: machine.clone(), task, application }
+    }
+
+    /// Runs another command on the same [`Vault`], as `sync --watch` and applications do.
+    pub fn continue_with(mut self, program: Program) -> Self {
+        self.connection.permits.forget_permits(usize::MAX);
+        self.connection.append_count.store(0, Ordering::Relaxed);
+        self.machine.scheduled_action.take();
+        self.machine.failing_step_count.set(0);
+        self.task.as_mut().unwrap().0 = self.application.clone().run_program(program.clone()).boxed_local();
+        self.program = program;
+        self
+    }
+
+    pub fn can_continue(&self) -> bool {
+        !self.machine.is_killed.get() && !self.connection.permits.is_closed()
     }
 
     /// Delivers up to `message_count` messages. Returns the command's result if it has ended.

@@ -175,8 +175,14 @@ impl World {
         };
         self.record_event(name, index, &program);
         let (device, connection) = (&mut self.devices[index], Connection::new(self.bucket.clone()));
-        let process =
-            Process::start(program, &device.machine, connection, &device.home, &self.remote, self.import_count);
+        let process = match device
+            .idle_process
+            .take()
+            .filter(|process| process.can_continue() && self.random.random_ratio(7, 8))
+        {
+            Some(process) => process.continue_with(program),
+            None => Process::start(program, &device.machine, connection, &device.home, &self.remote, self.import_count),
+        };
         device.process = Some((process, Some(device.edit_count.get())));
     }
 
@@ -239,12 +245,13 @@ impl World {
         if is_sync && process.connection.append_count.load(Ordering::Relaxed) > 0 && !device.has_unsynced_edit() {
             return Err(format!("upload without an edit: device {index}, {result:?}"));
         }
-        match &result {
+        let is_complete = is_sync && matches!(&result, Some(Ok(report)) if report.skipped.is_empty());
+        if is_complete && device.unmounted_path.is_none() {
+            device.synced_edit_count = start_edit_count.or(device.synced_edit_count);
+        }
+        match result {
             None => device.process = Some((process, start_edit_count)),
-            Some(Ok(report)) if is_sync && report.skipped.is_empty() && device.unmounted_path.is_none() => {
-                device.synced_edit_count = start_edit_count.or(device.synced_edit_count);
-            }
-            Some(_) => {}
+            Some(_) => device.idle_process = Some(process),
         }
         self.record_event(
             if result.is_some() { "exit" } else { "pause" },
