@@ -19,11 +19,9 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         let item = local.items.get(path);
         let base = match intent {
             Intent::Compare => continue,
-            Intent::Upload(base) => {
-                let is_upload = |summary: &VersionSummary| {
-                    let node = summary.node.map(|node| (node.content_id, node.modified));
-                    summary.number >= base.version && node == Some((base.content_id, base.local_modified))
-                };
+            Intent::Upload { base, node } => {
+                let is_upload =
+                    |summary: &VersionSummary| summary.number >= base.version && summary.node == Some(*node);
                 let summary = remote.list_summaries(path).into_iter().find(is_upload);
                 summary.map(|summary| Base { version: summary.number, ..base.clone() }).or(state.base.clone())
             }

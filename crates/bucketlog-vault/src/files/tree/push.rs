@@ -15,7 +15,7 @@ use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
 use crate::files::local::Fingerprint;
 use crate::files::packs::Upload;
 use crate::files::vault::Shared;
-use crate::files::{Node, VaultPath};
+use crate::files::{Node, NodeSummary, VaultPath};
 
 /// The free space comes from the ledger, and an upload does not wait for a ledger outage.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -67,6 +67,9 @@ impl Pass {
                 break;
             }
         }
+        // Other devices' changes during the commit can leave more to store.
+        let mut trees = self.trees.lock();
+        trees.needs_next_pass |= trees.error.is_none() && !(plan.uploads.is_empty() && plan.remote_changes.is_empty());
         Ok((plan, summary))
     }
 
@@ -140,15 +143,23 @@ impl Trees {
         let (log_size, synced) = (shared.state.read().log_size, &mut self.state.tree);
         let (mut changes, mut writes) = (plan.remote_changes, Vec::new());
         for change in &changes {
-            if let Change::Remove { path, base } = change {
-                synced.set_intent(path, Some(Intent::RemoveRemote { version: *base }));
+            match *change {
+                Change::Remove { ref path, base } => {
+                    synced.set_intent(path, Some(Intent::RemoveRemote { version: base }))
+                }
+                Change::SetAttributes { ref path, mode, modified, .. } => {
+                    let Some(item) = self.local.items.get(path) else { continue };
+                    let node = NodeSummary { mode, modified, ..item.node.to_summary() };
+                    synced.set_intent(path, Some(Intent::Upload { base: Base::for_copy(log_size, node, item), node }));
+                }
+                Change::Write { .. } => {}
             }
         }
         for PlannedUpload { path, base, mode, base_mode } in plan.uploads.into_iter().rev() {
             let Some(item) = self.local.items.get(&path) else { continue };
             let node = Node { mode, ..item.node.clone() };
             let new_base = Base { remote_mode: base_mode, ..Base::new(log_size, node.to_summary(), item) };
-            synced.set_intent(&path, Some(Intent::Upload(new_base)));
+            synced.set_intent(&path, Some(Intent::Upload { base: new_base, node: node.to_summary() }));
             writes.push(Change::Write { path, base, node });
         }
         changes.extend(writes);
@@ -190,8 +201,7 @@ impl Trees {
                 (Outcome::ContentMissing, None) if !is_repeated => {
                     self.fail_path(&path, FileError::ConcurrentCollection)
                 }
-                (Outcome::ContentMissing, _) => {}
-                (Outcome::Outdated, _) => self.needs_next_pass = true,
+                (Outcome::ContentMissing | Outcome::Outdated, _) => {}
             }
         }
     }

@@ -44,7 +44,10 @@ impl Base {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Intent {
     /// [`Base::version`] is a lower bound of the new version's number.
-    Upload(Base),
+    Upload {
+        base: Base,
+        node: NodeSummary,
+    },
     RemoveRemote {
         version: u64,
     },
