@@ -20,7 +20,6 @@ static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
     parse_rules(patterns.split_whitespace()).expect("the patterns are valid")
 });
 
-#[derive(Default)]
 pub(super) struct IgnoreRules {
     /// By the directory of the ignore file.
     pub files: BTreeMap<VaultPath, Gitignore>,

@@ -79,8 +79,8 @@ pub(in crate::files) struct LocalTree {
 impl LocalTree {
     /// Lists `mapping.local`, if it exists, and the selected paths below it.
     pub fn scan(mapping: &PathMapping, selection: Selection, excluded_directory: Option<&Path>) -> Result<Self> {
-        let mut rules = IgnoreRules::default();
-        rules.includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
+        let includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
+        let rules = IgnoreRules { files: BTreeMap::new(), includes_editor_rules };
         let (items, skipped, root) = (BTreeMap::new(), BTreeMap::new(), &mapping.local);
         let mut tree = Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules };
         let excluded = excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino()));

@@ -8,7 +8,7 @@ use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
-use crate::files::{SkipReason, VaultPath};
+use crate::files::{Item, NodeSummary, SkipReason, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
@@ -23,7 +23,9 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                 let is_upload =
                     |summary: &VersionSummary| summary.number >= base.version && summary.node == Some(*node);
                 let summary = remote.list_summaries(path).into_iter().find(is_upload);
-                summary.map(|summary| Base { version: summary.number, ..base.clone() }).or(state.base.clone())
+                summary
+                    .map(|summary| Base { version: summary.number, content_version: summary.number, ..base.clone() })
+                    .or(state.base.clone())
             }
             Intent::RemoveRemote { version } => {
                 let summaries = remote.list_summaries(path);
@@ -40,14 +42,34 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
 }
 
-/// Removes the bases that are not in the log, as after the import of an older archive. Their files count as edits.
+/// Removes the versions that are not in the log from the bases, as after the import of an older archive. The contents
+/// or modes of those versions then count as local changes.
 pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &mut SyncedTree) {
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
         _ => find_summary(remote, path, base).is_none(),
     };
-    let paths: Vec<VaultPath> = synced.walk_bases(root).filter(is_unknown).map(|(path, _)| path.clone()).collect();
-    paths.iter().for_each(|path| synced.set_base(path, None));
+    let unknown: Vec<_> =
+        synced.walk_bases(root).filter(is_unknown).map(|(path, base)| (path.clone(), base.clone())).collect();
+    for (path, base) in unknown {
+        let base = Base { version: base.content_version, ..base };
+        let to_base = |NodeSummary { mode, .. }| match mode == base.remote_mode {
+            true => base.clone(),
+            false => Base { remote_mode: mode, local_mode: mode, ..base.clone() },
+        };
+        synced.set_base(&path, find_summary(remote, &path, &base).and_then(|summary| summary.node).map(to_base));
+    }
+}
+
+/// Returns the [`Base::content_version`] of `item`, as far as the history is loaded.
+pub(super) fn find_content_version(remote: &Catalog, item: &Item) -> u64 {
+    let content_id = Some(item.node.content.compute_id());
+    let summaries =
+        remote.list_summaries(&item.path).into_iter().rev().skip_while(|summary| summary.number > item.version);
+    summaries
+        .take_while(|summary| summary.node.map(|node| node.content_id) == content_id)
+        .last()
+        .map_or(item.version, |summary| summary.number)
 }
 
 pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> Option<VersionSummary> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, merge_join_by};
 
 use super::Command;
-use super::bases::{find_copy_removal, find_remote_edit, find_summary};
+use super::bases::{find_content_version, find_copy_removal, find_remote_edit, find_summary};
 use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
@@ -45,6 +45,7 @@ pub(super) struct PlannedUpload {
 
 pub(super) struct PlannedDownload {
     pub item: Item,
+    pub content_version: u64,
     /// True if the local contents are stored nowhere else, and so must stay under another name.
     pub keeps_copy: bool,
     /// True if the local contents lost the name in a conflict.
@@ -105,7 +106,12 @@ pub(super) fn plan_restore(remote: &Catalog, local: &LocalTree, synced: &SyncedT
                 || remote.list_summaries(&item.path).iter().any(|summary| summary.is_restorable && has_content(summary))
         };
         let keeps_copy = !local_node.is_none_or(is_stored);
-        plan.downloads.push(PlannedDownload { item, keeps_copy, follows_conflict: false });
+        plan.downloads.push(PlannedDownload {
+            content_version: find_content_version(remote, &item),
+            item,
+            keeps_copy,
+            follows_conflict: false,
+        });
     }
     plan
 }
@@ -288,8 +294,10 @@ impl Planner<'_> {
         if !keeps_copy && row.local.is_some_and(|item| item.node.is_directory() != node.is_directory()) {
             self.plan.local_removals.push(path.clone());
         }
+        let item = Item { path, version, node: node.clone() };
         self.plan.downloads.push(PlannedDownload {
-            item: Item { path, version, node: node.clone() },
+            content_version: find_content_version(self.remote, &item),
+            item,
             keeps_copy,
             follows_conflict: has_local_file
                 && !is_local_edit

@@ -242,6 +242,7 @@ impl Trees {
                     local.node.mode &=
                         if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
                     let base = Base::new(item.version, item.node.to_summary(), &local);
+                    let base = Base { content_version: download.plan.content_version, ..base };
                     staged.push((download, local, base));
                 }
                 Err(error) => self.fail_path(&item.path, error),

@@ -13,6 +13,8 @@ use crate::files::{Content, Timestamp, VaultPath};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Base {
     pub version: u64,
+    /// The version that wrote the contents. Those after it, up to `version`, changed only attributes.
+    pub content_version: u64,
     pub content_id: ContentId,
     pub remote_mode: u32,
     /// The attributes that the local file system reported. It may have rounded or ignored the version's.
@@ -36,7 +38,15 @@ impl Base {
     /// Assumes that the local item had the version's attributes.
     pub fn from_version(version: u64, NodeSummary { content_id, mode, modified }: NodeSummary) -> Self {
         let (remote_mode, local_mode) = (mode, mode);
-        Self { version, content_id, remote_mode, local_mode, local_modified: modified, is_inferred: false }
+        Self {
+            version,
+            content_version: version,
+            content_id,
+            remote_mode,
+            local_mode,
+            local_modified: modified,
+            is_inferred: false,
+        }
     }
 }
 
@@ -143,7 +153,12 @@ impl SyncedTree {
     }
 
     /// Also ends the path's intent.
-    pub fn set_base(&mut self, path: &VaultPath, base: Option<Base>) {
+    pub fn set_base(&mut self, path: &VaultPath, mut base: Option<Base>) {
+        if let Some((base, previous)) = base.as_mut().zip(self.get_base(path))
+            && base.content_id == previous.content_id
+        {
+            base.content_version = base.content_version.min(previous.content_version);
+        }
         self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
         self.change_state(path, |state| (state.base, state.intent) = (base, None));
     }
