@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::overload::AppendLimiter;
 use super::read_queue::ReadQueue;
+use super::read_quota::ReadQuota;
 use super::relay::LedgerQueries;
 use super::subscribe::Subscriptions;
 use crate::session::Session;
@@ -29,6 +30,7 @@ type Waiters<T> = Registry<oneshot::Sender<Result<T, Refusal>>>;
 
 pub(crate) struct Clients {
     pub subscriptions: Subscriptions,
+    pub(super) read_quota: ReadQuota,
     pub(super) small_reads: ReadQueue,
     pub(super) bulk_reads: ReadQueue,
     pub(super) ledger_queries: LedgerQueries,
@@ -43,6 +45,7 @@ impl Default for Clients {
     fn default() -> Self {
         Self {
             subscriptions: Subscriptions::default(),
+            read_quota: ReadQuota::default(),
             small_reads: ReadQueue::for_small_reads(),
             bulk_reads: ReadQueue::for_bulk_reads(),
             ledger_queries: LedgerQueries::default(),

@@ -8,6 +8,7 @@ mod grpc;
 mod overload;
 mod read;
 mod read_queue;
+mod read_quota;
 mod relay;
 mod subscribe;
 

@@ -65,6 +65,12 @@ impl Default for AppendLimiter {
 }
 
 impl AppendLimiter {
+    /// Returns the reads that one step of the shards admits. An append stays for about three steps, so a saturated
+    /// provider serves about one read for three appends.
+    pub fn get_read_quota(&self) -> usize {
+        self.0.lock().limit / 8
+    }
+
     /// Returns a slot for a stream that has `stream_append_count` pending appends, unless the provider is overloaded.
     pub fn admit_append(&self, stream_append_count: usize, now: Instant) -> Option<AppendSlot> {
         let state = &mut *self.0.lock();

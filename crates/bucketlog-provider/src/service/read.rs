@@ -24,6 +24,7 @@ use futures::{FutureExt, TryFutureExt};
 
 use super::clients::{relay_read, settle_bucket};
 use super::read_queue::ReadQueue;
+use super::read_quota::admit_read;
 use super::{RequestError, costs, wait_for_bucket};
 use crate::audit;
 use crate::reader::{MAX_REPAIR_COUNT, ReadError};
@@ -52,6 +53,8 @@ struct Access {
     min_round: u64,
     is_fresh: bool,
     is_bulk: bool,
+    /// True if an earlier part of the call has passed admission, whose work a refusal would waste.
+    is_admitted: bool,
     /// The key that the policy must allow to read. `None` for a read of the checkpoint alone.
     reader: Option<PublicKey>,
     /// The signature of `reader`'s grant, unless an earlier read of the same subscription has verified it.
@@ -75,10 +78,10 @@ impl ReadCall {
         nonce: ReadNonce,
     ) -> ReadResult<(ReadResponse, Box<FreshnessProof>)> {
         let access = Access { is_fresh: false, ..self.build_log_access(&request, max_bytes)? };
-        self.check_queue(&access)?;
+        self.admit_read(&access).await?;
         let query = ProgressQuery { nonce, bucket: request.bucket };
         let proof = self.call_shard(&query.bucket, || relay_read(&self.session, query, request.min_round)).await?;
-        let (response, permit) = self.read_range(access, request, max_bytes).await?;
+        let (response, permit) = self.read_range(Access { is_admitted: true, ..access }, request, max_bytes).await?;
         Ok(((response, proof), permit))
     }
 
@@ -161,7 +164,15 @@ impl ReadCall {
         check_limit("known size count", request.known_sizes.len(), MAX_KNOWN_SIZES)
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         if max_count == 0 {
-            return Ok(Access { bucket, min_round, is_fresh, is_bulk: false, reader: None, grant: None });
+            return Ok(Access {
+                bucket,
+                min_round,
+                is_fresh,
+                is_bulk: false,
+                is_admitted: false,
+                reader: None,
+                grant: None,
+            });
         }
         let grant = request.grant.clone().ok_or(Refusal::Unauthorized)?;
         let is_bulk = max_count > MAX_SMALL_READ_COUNT && max_bytes > MAX_SMALL_READ_BYTES;
@@ -174,7 +185,15 @@ impl ReadCall {
             Some(session_key) => grant.to_signed_digest(network, &bucket, session_key),
             None => grant.to_provider_digest(network, &bucket, &self.session.id()),
         };
-        Access { bucket, min_round, is_fresh: false, is_bulk: false, reader: Some(grant.reader), grant: Some(signed) }
+        Access {
+            bucket,
+            min_round,
+            is_fresh: false,
+            is_bulk: false,
+            is_admitted: false,
+            reader: Some(grant.reader),
+            grant: Some(signed),
+        }
     }
 
     /// Runs `read` once the bucket satisfies `access`.
@@ -185,7 +204,7 @@ impl ReadCall {
         access: Access,
         read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> ReadResult<T> {
-        self.check_queue(&access)?;
+        self.admit_read(&access).await?;
         let mut is_fresh = access.is_fresh;
         if !is_fresh {
             match self.attempt_read(&access, read.clone()).await {
@@ -273,8 +292,9 @@ impl ReadCall {
         result.map_err(|error| self.record_refusal(error.into()))?
     }
 
-    fn check_queue(&self, access: &Access) -> Result<(), RequestError> {
-        if self.get_queue(access).is_full() { Err(self.record_refusal(Refusal::Overloaded)) } else { Ok(()) }
+    async fn admit_read(&self, access: &Access) -> Result<(), RequestError> {
+        let is_admitted = access.is_admitted || (!self.get_queue(access).is_full() && admit_read(&self.session).await);
+        if is_admitted { Ok(()) } else { Err(self.record_refusal(Refusal::Overloaded)) }
     }
 
     fn get_queue(&self, access: &Access) -> &ReadQueue {
