@@ -35,8 +35,15 @@ impl ClientCore {
             return Err(self.report_timeout(operation));
         }
         if self.now >= retry_at {
-            self.start_attempt(operation);
-            retry_at = self.get_retry_time(operation);
+            // Under lasting overload the oldest operations are about to time out, and their attempts would be wasted.
+            let is_expiring =
+                operation.retries.is_throttled && 8 * (deadline - self.now) < deadline - operation.progress_at;
+            if !is_expiring && let Some(provider_index) = self.reserve_attempt(operation) {
+                self.start_attempt(operation, provider_index);
+                retry_at = self.get_retry_time(operation);
+            } else {
+                (operation.retries.is_throttled, retry_at) = (true, self.now + MAX_BACKOFF);
+            }
         }
         if is_append && !operation.is_slow {
             let slow_at = operation.started_at + SLOW_APPEND_DELAY;
@@ -113,8 +120,7 @@ impl ClientCore {
         latencies[1]
     }
 
-    fn start_attempt(&mut self, operation: &mut PendingOperation) {
-        let provider_index = self.select_provider(operation);
+    fn start_attempt(&mut self, operation: &mut PendingOperation, provider_index: usize) {
         operation.retries.attempt_count += 1;
         self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
         let (request_id, now) = (operation.allocate_request_id(), self.now);
@@ -146,6 +152,7 @@ impl ClientCore {
     /// Removes an attempt that has had its last response, or whose connection is closing.
     pub(super) fn remove_attempt(&mut self, operation: &mut PendingOperation, attempt_index: usize) -> Attempt {
         let (mut attempt, now) = (operation.attempts.remove(attempt_index), self.now);
+        self.release_attempt(operation, attempt.provider_index);
         let connection = self.edit_connection(attempt.provider_index);
         assert!(connection.request_ids.remove(&attempt.request_id), "a connection lists each of its attempts");
         connection.progress.end_wait(&mut attempt.wait);
@@ -190,6 +197,9 @@ impl ClientCore {
                 health.record_fault(Fault::Degraded, now);
             }
         }
+        if let Some(throttle) = self.get_throttle(operation, winner.provider_index) {
+            throttle.record_answer(now);
+        }
         if operation.retries.attempt_count > 1 && operation.list_candidates().len() > 1 {
             operation.request.bucket.lock().home_index = Some(winner.provider_index);
         }
@@ -216,6 +226,10 @@ impl ClientCore {
         if matches!(failure, Failure::Invalid(_)) {
             self.statistics.invalid_reply_count += 1;
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
+        }
+        let now = self.now;
+        if let (Failure::Overloaded(_), Some(throttle)) = (&failure, self.get_throttle(operation, provider_index)) {
+            throttle.record_refusal(now);
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);
         if matches!(operation.request.target, Target::Once(_)) {

@@ -6,6 +6,7 @@ use bucketlog_proof::ProviderId;
 use bucketlog_protocol::device::{Request, Response};
 
 use super::operation::{Phase, to_operation_id, to_request_id};
+use super::throttle::Throttle;
 use super::{ClientCore, Timer, set_timer};
 use crate::connection::{Connection, Ping};
 use crate::health::{Fault, Health, RequestClass};
@@ -15,6 +16,8 @@ use crate::{Answer, ConnectionId, Event, Failure, Now, OperationError, Operation
 pub(super) struct Provider {
     pub id: ProviderId,
     pub health: Health,
+    /// By [`crate::health::RequestClass`].
+    pub throttles: [Throttle; 2],
     pub connection: Option<Box<Connection>>,
     /// The earliest time of the next lookup of its address.
     pub address_lookup_at: Duration,
@@ -136,7 +139,13 @@ impl ClientCore {
     pub(super) fn get_provider_index(&mut self, id: ProviderId) -> usize {
         *self.provider_indexes.entry(id).or_insert_with(|| {
             let (health, address_lookup_at) = (Health::default(), Duration::ZERO);
-            self.providers.push(Provider { id, health, connection: None, address_lookup_at });
+            self.providers.push(Provider {
+                id,
+                health,
+                throttles: Default::default(),
+                connection: None,
+                address_lookup_at,
+            });
             self.providers.len() - 1
         })
     }

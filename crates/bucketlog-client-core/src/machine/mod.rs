@@ -12,6 +12,7 @@ mod requests;
 mod responses;
 mod routing;
 mod subscriptions;
+mod throttle;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -54,6 +55,8 @@ pub struct ClientCore {
     responses: Vec<(u64, Response)>,
     /// Operations to update because another operation or the driver changed their bucket's state.
     woken_operations: BTreeSet<OperationId>,
+    /// The provider and class indexes of the throttles that may have capacity for a waiting operation.
+    released_throttles: BTreeSet<(usize, usize)>,
     /// The indexes of the providers whose connections may have bytes to write.
     flush_queue: Vec<usize>,
     outputs: VecDeque<Output>,
@@ -103,6 +106,7 @@ impl ClientCore {
             timers: BTreeSet::new(),
             responses: Vec::new(),
             woken_operations: BTreeSet::new(),
+            released_throttles: BTreeSet::new(),
             flush_queue: Vec::new(),
             outputs: VecDeque::new(),
             ledger_lookup_count: 0,
@@ -153,6 +157,7 @@ impl ClientCore {
             while let Some(id) = self.woken_operations.pop_first() {
                 self.update_operation(id, |_, _| None);
             }
+            self.resume_throttled_operations();
             self.flush_connections();
         }
         self.outputs.pop_front()

@@ -68,6 +68,8 @@ pub(super) struct Retries {
     /// The transfers that were withdrawn because they stalled.
     pub stall_count: u32,
     pub backoff_count: u32,
+    /// True once it has waited for a throttle.
+    pub is_throttled: bool,
     /// No attempt starts before this time.
     pub retry_at: Duration,
 }

@@ -83,6 +83,7 @@ pub struct Clients {
     pub requests: Vec<Request>,
     /// The answers that a core found invalid.
     pub rejected_answer_count: u64,
+    pub retry_count: u64,
     devices: Vec<Device>,
     /// The index of each client's long-lived device.
     device_indexes: BTreeMap<usize, usize>,
@@ -155,7 +156,9 @@ impl Clients {
         }
         device.receive_packet(request_id, packet, env);
         self.run_device(device_index, env);
-        let invalid_count = self.devices[device_index].core.take_statistics().invalid_reply_count;
+        let statistics = self.devices[device_index].core.take_statistics();
+        self.retry_count += statistics.retry_count;
+        let invalid_count = statistics.invalid_reply_count;
         assert!(invalid_count == 0 || !is_sender_honest, "invalid reply: the core rejects an answer of {sender:?}");
         self.rejected_answer_count += invalid_count;
     }

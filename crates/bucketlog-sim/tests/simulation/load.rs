@@ -103,6 +103,22 @@ fn three_times_the_capacity_costs_only_the_excess() {
 }
 
 #[test]
+fn backlog_of_one_client_causes_fewer_retries_than_writes() {
+    const WRITE_COUNT: u64 = 4000;
+    let mut cluster = start_cluster(ShardConfig { max_queued_entries: 32, ..ShardConfig::default() });
+    for provider in &mut cluster.providers {
+        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000 };
+    }
+    for index in 0..WRITE_COUNT as usize {
+        let entry = cluster.create_entry(cluster.env.topology.buckets[index % BUCKET_COUNT].id);
+        cluster.start_write(entry, WriteOptions::default());
+        cluster.run_for(500);
+    }
+    assert!(finish_requests(&mut cluster, 30 * SECOND_US));
+    assert!(cluster.clients.retry_count <= WRITE_COUNT, "{} retries", cluster.clients.retry_count);
+}
+
+#[test]
 fn healthy_providers_in_distant_sites_need_no_ledger() {
     let mut cluster = start_three_sites();
     cluster.env.network.conditions.max_delay_us = 10_000;

@@ -1,0 +1,104 @@
+//! Limits the attempts in flight at a provider that has reported overload.
+//!
+//! Backoff alone repeats every waiting operation once a second, so a large backlog would keep a provider busy refusing
+//! it. The excess waits here instead, oldest first. See `journal/overload.md`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::ClientCore;
+use super::operation::PendingOperation;
+use crate::timing::MAX_BACKOFF;
+use crate::{OperationId, Target, Task};
+
+/// A device with a few operations is never throttled.
+const MIN_LIMIT: usize = 4;
+/// The limit grows by one for this many answers, so about one attempt in this many is refused under lasting overload.
+const ANSWERS_PER_INCREASE: usize = 16;
+/// After this long without a refusal, the limit grows with each answer, and ends once nothing waits.
+const RECOVERY_DELAY: Duration = Duration::from_secs(2);
+
+/// The attempts of one [`crate::health::RequestClass`] at one provider.
+#[derive(Default)]
+pub(super) struct Throttle {
+    attempt_count: usize,
+    limit: Option<Limit>,
+    /// It may list operations that have since ended or gone to another provider.
+    waiting: BTreeSet<OperationId>,
+}
+
+struct Limit {
+    /// The most attempts, multiplied by [`ANSWERS_PER_INCREASE`].
+    scaled_count: usize,
+    refused_at: Duration,
+}
+
+impl Throttle {
+    fn has_capacity(&self) -> bool {
+        self.limit.as_ref().is_none_or(|limit| self.attempt_count < limit.scaled_count / ANSWERS_PER_INCREASE)
+    }
+
+    /// The attempts that are left are those that the provider has accepted or has yet to refuse.
+    pub fn record_refusal(&mut self, now: Duration) {
+        self.limit =
+            Some(Limit { scaled_count: self.attempt_count.max(MIN_LIMIT) * ANSWERS_PER_INCREASE, refused_at: now });
+    }
+
+    pub fn record_answer(&mut self, now: Duration) {
+        let Some(limit) = &mut self.limit else { return };
+        let is_recovering = now >= limit.refused_at + RECOVERY_DELAY;
+        limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { 1 };
+        self.limit.take_if(|_| is_recovering && self.waiting.is_empty());
+    }
+}
+
+impl ClientCore {
+    /// Returns `None` for a subscription, which stays in flight, and for an operation that has only one attempt.
+    pub(super) fn get_throttle(
+        &mut self,
+        operation: &PendingOperation,
+        provider_index: usize,
+    ) -> Option<&mut Throttle> {
+        let request = &operation.request;
+        let is_exempt = matches!(request.task, Task::Subscribe { .. }) || matches!(request.target, Target::Once(_));
+        (!is_exempt).then(|| &mut self.providers[provider_index].throttles[operation.get_class() as usize])
+    }
+
+    /// Counts the next attempt of `operation` and returns its provider's index, or else makes the operation wait.
+    ///
+    /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
+    pub(super) fn reserve_attempt(&mut self, operation: &PendingOperation) -> Option<usize> {
+        let preferred = self.select_provider(operation);
+        let may_change = self.now >= operation.started_at + MAX_BACKOFF;
+        let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
+        for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
+            let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
+            if throttle.has_capacity() && throttle.waiting.first().is_none_or(|first| *first >= operation.id) {
+                throttle.attempt_count += 1;
+                return Some(index);
+            }
+        }
+        self.get_throttle(operation, preferred)?.waiting.insert(operation.id);
+        self.released_throttles.insert((preferred, operation.get_class() as usize));
+        None
+    }
+
+    pub(super) fn release_attempt(&mut self, operation: &PendingOperation, provider_index: usize) {
+        let Some(throttle) = self.get_throttle(operation, provider_index) else { return };
+        throttle.attempt_count -= 1;
+        if !throttle.waiting.is_empty() {
+            self.released_throttles.insert((provider_index, operation.get_class() as usize));
+        }
+    }
+
+    pub(super) fn resume_throttled_operations(&mut self) {
+        while let Some((provider_index, class_index)) = self.released_throttles.pop_first() {
+            while let throttle = &mut self.providers[provider_index].throttles[class_index]
+                && throttle.has_capacity()
+                && let Some(id) = throttle.waiting.pop_first()
+            {
+                self.update_operation(id, |_, _| None);
+            }
+        }
+    }
+}
