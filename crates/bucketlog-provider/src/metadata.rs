@@ -13,6 +13,7 @@ pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
 pub(crate) const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
 pub(crate) const LOSSES_KEY: &str = "2/losses";
 pub(crate) const REPLAYED_BUCKETS_KEY: &str = "2/replayed-buckets";
+pub(crate) const UNCLAIMED_KEY: &str = "2/unclaimed-position";
 pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
 pub(crate) const LAST_BATCH_PREFIX: &str = "1/last-batch/";
 
@@ -35,6 +36,8 @@ pub(crate) fn forget_incarnation(store: &Store) -> Result<(), StorageError> {
 /// Records a new incarnation after a loss in any bucket, and rewinds the feed, whose records' effects may be lost too.
 pub(crate) fn save_total_loss(store: &Store, incarnation: u32) -> Result<(), StorageError> {
     let mut changes = vec![(INCARNATION_KEY.to_owned(), Some(encode(&incarnation)))];
+    let is_replacement = incarnation > 1 && store.get_statistics().bucket_count == 0;
+    changes.push((UNCLAIMED_KEY.to_owned(), is_replacement.then(Vec::new)));
     changes.extend([FEED_CURSOR_KEY, LOSSES_KEY, REPLAYED_BUCKETS_KEY].map(|key| (key.to_owned(), None)));
     changes.extend(store.list_metadata(PROVIDER_PREFIX).into_iter().map(|(key, _)| (key, None)));
     write_changes(store, &changes).map(drop)

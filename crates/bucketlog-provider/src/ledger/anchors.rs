@@ -37,9 +37,7 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
     loop {
         let start_time = Instant::now();
         let anchor = prepare_anchor(store).await?;
-        let statistics = store.get_statistics();
-        // A start without the data volume leaves the ledger's position as it is, so that the volume can return.
-        let is_empty = anchor.is_none() && statistics.entry_count == 0 && statistics.pending_bucket_count == 0;
+        let is_empty = anchor.is_none() && session.position_claim.is_unclaimed();
         let record = AnchorRecord {
             provider: session.id(),
             position: BatchPosition {
@@ -60,6 +58,9 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             challenges.iter().for_each(|(case, challenge)| audit::start_answer(&session, *case, challenge));
         }
         is_failing = result.is_err();
+        if !is_failing && !is_empty {
+            session.position_claim.confirm_claim(store)?;
+        }
         match result {
             Ok(_) if anchor.is_some() => {
                 store.confirm_anchor(&record.root)?;
@@ -71,7 +72,10 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             Err(LedgerError::Rejected(_)) => check_registration(&session).await?,
             _ => {}
         }
-        sleep_until(start_time + ANCHOR_INTERVAL).await;
+        tokio::select! {
+            () = sleep_until(start_time + ANCHOR_INTERVAL) => {}
+            () = session.position_claim.wait_for_request(), if is_empty => {}
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod batching;
 mod disputes;
 mod feed;
 mod migrations;
+mod position_claim;
 mod registration;
 mod submissions;
 
@@ -16,6 +17,7 @@ pub(crate) use self::anchors::post_anchors;
 pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
+pub(crate) use self::position_claim::PositionClaim;
 pub(crate) use self::registration::register_incarnation;
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;
