@@ -117,6 +117,13 @@ pub enum Finding {
         live_byte_count: u64,
         byte_count: u64,
     },
+    /// The same for an entry of any kind. It has replaced `Usage`, which only commands of version 1 contain.
+    EntryUsage {
+        kind: EntryKind,
+        size: u64,
+        live_byte_count: u64,
+        byte_count: u64,
+    },
 }
 
 impl DisputeAnswer {
@@ -151,9 +158,10 @@ impl DisputeAnswer {
                 check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
             }
             Defense::OverLimit => {
-                check_field("entry kind", EntryKind::Blob, entry.kind)?;
                 let add_entry = |count: u64| count.saturating_add(entry.blob_length.into());
-                Ok(Finding::Usage {
+                Ok(Finding::EntryUsage {
+                    kind: entry.kind,
+                    size: checkpoint.size.saturating_add(1),
                     live_byte_count: add_entry(checkpoint.live_byte_count),
                     byte_count: add_entry(checkpoint.byte_count),
                 })

@@ -1,5 +1,8 @@
 //! Limits that all parties apply identically.
 
+use crate::EntryKind;
+use crate::market::{LimitError, Limits};
+
 /// The largest blob: 1 MiB of plaintext, and 1 KiB for the client's encryption envelope.
 pub const MAX_BLOB_BYTES: usize = (1 << 20) + 1024;
 /// The most entries in one round.
@@ -34,3 +37,28 @@ pub const MAX_FILE_BYTES: usize = 1 << 20;
 pub const RECEIPT_DEADLINE_MS: u64 = 30_000;
 
 const _: () = assert!(MAX_BLOB_BYTES <= MAX_ROUND_BYTES);
+
+/// The bytes that each entry counts for in [`Limits::check_entry_count`], in addition to its blob.
+pub const ENTRY_CHARGE_BYTES: u64 = 256;
+/// What [`Limits::check_entry_count`] adds to the write limit, so that the smallest plan can be administered.
+const ENTRY_RESERVE_BYTES: u64 = 4 << 20;
+
+impl Limits {
+    /// Checks an entry of `kind`, after which the log would have `entry_count` entries of `written_bytes`.
+    ///
+    /// It bounds the entries that [`Self::check_append`] hardly counts: tiny blobs, delete entries and policies. A bucket
+    /// that can take no more blobs can still delete, and one that can no longer delete can still revoke a key.
+    pub fn check_entry_count(&self, kind: EntryKind, entry_count: u64, written_bytes: u64) -> Result<(), LimitError> {
+        let factor = match kind {
+            EntryKind::Blob => 2,
+            EntryKind::Delete => 5,
+            EntryKind::Policy => 6,
+            EntryKind::Collapse => return Ok(()),
+        };
+        let charged_bytes = entry_count.saturating_mul(ENTRY_CHARGE_BYTES).saturating_add(written_bytes);
+        match charged_bytes / factor <= self.write_limit_bytes.saturating_add(ENTRY_RESERVE_BYTES) {
+            true => Ok(()),
+            false => Err(LimitError::WriteLimitExceeded { write_limit_bytes: self.write_limit_bytes }),
+        }
+    }
+}

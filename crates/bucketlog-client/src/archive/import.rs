@@ -1,6 +1,6 @@
 //! Copies an archive into a new bucket, with every entry at its original sequence number.
 
-use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
+use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
 use bucketlog_proof::{
     BucketId, Checkpoint, Credits, Deletion, Entry, EntryKind, Primaries, PublicKey, RangeEntry, SignedEntry,
@@ -60,7 +60,9 @@ impl Client {
     ) -> Result<Imported, Error> {
         let mut imported = self.select_destination(archive, owner, options.primaries).await?;
         let total_byte_count = archive.summary().stored_byte_count;
-        imported.cost = self.buy_capacity(imported.bucket.id(), owner, total_byte_count, options.max_cost).await?;
+        imported.cost = self
+            .buy_capacity(imported.bucket.id(), owner, (archive.checkpoint().size, total_byte_count), options.max_cost)
+            .await?;
         // A handle without stored state keeps no receipts, which would cost two updates of the store per entry.
         let known = Some(imported.bucket.get_known_checkpoint());
         let (bucket, source) =
@@ -105,15 +107,21 @@ impl Client {
         &self,
         bucket: BucketId,
         owner: &SigningKey,
-        byte_count: u64,
+        (entry_count, byte_count): (u64, u64),
         max_cost: Option<Credits>,
     ) -> Result<Credits, Error> {
         let Agreement { limits, time_ms, .. } = self.get_agreement(bucket).await?;
-        if byte_count <= limits.quota_bytes.min(limits.write_limit_bytes) && time_ms < limits.paid_until_ms {
+        let has_entry_space = limits.check_entry_count(EntryKind::Blob, 2 * entry_count, byte_count).is_ok();
+        if has_entry_space
+            && byte_count <= limits.quota_bytes.min(limits.write_limit_bytes)
+            && time_ms < limits.paid_until_ms
+        {
             return Ok(Credits::ZERO);
         }
         // The import itself uses half of the month's writes.
-        let min_plan = Plan { quota_bytes: byte_count, monthly_write_bytes: byte_count.saturating_mul(2) };
+        let entry_bytes = if has_entry_space { 0 } else { entry_count.saturating_mul(ENTRY_CHARGE_BYTES) };
+        let monthly_write_bytes = byte_count.saturating_mul(2).saturating_add(entry_bytes);
+        let min_plan = Plan { quota_bytes: byte_count, monthly_write_bytes };
         let purchase = Purchase {
             buckets: vec![bucket],
             min_plan,

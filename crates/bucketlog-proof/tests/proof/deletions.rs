@@ -104,3 +104,12 @@ fn packed_range_is_restored_exactly_and_no_flipped_bit_changes_what_verifies() {
     }
     assert!(unpack_bytes(&encode(&PackedRange::from(build_range(&fixture, &[1, 3, 4])))).is_err());
 }
+
+#[test]
+fn entries_without_bytes_end_at_a_limit_that_leaves_deletion_and_then_revocation() {
+    let limits = market::Limits { quota_bytes: 0, write_limit_bytes: 60 << 20, paid_until_ms: 0 };
+    for (kind, max_count) in [(EntryKind::Blob, 2 << 18), (EntryKind::Delete, 5 << 18), (EntryKind::Policy, 6 << 18)] {
+        assert!(limits.check_entry_count(kind, max_count, 0).is_ok());
+        assert!(limits.check_entry_count(kind, max_count + 1, 0).is_err());
+    }
+}

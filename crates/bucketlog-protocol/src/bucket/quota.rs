@@ -20,23 +20,25 @@ pub(super) struct Allowance {
     limits: Option<Limits>,
     live_bytes: u64,
     written_bytes: u64,
+    entry_count: u64,
     time_ms: u64,
 }
 
 impl Allowance {
-    /// Policy and delete entries are always allowed. A deletion frees quota from the next round on.
+    /// Only the entry count limits policy and delete entries. A deletion frees quota from the next round on.
     pub fn add_entry(&mut self, header: &EntryHeader) -> Result<(), LimitError> {
-        if header.kind == EntryKind::Blob {
-            return self.add_blob_bytes(header.blob_length.into());
-        }
-        self.written_bytes += u64::from(header.blob_length);
-        Ok(())
+        self.add_entries(header.kind, 1, header.blob_length.into())
     }
 
-    fn add_blob_bytes(&mut self, byte_count: u64) -> Result<(), LimitError> {
-        self.live_bytes += byte_count;
+    fn add_entries(&mut self, kind: EntryKind, entry_count: u64, byte_count: u64) -> Result<(), LimitError> {
+        let Some(limits) = self.limits else { return Ok(()) };
+        self.entry_count += entry_count;
         self.written_bytes += byte_count;
-        self.limits.map_or(Ok(()), |limits| limits.check_append(self.live_bytes, self.written_bytes, self.time_ms))
+        if kind == EntryKind::Blob {
+            self.live_bytes += byte_count;
+            limits.check_append(self.live_bytes, self.written_bytes, self.time_ms)?;
+        }
+        limits.check_entry_count(kind, self.entry_count, self.written_bytes)
     }
 }
 
@@ -51,7 +53,7 @@ impl Bucket {
     /// Returns the allowance for entries that arrive at `time_ms`.
     pub(super) fn get_allowance(&self, time_ms: u64) -> Allowance {
         let (live_bytes, written_bytes) = (self.checkpoint.live_byte_count, self.checkpoint.byte_count);
-        Allowance { limits: self.info.limits, live_bytes, written_bytes, time_ms }
+        Allowance { limits: self.info.limits, live_bytes, written_bytes, entry_count: self.checkpoint.size, time_ms }
     }
 
     /// Returns the allowance for the entries of a proposal that is dated `time_ms`.
@@ -63,7 +65,9 @@ impl Bucket {
     /// of the quota. The latest checkpoint proves this to the holder of a receipt.
     pub(super) fn refuse_entries_over_limits(&mut self, context: &mut Context<impl Storage>) {
         let allowance = self.get_round_allowance(context.get_ledger_time_ms());
-        if { allowance }.add_blob_bytes(self.queue.byte_count() as u64).is_ok() || self.is_lagging(context) {
+        if { allowance }.add_entries(EntryKind::Blob, self.queue.len() as u64, self.queue.byte_count() as u64).is_ok()
+            || self.is_lagging(context)
+        {
             return;
         }
         self.queue.retain(|_, queued| {

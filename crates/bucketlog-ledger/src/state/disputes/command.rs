@@ -85,6 +85,9 @@ impl<T> Request<T> {
 
 /// The state machine checks that the proposer is a primary.
 fn verify_dispute(dispute: &Dispute, network: &NetworkId, verifier: &CachingVerifier) -> Result<Promise, VerifyError> {
+    // A primary could make the receipt of its own collapse entry lapse by saving another one first.
+    let is_collapse_entry = dispute.entry.kind == bucketlog_proof::EntryKind::Collapse;
+    bucketlog_proof::error::check_field("is_collapse_entry", false, is_collapse_entry)?;
     let proposer = Primaries([dispute.receipt.proposal.proposer; 3]);
     dispute.receipt.verify(&dispute.entry, network, &proposer, verifier).map(|()| dispute.to_promise())
 }

@@ -117,7 +117,16 @@ impl<S: Store> Ledger<S> {
             {
                 return Err(DisputeRejection::WithinLimits.into());
             }
-            Finding::Revoked | Finding::Usage { .. } => {
+            Finding::EntryUsage { kind, size, live_byte_count, byte_count }
+                if self.find_limits(&row)?.is_none_or(|limits| {
+                    limits.check_entry_count(kind, size, byte_count).is_ok()
+                        && (kind != bucketlog_proof::EntryKind::Blob
+                            || limits.check_append(live_byte_count, byte_count, 0).is_ok())
+                }) =>
+            {
+                return Err(DisputeRejection::WithinLimits.into());
+            }
+            Finding::Revoked | Finding::Usage { .. } | Finding::EntryUsage { .. } => {
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
         };
