@@ -62,6 +62,8 @@ pub(crate) struct Context<S> {
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
+    /// Like [`crate::peers::Peer::is_witness`].
+    pub is_ledger_witness: bool,
     /// When the link to the ledger last came up.
     pub ledger_connected_us: u64,
     pub now: Now,
@@ -95,6 +97,7 @@ impl<S: Storage> Context<S> {
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
+            is_ledger_witness: false,
             ledger_connected_us: 0,
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),

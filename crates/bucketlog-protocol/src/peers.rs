@@ -10,6 +10,8 @@ pub(crate) struct Peer {
     /// The latest incarnation in the ledger's feed, or 0.
     pub incarnation: u32,
     pub is_connected: bool,
+    /// True once a link has come up, which follows the check of this provider's disk. See [`crate::rollback`].
+    pub is_witness: bool,
     /// When the current link came up. Earlier messages may have been lost.
     pub connected_us: u64,
     /// True if the ledger lists the provider as active.

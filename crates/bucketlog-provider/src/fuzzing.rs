@@ -2,11 +2,11 @@
 
 use bucketlog_proof::{DirectVerifier, NetworkId, ProviderId, SignatureVerifier, decode, encode};
 use bucketlog_protocol::Message;
+use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_store::Store;
 
 use crate::metadata;
 use crate::peer::audits::{AUDIT_FRAME_TAG, AuditFrame};
-use crate::peer::last_batch::LastBatch;
 use crate::peer::link::Hello;
 
 /// Decodes `bytes` as a link's handshake, an audit and a message from `peer`. No batch in them may verify as `peer`'s.

@@ -41,20 +41,11 @@ pub struct StoredBucket {
 pub enum JournalRecord {
     Incarnation(u32),
     FeedCursor(u64),
-    /// The record at `index` of the ledger's history.
-    Provider {
-        record: ProviderRecord,
-        index: u64,
-    },
+    Provider(ProviderRecord),
     Staged(Rc<[SignedEntry]>),
     Update(Rc<Update>),
     DeleteLog(Rc<BucketInfo>),
-    Run {
-        bucket: BucketId,
-        start: LogPosition,
-        run: CollapsedRun,
-        collapsed_by: u64,
-    },
+    Run { bucket: BucketId, start: LogPosition, run: CollapsedRun, collapsed_by: u64 },
 }
 
 #[derive(Debug)]
@@ -108,10 +99,7 @@ impl Image {
         match record {
             JournalRecord::Incarnation(incarnation) => self.incarnation = *incarnation,
             JournalRecord::FeedCursor(cursor) => self.feed_cursor = *cursor,
-            JournalRecord::Provider { record, index } => {
-                self.providers.insert(record.provider, record.clone());
-                self.feed_cursor = index + 1;
-            }
+            JournalRecord::Provider(record) => drop(self.providers.insert(record.provider, record.clone())),
             JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
             JournalRecord::Update(update) => self.apply_update(update),
             JournalRecord::Run { bucket, start, run, collapsed_by } => {

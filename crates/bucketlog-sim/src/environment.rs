@@ -55,6 +55,8 @@ pub struct Environment {
     /// Shared by all nodes, so that each signature is verified at most once.
     pub verifier: Arc<CachingVerifier>,
     pub is_tracing: bool,
+    /// By the indexes of an honest signer and of its witness.
+    pub(crate) last_batches: BTreeMap<(usize, usize), bucketlog_protocol::rollback::LastBatch>,
     /// Keyed by time and then by insertion order.
     events: BTreeMap<(u64, u64), Event>,
     scheduled_count: u64,
@@ -73,6 +75,7 @@ impl Environment {
             statement_log: StatementLog::default(),
             verifier: Arc::new(CachingVerifier::new(1 << 16)),
             is_tracing: false,
+            last_batches: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled_count: 0,
         }

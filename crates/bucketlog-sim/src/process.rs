@@ -1,9 +1,10 @@
 //! One run of a provider process: a real [`Shard`], and the driver that its interface requires.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, Record};
+use bucketlog_proof::{BatchPosition, ProviderId};
 use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
+use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage};
@@ -32,10 +33,11 @@ pub struct Process {
     pub boot_id: u32,
     pub(crate) received: Vec<Envelope>,
     pub(crate) is_syncing: bool,
-    /// True once the feed has shown a later incarnation of this provider.
-    pub(crate) is_superseded: bool,
+    /// True once the feed has shown a later incarnation of this provider, or a witness a position that the disk lacks.
+    pub(crate) has_lost_state: bool,
     index: usize,
     incarnation: u32,
+    identity: Identity,
     max_queued_entries: usize,
     disk: SharedDisk,
     pub(crate) inputs: Vec<Input>,
@@ -44,8 +46,11 @@ pub struct Process {
     fetch_count: u64,
     reads: ReadService,
     feed_cursor: u64,
-    /// The provider record at `feed_cursor`, which blocks the feed until its journal record is durable.
-    unsynced_record: Option<(JournalSequence, ProviderRecord)>,
+    feed_steps: VecDeque<FeedStep>,
+    /// The journal record of the latest `FeedStep::Save`.
+    feed_sequence: JournalSequence,
+    /// The end of the journal when the process started.
+    start_sequence: JournalSequence,
     /// The durable sequence number at the shard's latest step.
     stepped_sequence: JournalSequence,
 }
@@ -55,8 +60,13 @@ impl Process {
         let image = &disk.0.borrow().current;
         let incarnation = image.incarnation;
         let key = env.topology.provider_keys[index].clone();
-        let identity =
-            Identity { key, network: env.topology.network, incarnation, boot_id, losses: Default::default() };
+        let identity = Identity {
+            key,
+            network: env.topology.network,
+            incarnation,
+            boot_id,
+            losses: bucketlog_protocol::Losses { intact_incarnation: Some(incarnation), ..Default::default() }.into(),
+        };
         let unfinished_buckets = image
             .buckets
             .iter()
@@ -64,11 +74,12 @@ impl Process {
         let provider_inputs = image.providers.values().cloned().map(Input::Provider);
         Self {
             max_queued_entries: config.max_queued_entries,
-            shard: Shard::with_verifier(config, identity, disk.clone(), env.verifier.clone()),
+            shard: Shard::with_verifier(config, identity.clone(), disk.clone(), env.verifier.clone()),
             boot_id,
+            identity,
             received: Vec::new(),
             is_syncing: false,
-            is_superseded: false,
+            has_lost_state: false,
             index,
             incarnation,
             disk: disk.clone(),
@@ -78,7 +89,9 @@ impl Process {
             fetch_count: u64::from(boot_id) << 32,
             reads: ReadService::default(),
             feed_cursor: image.feed_cursor,
-            unsynced_record: None,
+            feed_steps: VecDeque::new(),
+            feed_sequence: 0,
+            start_sequence: image.sequence,
             stepped_sequence: 0,
         }
     }
@@ -88,8 +101,12 @@ impl Process {
         BatchPosition { incarnation: self.incarnation, boot_id: self.boot_id, journal_sequence }
     }
 
+    pub(crate) fn is_feed_current(&self, ledger: &LedgerNode) -> bool {
+        self.feed_steps.is_empty() && self.feed_cursor == ledger.get_history_size()
+    }
+
     /// Reports changed links and expired fetches to the shard.
-    pub(crate) fn poll_links(&mut self, is_running: &[bool], can_reach_ledger: bool, env: &Environment) {
+    pub(crate) fn poll_links(&mut self, is_running: &[bool], can_reach_ledger: bool, env: &mut Environment) {
         let own_index = self.index;
         for peer_index in (0..is_running.len()).filter(|peer_index| *peer_index != own_index) {
             let peer_node = Node::Provider(peer_index);
@@ -97,6 +114,13 @@ impl Process {
             let is_connected = is_running[peer_index] && env.network.is_connected(own_node, peer_node);
             if self.update_link(peer_node, is_connected) {
                 let peer = env.topology.get_provider_id(peer_index);
+                let last_batch = env.last_batches.get_mut(&(own_index, peer_index)).filter(|_| is_connected);
+                if let Some(batch) = last_batch.and_then(|last_batch| last_batch.get_batch()) {
+                    let is_covered = batch.position.boot_id == self.boot_id
+                        || (batch.position.incarnation, batch.position.journal_sequence)
+                            <= (self.incarnation, self.start_sequence);
+                    self.has_lost_state |= self.identity.must_cover(&batch.position) && !is_covered;
+                }
                 self.inputs.push(Input::PeerLink { peer, is_connected });
                 self.inputs.push(Input::LinkSecret {
                     peer,
@@ -118,45 +142,38 @@ impl Process {
 
     /// Passes on the feed's records that are at least `lag_ms` old.
     pub(crate) fn read_feed(&mut self, ledger: &LedgerNode, lag_ms: u64, env: &mut Environment) {
-        let durable_sequence = self.disk.get_durable_sequence();
-        if let Some((_, record)) = self.unsynced_record.take_if(|(sequence, _)| *sequence <= durable_sequence) {
-            self.inputs.push(Input::Provider(record));
-            self.feed_cursor += 1;
-        }
-        if self.unsynced_record.is_some() || self.feed_cursor == ledger.get_history_size() {
-            return;
-        }
         let own_id = env.topology.get_provider_id(self.index);
-        let page = ledger.read_feed(&own_id, self.feed_cursor);
-        for item in page.records {
-            self.feed_cursor = item.index;
-            if item.time_ms + lag_ms > env.get_unix_ms(0) {
-                return;
-            }
-            match item.record {
-                Record::Bucket(record) => self.inputs.push(Input::Bucket(record)),
-                Record::Agreement(record) => self.inputs.push(Input::Agreement(record)),
-                Record::Migration(record) => self.inputs.push(Input::Migration(record)),
-                Record::Decision(value) => self.inputs.push(Input::Decision(value)),
-                // What the earlier records write precedes a provider record in the journal.
-                Record::Provider(_) if !self.inputs.is_empty() => {
+        if self.feed_steps.is_empty() && self.feed_cursor < ledger.get_history_size() {
+            let page = ledger.read_feed(&own_id, self.feed_cursor);
+            let due = page.records.iter().take_while(|item| item.time_ms + lag_ms <= env.get_unix_ms(0));
+            let records: Vec<_> = due.map(|item| (item.index, &item.record)).collect();
+            self.feed_cursor = page.records.get(records.len()).map_or(page.next_index, |item| item.index);
+            self.feed_steps = plan_steps(&records).into();
+        }
+        while let Some(step) = self.feed_steps.pop_front() {
+            match step {
+                FeedStep::Apply(inputs) => {
+                    // The caller steps the shard next.
+                    self.inputs.extend(inputs);
                     return env.schedule_event(1, Event::Provider(self.index, ProviderEvent::Feed));
                 }
-                Record::Provider(record) if record.provider == own_id && record.incarnation > self.incarnation => {
-                    self.is_superseded = true;
-                    return;
+                FeedStep::Save { next_index, providers } => {
+                    if providers.iter().any(|record| record.provider == own_id && record.incarnation > self.incarnation)
+                    {
+                        self.has_lost_state = true;
+                        return;
+                    }
+                    let mut disk = self.disk.0.borrow_mut();
+                    providers.into_iter().for_each(|record| _ = disk.append_record(JournalRecord::Provider(record)));
+                    self.feed_sequence = disk.append_record(JournalRecord::FeedCursor(next_index));
                 }
-                Record::Provider(record) => {
-                    let journal_record = JournalRecord::Provider { record: record.clone(), index: item.index };
-                    let sequence = self.disk.0.borrow_mut().append_record(journal_record);
-                    self.disk.request_sync(sequence);
-                    self.unsynced_record = Some((sequence, record));
-                    return;
+                FeedStep::Sync if self.disk.get_durable_sequence() < self.feed_sequence => {
+                    self.disk.request_sync(self.feed_sequence);
+                    return self.feed_steps.push_front(step);
                 }
-                record => unreachable!("a feed does not contain {record:?}"),
+                FeedStep::Sync => {}
             }
         }
-        self.feed_cursor = page.next_index;
     }
 
     /// Steps the shard if its interface calls for that, and returns the packets to send with their hold times.
@@ -189,12 +206,9 @@ impl Process {
             .collect()
     }
 
-    /// Records the feed cursor, and starts a requested sync.
+    /// Starts a requested sync.
     fn update_journal(&mut self, conditions: MachineConditions, env: &mut Environment) {
-        let mut disk = self.disk.0.borrow_mut();
-        if self.feed_cursor > disk.current.feed_cursor {
-            disk.append_record(JournalRecord::FeedCursor(self.feed_cursor));
-        }
+        let disk = self.disk.0.borrow();
         if !self.is_syncing && disk.requested_sequence > disk.durable.sequence {
             self.is_syncing = true;
             let event = ProviderEvent::SyncCompleted { boot_id: self.boot_id, sequence: disk.requested_sequence };

@@ -143,7 +143,7 @@ impl Provider {
         if can_reach_ledger {
             process.read_feed(ledger, self.conditions.feed_lag_ms, env);
         }
-        if process.is_superseded {
+        if process.has_lost_state {
             self.cut_power(env);
             self.detect_disk_loss();
             self.power_on(ledger, env);
@@ -178,7 +178,7 @@ impl Provider {
                 let image = &self.disk.0.borrow().current;
                 let is_current = process.shard.get_statistics().lagging_bucket_count == 0
                     && image.buckets.values().all(|stored| stored.state.info.incarnation >= image.incarnation)
-                    && image.feed_cursor == ledger.get_history_size();
+                    && process.is_feed_current(ledger);
                 ledger.answer_challenges(env.topology.get_provider_id(self.index), image, is_current, env);
             }
         }

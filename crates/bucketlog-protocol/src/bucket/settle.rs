@@ -40,7 +40,7 @@ impl Bucket {
             return;
         }
         // A joining primary has not voted in the active epoch, so it cannot vouch for freshness either.
-        let is_recovering = self.is_recovering(context) || !self.is_active();
+        let is_recovering = self.is_recovering(context) || !self.is_active() || !self.is_disk_confirmed(context);
         let refusal = self.get_membership_refusal();
         let (stored_round, fresh_round) = (self.checkpoint.round, self.get_fresh_round());
         self.read_waiters.retain_mut(|waiter| {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{BucketId, Record};
+use bucketlog_proof::Record;
 use bucketlog_protocol::Input;
+use bucketlog_protocol::feed::{FeedStep, plan_steps, to_bucket_input};
 use bucketlog_rpc::ledger::{FeedBatch, FeedRecord};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -64,10 +65,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             session.shards.broadcast_input(Input::LedgerLink { is_connected });
         }
         let (records, is_current) = batch.map_or((Vec::new(), false), |batch| (batch.records, batch.is_current));
-        let is_provider = |item: &FeedRecord| matches!(item.record, Record::Provider(_));
-        for group in records.chunk_by(|first, second| is_provider(first) == is_provider(second)) {
-            apply_records(&session, group).await?;
-        }
+        apply_records(&session, &records).await?;
         session
             .feed
             .is_current
@@ -87,23 +85,14 @@ async fn replay_damaged_buckets(session: &Session, cursor: u64) -> Result<(), Se
     while next_index < cursor
         && let Some(batch) = receive_merged_batch(&mut batches).await
     {
-        let inputs = batch.records.iter().filter(|item| item.index < cursor).filter_map(to_bucket_input);
+        let inputs =
+            batch.records.iter().filter(|item| item.index < cursor).filter_map(|item| to_bucket_input(&item.record));
         let inputs = inputs.filter_map(|(bucket, input)| buckets.contains(&bucket).then_some(input));
         session.shards.send_inputs(inputs.collect(), 0).await;
         next_index = batch.next_index;
     }
     session.shards.wait_until_handled().await;
     Ok(metadata::clear_replayed_buckets(&session.store)?)
-}
-
-fn to_bucket_input(item: &FeedRecord) -> Option<(BucketId, Input)> {
-    match &item.record {
-        Record::Bucket(record) => Some((record.bucket, Input::Bucket(*record))),
-        Record::Migration(record) => Some((record.bucket(), Input::Migration(record.clone()))),
-        Record::Decision(value) => Some((value.bucket, Input::Decision(*value))),
-        Record::Agreement(record) => Some((record.bucket, Input::Agreement(*record))),
-        _ => None,
-    }
 }
 
 /// Returns the next batch, merged with those that have already arrived.
@@ -121,38 +110,40 @@ async fn receive_merged_batch(batches: &mut BoxStream<'_, FeedBatch>) -> Option<
     Some(merged)
 }
 
-/// Applies consecutive records, of which all or none are provider records.
-async fn apply_records(session: &Arc<Session>, records: &[FeedRecord]) -> Result<(), SessionError> {
-    let Some(last) = records.last() else { return Ok(()) };
-    let (mut providers, mut inputs) = (Vec::new(), Vec::new());
-    for item in records {
-        match &item.record {
-            Record::Provider(record) => providers.push(record.clone()),
-            Record::Audit(record) => crate::audit::handle_record(session, record),
-            _ => inputs.extend(to_bucket_input(item).map(|(_, input)| input)),
+async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Result<(), SessionError> {
+    let mut sequence = 0;
+    let steps = plan_steps(&Vec::from_iter(records.iter().map(|item| (item.index, &item.record))));
+    for step in steps {
+        match step {
+            FeedStep::Apply(inputs) => {
+                for input in &inputs {
+                    if let Input::Provider(record) = input {
+                        peer::register_peer(session, record, None)?;
+                    }
+                }
+                session.shards.send_inputs(inputs, 0).await;
+                session.shards.wait_until_handled().await;
+            }
+            FeedStep::Save { next_index, providers } => {
+                let (applied, rest) = records.split_at(records.partition_point(|item| item.index < next_index));
+                records = rest;
+                for item in applied {
+                    if let Record::Audit(record) = &item.record {
+                        crate::audit::handle_record(session, record);
+                    }
+                }
+                track_disputes(session, applied)?;
+                sequence = metadata::save_feed_cursor(&session.store, next_index, &providers)?;
+            }
+            FeedStep::Sync => session.store.wait_until_durable(sequence).await?,
         }
-    }
-    if !inputs.is_empty() {
-        session.shards.send_inputs(inputs, 0).await;
-        session.shards.wait_until_handled().await;
-    }
-    track_disputes(session, records)?;
-    // The journal is ordered, so the cursor survives a crash only together with what the shards wrote before it.
-    let sequence = metadata::save_feed_cursor(&session.store, last.index + 1, &providers)?;
-    if !providers.is_empty() {
-        // A shard promises its peers to refuse earlier incarnations, which must still hold after a crash.
-        session.store.wait_until_durable(sequence).await?;
-    }
-    for record in providers {
-        peer::register_peer(session, &record, None)?;
-        session.shards.broadcast_input(Input::Provider(record));
     }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::Checkpoint;
+    use bucketlog_proof::{BucketId, Checkpoint};
     use futures::stream;
 
     use super::*;

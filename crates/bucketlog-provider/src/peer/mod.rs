@@ -2,7 +2,6 @@
 
 pub(crate) mod audits;
 mod fetch;
-pub(crate) mod last_batch;
 pub(crate) mod link;
 mod outbox;
 mod server;
@@ -15,6 +14,7 @@ use std::time::Duration;
 use bucketlog_proof::audit::SignedVote;
 use bucketlog_proof::{ProviderId, ProviderRecord};
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
 use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, connect};
 use bucketlog_store::Store;
@@ -26,7 +26,6 @@ use self::audits::PeerAudits;
 pub(crate) use self::audits::call_audit;
 use self::fetch::{FetchSlots, PeerFetches};
 pub(crate) use self::fetch::{fetch_entry, start_fetch};
-use self::last_batch::LastBatch;
 use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};

@@ -1,10 +1,23 @@
-//! The latest batch signature that a peer has sent. It is shown to the peer in each handshake, to reveal a rollback.
+//! Reveals that a provider runs on an old copy of its disk.
+//!
+//! Each signature states the signer's journal position. A **witness**, which is a peer or the ledger, shows the provider
+//! the latest position that it has seen before their link comes up.
 
 use bucketlog_proof::{BatchPosition, ProviderId, SignedBatch, Statement, StatementSignature};
-use bucketlog_protocol::Message;
 
+use crate::{Identity, Message};
+
+impl Identity {
+    /// Returns true if the disk must hold the journal up to `position`, at which this provider has signed.
+    pub fn must_cover(&self, position: &BatchPosition) -> bool {
+        Some(position.incarnation) >= self.losses.intact_incarnation
+    }
+}
+
+/// The latest batch signature that a peer has sent.
+///
 /// The signature is not verified here. The peer verifies it, so a false one only hides the peer's own rollback.
-pub(crate) struct LastBatch {
+pub struct LastBatch {
     batch: Option<SignedBatch>,
     /// A statement of a later batch. Hashing its path is put off until the batch is needed.
     latest: Option<(Statement, StatementSignature)>,
