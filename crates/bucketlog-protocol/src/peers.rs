@@ -27,6 +27,8 @@ pub(crate) struct Peer {
     pub last_support_us: u64,
     /// Until this time, the peer is taken to accept no proposal, as with a full disk or a paused process.
     pub silent_until_us: u64,
+    /// Until this time, the peer is the last source of a catch-up, because a fetch from it has timed out.
+    pub last_source_until_us: u64,
 }
 
 impl Peer {

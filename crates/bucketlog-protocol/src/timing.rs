@@ -37,6 +37,8 @@ pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
 pub(crate) const PRECEDENCE_RETRY_COUNT: u32 = 4;
 /// A fetch moves to the next source after this many retry intervals.
 pub(crate) const FETCH_INTERVAL_COUNT: u64 = 4;
+/// How long other sources are preferred after that.
+pub(crate) const FETCH_PENALTY_US: u64 = 30_000_000;
 /// A read waits for this many retry intervals.
 pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
 /// How long the winner of a contested round stays leader, and a recent proposer counts as active.

@@ -9,9 +9,11 @@ use crate::context::{Context, HandlerError};
 use crate::fetch_window::{Fetch, FetchWindow, MissingRange};
 use crate::message::Report;
 use crate::storage::{NewEntries, Role};
-use crate::timing::{FETCH_INTERVAL_COUNT, SIZE_PROOF_INTERVAL_US, SYNC_WAIT_US};
+use crate::timing::{FETCH_INTERVAL_COUNT, FETCH_PENALTY_US, SIZE_PROOF_INTERVAL_US, SYNC_WAIT_US};
 use crate::{Message, Output, Storage, StorageError};
 
+/// With this many attempts, the provider has been away, and its peers have checkpoints for what it lacks.
+const MIN_BULK_ATTEMPT_COUNT: usize = 16;
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 24;
 
@@ -23,6 +25,8 @@ pub(super) struct CatchUp {
     /// The end of a pause for the disk.
     resume_us: Option<u64>,
     next_size_proof_us: u64,
+    /// When to ask both peers for the decided proposal, if that has not been done.
+    request_us: Option<u64>,
     /// True if the attempt began after the seal was known.
     is_after_seal: bool,
     /// The peers' answers to `Recover`.
@@ -51,7 +55,7 @@ impl CatchUp {
     }
 
     pub fn get_deadline_us(&self) -> u64 {
-        self.resume_us.map_or(self.deadline_us, |resume_us| resume_us.min(self.deadline_us))
+        [self.resume_us, self.request_us].into_iter().flatten().fold(self.deadline_us, u64::min)
     }
 
     fn extend_deadline(&mut self, context: &Context<impl Storage>) {
@@ -76,7 +80,10 @@ impl Bucket {
         // The order varies, which spreads the load and keeps a peer that stalls from always being first.
         let first_index = ((context.now_us() / 1000).count_ones() as usize + self.own_index) % sources.len();
         sources.rotate_left(first_index);
-        sources.sort_by_key(|peer| !context.peers.get(peer).is_responsive());
+        sources.sort_by_key(|peer| {
+            let peer = context.peers.get(peer);
+            (peer.last_source_until_us.max(context.now_us()), !peer.is_responsive())
+        });
         for &peer in &sources {
             if self.is_recovering(context) {
                 let message = Message::Recover { bucket: self.id(), incarnation: context.identity.incarnation };
@@ -92,11 +99,13 @@ impl Bucket {
             && self.is_recovering(context)
             && sources.iter().all(|peer| context.peers.get(peer).is_connected);
         let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
+        let is_bulk = context.usage.attempts.count_total() >= MIN_BULK_ATTEMPT_COUNT;
         self.catch_up = Some(Box::new(CatchUp {
             class,
             deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
             reports: Default::default(),
             resume_us: None,
+            request_us: Some(context.now_us() + if is_bulk { context.get_retry_interval_us() } else { 0 }),
             is_after_seal: self.is_seal_known(),
             next_size_proof_us: context.now_us() + SIZE_PROOF_INTERVAL_US / 2,
             window: FetchWindow::new(sources),
@@ -122,9 +131,25 @@ impl Bucket {
         Ok(())
     }
 
+    /// Asks for the decided proposal: if a peer withholds its co-signature, no checkpoint exists until this primary has it.
+    /// A bulk catch-up asks only if a write or read waits, or if a fetch is late or has not brought the round.
+    fn request_decided_proposal(&mut self, context: &mut Context<impl Storage>) {
+        let is_awaited = !self.queue.is_empty() || !self.read_waiters.is_empty();
+        let Some(catch_up) = &mut self.catch_up else { return };
+        if catch_up.request_us.take_if(|time_us| is_awaited || *time_us <= context.now_us()).is_some()
+            && let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context))
+        {
+            for index in self.list_peer_indexes() {
+                context.send_message(self.get_primary(index), Message::Request(value), true);
+            }
+        }
+    }
+
     pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.request_decided_proposal(context);
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
             if let Some(peer) = catch_up.window.get_awaited_source() {
+                context.peers.get_mut(peer).last_source_until_us = context.now_us() + FETCH_PENALTY_US;
                 catch_up.window.remove_source(&peer);
                 catch_up.extend_deadline(context);
             } else {
@@ -150,6 +175,7 @@ impl Bucket {
                 self.early_offers.clear();
             } else {
                 self.start_catch_up(context, AttemptClass::Urgent)?;
+                self.request_decided_proposal(context);
             }
         }
         let copy_target = self.phase.target().filter(|_| self.is_copying());
@@ -206,14 +232,9 @@ impl Bucket {
         let is_valid = matches!(result, Some(Ok(())));
         context.discard_invalid(result.unwrap_or(Ok(())))?;
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
-        // If a peer withholds its co-signature, no checkpoint exists until this primary has the decided proposal.
-        if let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context)) {
-            for index in self.list_peer_indexes() {
-                context.send_message(self.get_primary(index), Message::Request(value), true);
-            }
-        }
         let is_reached = is_valid && self.phase.target().is_none() && self.is_copying();
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
+        catch_up.request_us = catch_up.request_us.map(|_| context.now_us());
         if !is_valid || !(is_progress || is_outdated) {
             catch_up.window.remove_source(&fetch.peer);
         }

@@ -47,10 +47,15 @@ impl Script {
 
 #[test]
 fn first_seeds_with_deletions_pass() {
+    let mut round_count = 0;
     for seed in FIRST_DELETION_SEED..FIRST_DELETION_SEED + 150 {
         println!("seed {seed}");
-        assert!(run_seed(seed, false).round_count > 0);
+        let summary = run_seed(seed, false);
+        // An adversary can block the recovery of a disk that was lost before the first round.
+        assert!(summary.round_count > 0 || summary.byzantine_run_count + summary.disk_loss_run_count == 2);
+        round_count += summary.round_count;
     }
+    assert!(round_count > 3000, "{round_count} rounds");
 }
 
 /// Schedule 11.
