@@ -90,6 +90,38 @@ class ExampleTest(unittest.TestCase):
             print(f"list: {text}", file=writer.stdin, flush=True)
             self.assertEqual(wait_for_line(reader, expected), "")
 
+    def test_notes_continue_in_an_imported_bucket(self) -> None:
+        laptop = self.start_notes("importing laptop")
+        phrase = wait_for_line(laptop, "Recovery phrase:")
+        print("list: milk", file=laptop.stdin, flush=True)
+        wait_for_line(laptop, '"list" is saved')
+        command = [BUILD_DIRECTORY / "bucketlog", "--network", self.network_file, "--profile", self.directory / "cli"]
+        subprocess.run(
+            [*map(str, command), "init", "--recover"], input=phrase, text=True, capture_output=True, check=True
+        )
+        for action in ["export", "import"]:
+            run_command(*command, action, self.directory / "archive")
+        wait_for_line(laptop, "An import has replaced the bucket.")
+        wait_for_line(laptop, '"list": "milk"')
+        print("list: eggs", file=laptop.stdin, flush=True)
+        wait_for_line(self.start_notes("new phone", phrase), '"list": "eggs"')
+
+    def test_notes_start_offline_and_keep_an_edit_through_a_kill(self) -> None:
+        notes = self.start_notes("offline")
+        phrase = wait_for_line(notes, "Recovery phrase:")
+        notes.communicate("list: milk\n", timeout=TIMEOUT_SECONDS)
+        cluster_command = [BUILD_DIRECTORY / "bucketlog", "cluster", "--dir", self.network_file.parent]
+        run_command(*cluster_command, "down")
+        notes = self.start_notes("offline")
+        wait_for_line(notes, '"list": "milk"')
+        print("list: eggs", file=notes.stdin, flush=True)
+        wait_for_line(notes, '"list": "eggs"')
+        notes.kill()
+        notes = self.start_notes("offline")
+        run_command(*cluster_command, "up")
+        wait_for_line(notes, '"list" is saved')
+        self.assertEqual(wait_for_line(self.start_notes("online", phrase), '"list'), '": "eggs"')
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -12,6 +12,7 @@ After an import, other devices went on writing to the old bucket.
 | May the writers of a version 1 policy delete? | Yes, until the owner's next change; only in a leader's proposal; no | No. The first leaves every existing guest able to delete, and the second a guest with one cheating primary. Saved entries are never checked again. |
 | Can the rule frame a primary? | | Admission, votes and the `Revoked` defense call one function. That leaves a guest's receipt from just before an upgrade, which no policy entry follows. The lapse of a guest's delete entry therefore never counts against a provider. |
 | Where is the successor recorded? | The ledger; a record of the files; the policy | The policy. Devices do not ask the ledger, and a record would not stop `append`. It names the replaced bucket, because an import copies policy entries. |
+| What does another device do then? | Fail until the user switches; warn; follow the successor | The command line follows it and says so. Failing was built first, and broke the test that restores on a second device. A warning would return outdated files with exit code 0. The SDK returns a typed error, because its caller opens the bucket. |
 
 ## The primaries' rule was not enough
 

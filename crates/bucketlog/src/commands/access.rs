@@ -5,14 +5,13 @@ use std::path::Path;
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_proof::PublicKey;
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_vault::files::FileError;
 use bucketlog_vault::{Invitation, Keys};
 use serde_json::json;
 
 use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
 use super::read_input;
-use super::switch::warn_if_replaced;
+use super::switch::open_current_session;
 use crate::context::{Context, Session};
 use crate::output::format_table;
 
@@ -55,8 +54,8 @@ pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
 }
 
 pub async fn list_grants(context: &Context) -> Result<()> {
-    let session = context.open_session().await?;
-    let policy = tokio::join!(session.bucket.get_policy(), warn_if_replaced(&session)).0?;
+    let session = open_current_session(context).await?;
+    let policy = session.bucket.get_policy().await?;
     let owner = session.access.owner;
     let (deleters, writers): (Vec<_>, Vec<_>) =
         policy.writers.iter().copied().partition(|key| policy.may_delete(&owner, key));
@@ -93,14 +92,9 @@ async fn grant_access(session: &Session, key: PublicKey, access: KeyAccess) -> R
 
 /// Opens the bucket in order to change the access of `key`.
 async fn open_owner_session(context: &Context, key: &PublicKey) -> Result<Session> {
-    let session = context.open_session().await?;
+    let session = open_current_session(context).await?;
     let owner = session.access.owner;
     ensure!(session.keys.signing_key().public_key() == owner, "only the bucket's owner, key {owner}, changes access");
     ensure!(*key != owner, "key {key} is the owner's, which always has access; pass the other profile's key");
-    // A revocation in a replaced bucket would leave the key its access to the successor.
-    let successor_index = session.bucket.get_successor_index().await?;
-    match successor_index.filter(|_| !session.profile.is_pinned(&session.network)) {
-        Some(bucket_index) => Err(FileError::BucketReplaced { bucket_index }.into()),
-        None => Ok(session),
-    }
+    Ok(session)
 }

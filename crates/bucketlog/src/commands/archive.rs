@@ -87,8 +87,7 @@ pub async fn import_archive(
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
     json["cost"] = json!(imported.cost);
     let text = format!("{text}\nPaid for a larger plan: {} credits", imported.cost);
-    let advice =
-        "This profile now uses the new bucket. The old one is read-only, and other devices run `bucketlog switch`.";
+    let advice = "This profile now uses the new bucket. The old one is read-only, and other devices follow at their next command.";
     context.print_result(json, &format!("{summary}\nImported {} entries.\n{text}\n{advice}", summary.checkpoint.size))
 }
 

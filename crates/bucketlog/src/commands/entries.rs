@@ -1,11 +1,13 @@
 //! `append`, `read` and `head`.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Error, KeptReceipt, generate_write_id};
-use bucketlog_proof::{EntryKind, ProviderId};
-use bucketlog_vault::files::{EncryptedBlob, Vault, VaultOptions, is_file_entry};
+use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::{EntryKind, Policy, ProviderId};
+use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, VaultOptions, is_file_entry};
 use bucketlog_vault::{BlobCipher, CipherError, Keys, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use serde_json::json;
 
@@ -13,24 +15,30 @@ use super::archive::open_archive;
 use super::evidence::write_receipt_file;
 use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
-use super::switch::warn_if_replaced;
+use super::switch::{check_not_replaced, run_on_current_bucket};
 use super::{SignalGuard, read_input};
 use crate::context::Context;
 use crate::output::{print_diagnostic, write_data};
+
+const MIN_POLICY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// After a timeout or a signal the entry may still be saved. The profile keeps it, and the next append of the same plaintext
 /// submits that entry again, so a retry after exit code 4 does not duplicate it.
 pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&Path>) -> Result<()> {
     let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
     ensure!(plaintext.len() <= MAX_PLAINTEXT_BYTES, CipherError::PlaintextTooLarge);
+    run_on_current_bucket(context, async || append_plaintext(context, &plaintext, receipt_file).await).await
+}
+
+async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Option<&Path>) -> Result<()> {
     let session = context.open_session().await?;
     let vault = open_vault(&session).await?;
-    let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(&plaintext);
+    let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(plaintext);
     let mut signals = SignalGuard::install()?;
     let (write, is_retry, is_private) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
         Some(write) => (write, true, true),
         None => {
-            let encrypt = async { vault.encrypt_blob(&plaintext).await.map_err(convert_error) };
+            let encrypt = async { vault.encrypt_blob(plaintext).await.map_err(convert_error) };
             let EncryptedBlob { blob, is_private } =
                 signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
             (UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() }, false, is_private)
@@ -49,6 +57,12 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
     let is_refused = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused { .. }));
     if result.as_ref().is_err_and(|error| is_retry || !is_refused(error)) {
         session.profile.keep_unconfirmed_write(&session.network, &fingerprint, &write)?;
+    }
+    if result.as_ref().is_err_and(is_refused)
+        && let Err(error) = check_not_replaced(&session).await
+        && error.is::<FileError>()
+    {
+        return Err(error);
     }
 
     // The exit code reports the append alone: a failure here must not cause a retry of a saved write.
@@ -76,6 +90,10 @@ pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&P
 }
 
 pub async fn read_entry(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {
+    run_on_current_bucket(context, async || print_plaintext(context, sequence, provider).await).await
+}
+
+async fn print_plaintext(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {
     // Only a blob under a file key needs the vault, whose cache takes time to load.
     let mut vault = None;
     let (entry, access) = match (&context.archive, provider) {
@@ -89,12 +107,21 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
         }
         _ => {
             let session = context.open_session().await?;
-            let bucket = &session.bucket;
+            let (bucket, start) = (&session.bucket, Instant::now());
             if provider.is_some_and(|provider| !bucket.record().primaries.0.contains(&provider)) {
                 bucket.refresh_record().await?;
             }
             let entry =
-                provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?.read(sequence).await?;
+                provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?.read(sequence).await;
+            // A read needs only one primary, so it does not wait long for a fresh policy.
+            if provider.is_none()
+                && let Ok(Err(error)) =
+                    tokio::time::timeout(start.elapsed().max(MIN_POLICY_TIMEOUT), check_not_replaced(&session)).await
+                && error.is::<FileError>()
+            {
+                return Err(error);
+            }
+            let entry = entry?;
             if is_file_entry(&entry.blob) {
                 vault = Some(open_vault(&session).await?);
             }
@@ -117,8 +144,15 @@ pub async fn read_entry(context: &Context, sequence: u64, provider: Option<Provi
 }
 
 pub async fn print_head(context: &Context) -> Result<()> {
-    let session = context.open_session().await?;
-    let checkpoint = tokio::join!(session.bucket.head(), warn_if_replaced(&session)).0?.checkpoint;
+    let fetch_head = async || {
+        let session = context.open_session().await?;
+        let head = session.bucket.head().await?;
+        if head.policy_hash != Some(hash_policy(&Policy::default(), 0)) {
+            check_not_replaced(&session).await?;
+        }
+        Ok((session, head.checkpoint))
+    };
+    let (session, checkpoint) = run_on_current_bucket(context, fetch_head).await?;
     let (mut json, text) = describe_bucket(&session.bucket);
     json["epoch"] = checkpoint.epoch.into();
     json["size"] = checkpoint.size.into();

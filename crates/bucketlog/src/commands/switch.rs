@@ -1,4 +1,4 @@
-//! `switch`, and the checks that tell a profile that an import has replaced its bucket.
+//! `switch`, and how other commands continue in the bucket that an import has created.
 
 use std::time::Duration;
 
@@ -16,6 +16,46 @@ use crate::output::print_diagnostic;
 
 /// How long a command waits for an earlier bucket, which may be lost.
 const EARLIER_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most successors that one command follows. Concurrent switches could make two buckets name each other.
+const MAX_SUCCESSOR_COUNT: usize = 64;
+
+/// Runs `command`. If that finds the profile's bucket replaced, it selects the successor and runs it again.
+pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 0..MAX_SUCCESSOR_COUNT {
+        let result = command().await;
+        let Some(&FileError::BucketReplaced { bucket_index }) =
+            result.as_ref().err().and_then(|error| error.downcast_ref())
+        else {
+            return result;
+        };
+        let Session { network, profile, access, .. } = context.open_session().await?;
+        print_diagnostic(&format!(
+            "warning: an import has replaced bucket {0}, so this profile now uses bucket {bucket_index}; what was saved \
+             after the export stays in the old one, which `bucketlog init --recover --bucket-index {0}` reads",
+            access.bucket_index
+        ));
+        profile.save_access(&network, &BucketAccess { bucket_index, ..access })?;
+    }
+    command().await
+}
+
+/// Opens the profile's bucket or its last successor.
+pub async fn open_current_session(context: &Context) -> Result<Session> {
+    let open_session = async || {
+        let session = context.open_session().await?;
+        check_not_replaced(&session).await.map(|()| session)
+    };
+    run_on_current_bucket(context, open_session).await
+}
+
+/// Fails with [`FileError::BucketReplaced`] if the bucket has a successor, unless the user has selected it by its index.
+pub async fn check_not_replaced(session: &Session) -> Result<()> {
+    let successor_index = session.bucket.get_successor_index().await?;
+    match successor_index.filter(|_| !session.profile.is_pinned(&session.network)) {
+        Some(bucket_index) => Err(FileError::BucketReplaced { bucket_index }.into()),
+        None => Ok(()),
+    }
+}
 
 /// With `bucket_index`, the owner selects the bucket for all devices, and any other key for this profile.
 pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {

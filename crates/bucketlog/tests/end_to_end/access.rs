@@ -230,7 +230,7 @@ fn destroying_history_takes_a_grant_that_says_so() {
 }
 
 #[test]
-fn import_stops_other_devices_until_they_switch_and_keeps_revocations() {
+fn import_moves_other_devices_to_the_new_bucket_and_keeps_revocations() {
     let cluster = TestCluster::start_minimal();
     let Owner { user: owner, phrase, .. } = cluster.create_owner();
     let device = cluster.recover_user(&phrase);
@@ -240,16 +240,29 @@ fn import_stops_other_devices_until_they_switch_and_keeps_revocations() {
     owner.get_json(&["export", "archive"]);
     owner.get_json(&["revoke", &revoked_key]);
     owner.get_json(&["put", "note", "later"]);
-    let imported = owner.get_json(&["import", "archive"]);
-    for (user, name) in [(&device, "device"), (&guest, "guest")] {
-        for arguments in [&["put", "note"][..], &["ls"], &["append", "-"], &["sync", "directory"]] {
-            user.assert_failure(arguments, b"", 1, "`bucketlog switch`");
-        }
-        assert!(String::from_utf8_lossy(&user.run_command(&["head"], b"").stderr).contains("`bucketlog switch`"));
-        assert_eq!(user.get_json(&["switch"])["bucket"], imported["bucket"]);
-        user.get_json(&["put", "note", name]);
-        assert_eq!(invite_guest(&cluster, &owner).0.get_stdout(&["get", name, "-"], b""), b"text");
+    owner.get_json(&["import", "archive"]);
+    let sequence = owner.append_blob(b"new").to_string();
+    let later_sequence = (0..8).map(|_| owner.append_blob(b"new")).max().unwrap().to_string();
+    for arguments in [
+        &["put", "note"][..],
+        &["ls"],
+        &["append", "-"],
+        &["sync", "directory"],
+        &["head"],
+        &["grants"],
+        &["read", &sequence],
+        &["read", &later_sequence],
+        &["switch"],
+    ] {
+        let profile = Profile::new(device.get_path(".local/share/bucketlog/profile"));
+        let network = cluster.cluster.genesis().network_id();
+        profile.save_access(&network, &Keys::derive(&phrase.parse().unwrap()).derive_owner_access()).unwrap();
+        device.get_stdout(arguments, b"");
+        assert_eq!(profile.load_access(&network).unwrap().unwrap().bucket_index, 1, "{arguments:?}");
     }
+    let output = guest.run_command(&["put", "note", "guest"], b"");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("an import has replaced bucket 0"));
+    assert_eq!(invite_guest(&cluster, &owner).0.get_stdout(&["get", "guest", "-"], b""), b"text");
     revoked.assert_failure(&["switch", "--bucket-index", "1"], b"", 1, "not authorized");
     let keys = Keys::derive(&phrase.parse().unwrap());
     let result =
@@ -259,7 +272,7 @@ fn import_stops_other_devices_until_they_switch_and_keeps_revocations() {
     device.get_stdout(&["init", "--recover", "--bucket-index", "0"], phrase.as_bytes());
     assert_eq!(device.get_stdout(&["get", "later", "-"], b""), b"text");
     owner.get_json(&["switch", "--bucket-index", "0"]);
-    guest.assert_failure(&["ls"], b"", 1, "`bucketlog switch`");
+    assert_eq!(guest.get_stdout(&["get", "later", "-"], b""), b"text");
     let sequence = device.append_blob(b"after the undo");
     assert_eq!(cluster.recover_user(&phrase).read_blob(sequence), b"after the undo");
 }

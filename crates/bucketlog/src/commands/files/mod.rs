@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 
 use super::SignalGuard;
 use super::archive::{ArchiveSession, open_archive};
+use super::switch::run_on_current_bucket;
 use crate::context::{Context, Session};
 use crate::output::{format_count, print_diagnostic};
 use crate::progress::create_byte_bar;
@@ -26,7 +27,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for an interrupted restore to remove its partial files.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Subcommand)]
+#[derive(Clone, Subcommand)]
 pub enum FileCommand {
     /// Store a file or directory tree; repeat it to resume or to store changes
     Put {
@@ -108,6 +109,10 @@ fn create_path_parser() -> impl TypedValueParser<Value = VaultPath> {
 }
 
 pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
+    run_on_current_bucket(context, async || run_on_vault(context, command.clone()).await).await
+}
+
+async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
     let vault = match &context.archive {
         Some(path) => {
             let ArchiveSession { archive, access, phrase } = open_archive(context, path)?;
