@@ -58,6 +58,7 @@ impl Client {
                 }
             }
         }
+        self.accept_repeated_requests(&payer.public_key(), requests, &mut results).await?;
         for (request, result) in requests.iter().zip(&mut results) {
             if request.quota_bytes > initial_quota_bytes && result.is_ok() {
                 let renewal = self.build_quota_renewal(request).await?;
@@ -65,6 +66,31 @@ impl Client {
             }
         }
         Ok(results)
+    }
+
+    /// The ledger rejects a request that it has applied before, once the bucket has moved or its delegation has changed.
+    async fn accept_repeated_requests(
+        &self,
+        payer: &PublicKey,
+        requests: &[SignUpRequest],
+        results: &mut [Result<BucketRecord, Error>],
+    ) -> Result<(), Error> {
+        let rejected: Vec<_> = requests
+            .iter()
+            .zip(results)
+            .filter(|(_, result)| matches!(result, Err(Error::LedgerRejected(_))))
+            .collect();
+        let buckets: Vec<_> = rejected.iter().map(|(request, _)| request.creation.bucket()).collect();
+        for ((request, result), status) in rejected.into_iter().zip(self.get_bucket_statuses(&buckets).await?) {
+            let version = request.delegation.as_ref().map_or(0, |(_, consent)| consent.version);
+            if let Some(summary) = status.map(|status| status.summary)
+                && summary.agreement.payer == *payer
+                && summary.delegation_version >= version
+            {
+                *result = Ok(summary.record);
+            }
+        }
+        Ok(())
     }
 
     /// An import that fills the quota uses half of the first month's writes.

@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 
 use super::arguments::{OfferOptions, OperatorCommand, ProviderSelector};
-use super::providers::listing_to_json;
+use super::providers::{describe_faults, listing_to_json};
 use crate::context::Context;
 
 /// A provider with less in its own account may be unable to pay the deposit of a challenge against a peer.
@@ -29,7 +29,15 @@ pub async fn run_operator_command(context: &Context, command: OperatorCommand) -
         &Stake { amount, .. } => (MarketAction::Stake { provider, amount }, format!("Staked {amount} credits.")),
         Offer { options, .. } => {
             let offer = build_offer(options, listing.offer.as_ref())?;
-            (MarketAction::PublishOffer { provider, offer }, "Published the offer.".to_owned())
+            let is_increase = listing.offer.as_ref().map(|previous| previous.prices).is_some_and(|prices| {
+                offer.prices.storage_price > prices.storage_price || offer.prices.write_price > prices.write_price
+            });
+            let warning = if is_increase && listing.custody.primary_count > 0 {
+                " Its buckets are renewed at higher prices only if their payers agree, and may move away."
+            } else {
+                ""
+            };
+            (MarketAction::PublishOffer { provider, offer }, format!("Published the offer.{warning}"))
         }
         &Withdraw { amount, .. } => (MarketAction::Withdraw { provider, amount }, "Withdrew".to_owned()),
         &Prune { dry_run, .. } => return prune_buckets(context, &client, selector, provider, dry_run).await,
@@ -110,6 +118,7 @@ async fn print_listing(context: &Context, client: &Client, listing: &Listing, pr
     let lines = [
         format!("Provider: {} (balance {} credits)", record.provider, provider_balance.round()),
         format!("Status:   {} at {}", record.status, record.address),
+        format!("Record:   {}", describe_faults(&listing.faults)),
         format!("Operator: {} (balance {} credits)", record.operator, balance.round()),
         format!("Offer:    {}", listing.offer.as_ref().map_or("none".to_owned(), describe_offer)),
         format!("Capacity: {} of {capacity} reserved", ByteSize(listing.reserved_bytes)),
@@ -150,6 +159,9 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
         }
     } else if listing.record.status == ProviderStatus::Evicted {
         "run `bucketlog provider exit` to recover what remains of the stake".to_owned()
+    } else if listing.faults.is_avoided() {
+        "customers avoid this provider by default until the date above; check its disks and its log, and keep it online"
+            .to_owned()
     } else if stake < config.min_stake {
         format!("to accept buckets, run `bucketlog provider stake {}` or more", config.min_stake - stake)
     } else if listing.offer.is_none() {

@@ -129,3 +129,21 @@ fn user_without_credits_imports_a_large_archive_and_deletes_the_old_bucket() {
         read_note().filter(|output| String::from_utf8_lossy(&output.stderr).contains("have deleted it"))
     });
 }
+
+#[test]
+fn repeated_sign_up_succeeds_without_cost_after_a_move_and_a_revocation() {
+    let market = start_market(4);
+    let (user, account) = (market.cluster.create_user(), run_as_company(&market, &[])["account"].take());
+    let providers = [0, 1, 2].map(|index| market.get_provider_id(index)).join(",");
+    let request =
+        user.get_stdout(&["init", "--request", "--manager", account.as_str().unwrap(), "--providers", &providers], b"");
+    let submit_request = || market.treasury.get_stdout(&build_arguments(&["create-buckets", "-"]), &request);
+    submit_request();
+    user.get_json(&["init"]);
+    assert_eq!(run_as_company(&market, &["rebalance", "--by", "price"])["move_count"], 1);
+    user.get_json(&["manager", "revoke"]);
+    let expected_balance = run_as_company(&market, &[])["balance"].take();
+    submit_request();
+    assert_eq!(run_as_company(&market, &[])["balance"], expected_balance);
+    assert_eq!(user.get_json(&["manager"])["delegation"], Value::Null);
+}

@@ -1,0 +1,48 @@
+# Making a cheat lose its customers
+
+## Problem
+
+[Protecting honest providers](false-blame.md) created exemptions, and a cheat can claim each of them. One that never co-signs, or reports
+dropped blobs as undelivered, kept its stake. The public record counted only verdicts with a penalty, so it showed nothing.
+
+The ledger cannot tell such a cheat from the victim of two colluding primaries within one bucket. It can across buckets.
+
+## When a provider is avoided
+
+| Rule | Result |
+|---|---|
+| Three distinct operators among the challengers | Rejected on paper. A manager's challenge has no operator, and keys are free. |
+| Three distinct operators among the other primaries | Rejected on paper. One Byzantine primary can cause an `uncommitted` verdict while the other is away, so a single operator could involve all the others. |
+| A verdict rate far above the median provider's | Rejected on paper. Two colluders choose their victim's rate. |
+| **No two operators cover all verdicts** | Chosen. Each verdict is an edge between the operators of the bucket's other two primaries, and the provider is avoided when that graph has no vertex cover of size 2. |
+
+The chosen rule is exactly "two colluders cannot have caused this". It needs at least four other operators, so a network of four never
+avoids anyone for its verdicts. There the counts are still shown, and `rebalance --exclude` acts on them. One party that stakes as several
+operators can smear a provider; the ledger cannot see that.
+
+Some causes had to be limited, because an honest provider collects them in bulk. Overload gave 366,000 lapsed receipts in one run, so only
+corroborated ones count. Anyone can open many challenges during one outage or disk loss, so those count as downtime and once per loss.
+
+## Removing the fine and the suspension
+
+A withheld entry cost 0.01 credits and a suspension, after testimony by a majority of all operators. In the full-size runs the withholding
+provider was never fined, so version 2 of the rules drops all three. They remain only to replay version 1. Two first attempts failed tests:
+
+- Without the suspension, a withholding provider kept leading. A corroborated verdict now deprioritizes it, which costs it no income.
+- Without the exemption `few_witnesses`, the evidence file of two colluders' testimony named an honest provider as the culprit. The verdict keeps it.
+
+## Restarts during a challenge
+
+A provider in a crash loop was slashed with its data intact, because it was online at the deadline and had never had time to answer.
+
+| Option | Result |
+|---|---|
+| A restart ends the challenge. | Rejected on paper. A cheat restarts. |
+| A restart renews the deadline. | The same: the challenge never ends. |
+| **It renews the deadline for up to 5 minutes, and then the verdict is `interrupted`.** | Chosen. That moves the bucket and counts in the record, and slashes nothing. |
+
+## A late save without an anchor
+
+A dispute was dismissed if the entry was in the log and a primary had lost its disk or been released, since the anchor that shows the time
+was then gone. So a migration erased the evidence of a late save. Providers now keep anchor proofs through the dispute window, and only a timely
+anchor dismisses. After a disk loss the verdict has the exemption `lost_proof`, and counts against nobody.
