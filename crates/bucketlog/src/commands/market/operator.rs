@@ -159,6 +159,9 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
         }
     } else if listing.record.status == ProviderStatus::Evicted {
         "run `bucketlog provider exit` to recover what remains of the stake".to_owned()
+    } else if listing.record.status == ProviderStatus::Offline {
+        "start it with `bucketlog provider run`; if it is running, check its log and its connection to the ledger"
+            .to_owned()
     } else if listing.faults.is_avoided() {
         "customers avoid this provider by default until the date above; check its disks and its log, and keep it online"
             .to_owned()
