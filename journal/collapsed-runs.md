@@ -1,0 +1,47 @@
+# Collapsing deleted entries
+
+## Problem
+
+[Packs](packs.md) left about 510 bytes of each deleted blob for good, so disk use passed twice the live bytes after 60 turnovers.
+A provider replaces its data every 4 days. Three things needed the remains: a reader's proof that an entry is not being withheld,
+duplicate detection, and disputes.
+
+## Who says that a run is dead
+
+| Option | Result |
+|---|---|
+| The live bytes of the returned entries add up to the checkpoint's | Needs the whole log, so no range read can use it, and it misses policies and empty blobs. |
+| A certificate that two primaries sign outside the log | A second signing protocol, and each epoch would have to sign everything again. |
+| The client writes wide delete entries that cover older ones | Users are mostly offline, and a wrong range destroys live data. |
+| Keep each entry's ID and length | 2 TB a year on a provider. It does not level off. |
+| **A primary appends an entry that every voter checks** | Chosen. It needs no new message, and migration and export carry it like any entry. |
+
+Only the last was built. It trusts what a delete entry already does: the log keeps no writer signatures, so two colluders could forge either.
+
+## What went wrong on paper
+
+**Permission is not enough.** The first draft let a provider omit a run and keep whichever delete entries it still needed. A source could then give a
+joining primary a deleted blob and hide its delete entry in a run, leaving it unable to answer a challenge. So a run may contain a delete entry only together with its targets.
+
+**Collapse entries pinned each other.** An old collapse entry is the proof of its runs, and splits the run around it. The left part then never
+changes, which pins the next collapse entry, and so on. The planner lists up to 16 unchanged runs again to remove their entry.
+
+**Two phases seemed necessary,** a logical one and a physical one after the dispute window. But the horizon is older than that window, so a collapse entry can answer
+the dispute of any entry that it covers, and only a writer with a wrong clock loses by that. One table of runs remains.
+
+**Old sizes lose their proofs.** A consistency proof from a size inside a run needs hashes that are gone. That affects a returning device, a challenge on an
+old checkpoint, and the earliest checkpoint of a live entry whose round ends in a run. The first two accept the collapse entry instead. The third
+would have let a writer and one cheat make a receipt lapse, so a run keeps that checkpoint's peaks.
+
+**A collapse entry gets a receipt too,** and its writer can invalidate it by saving another first. The ledger refuses such disputes.
+
+## The rebuild
+
+A run's record is written long after the updates that follow the run. Packs solve that with references, but those would accumulate, and would
+dangle when runs merge. Deferring the updates after a hole needs memory for every live round. So at the first hole, replay scans the rest of the journal for
+run records, which doubles a rebuild's reads.
+
+## What else accumulated
+
+With runs alone, the store test's journal still grew from 0.84 to 2.45 MB over 40 turnovers of 0.8 MB, by one nearly empty compacted file of 28 KiB per
+compaction. Small neighbors are now merged, and anchors and old index snapshots are dropped. The test requires under 1.2 MB.
