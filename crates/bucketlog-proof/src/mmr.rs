@@ -72,6 +72,13 @@ impl Frontier {
         self.append_subtree(0, leaf_hash, visit_node);
     }
 
+    /// Appends a leaf, given the hash of the largest subtree that it completes.
+    pub(crate) fn append_peak(&mut self, peak: Digest) {
+        self.peaks.truncate(self.peaks.len().saturating_sub(self.size.trailing_ones() as usize));
+        self.peaks.push(peak);
+        self.size += 1;
+    }
+
     /// Like [`Self::append_leaf`], for a perfect subtree at `level`. The size must be a multiple of its leaf count.
     pub(crate) fn append_subtree(&mut self, level: u8, mut hash: Digest, mut visit_node: impl FnMut(NodeId, Digest)) {
         visit_node(NodeId { level, index: self.size >> level }, hash);

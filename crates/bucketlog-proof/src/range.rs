@@ -31,6 +31,19 @@ impl LogPosition {
             && checkpoint.root == self.frontier.root()
     }
 
+    /// Advances past the entry whose [`HashedRange::hashes`] start `hashes`, and removes those. Returns its ID and the
+    /// nodes above its leaf, or `None` if `hashes` is too short.
+    pub fn append_hashed_entry<'a>(
+        &mut self,
+        hashes: &mut &'a [Digest],
+        blob_length: u32,
+    ) -> Option<(Digest, &'a [Digest])> {
+        let own = hashes.split_off(..2 + self.frontier.size().trailing_ones() as usize)?;
+        self.frontier.append_peak(own[own.len() - 1]);
+        self.byte_count = self.byte_count.saturating_add(blob_length.into());
+        Some((own[0], &own[2..]))
+    }
+
     /// Advances past one entry, and calls `visit_node` for each MMR node that the entry completes.
     pub fn append_entry(
         &mut self,
@@ -88,7 +101,7 @@ impl LogRange {
     ///
     /// Returns the position after them. Only a range that starts at the end of the log may be empty.
     pub fn verify(&self, checkpoint: &VerifiedCheckpoint, first_sequence: u64) -> Result<LogPosition, VerifyError> {
-        let end = self.hash_entries(Entry::verify_blob)?;
+        let end = self.hash_entries(Entry::verify_blob, |_| ())?;
         self.verify_end(checkpoint, first_sequence, &end).map(|()| end)
     }
 
@@ -195,9 +208,11 @@ impl LogRange {
     }
 
     /// Returns the position after the range. `verify_blob` checks each entry that `deletions` do not release.
+    /// `visit_hash` receives [`HashedRange::hashes`].
     fn hash_entries(
         &self,
         verify_blob: impl Fn(&Entry) -> Result<(), VerifyError>,
+        mut visit_hash: impl FnMut(Digest),
     ) -> Result<LogPosition, VerifyError> {
         self.start.frontier.check_peak_count()?;
         check_field("is_end_representable", true, self.get_end_sequence() < u64::MAX)?;
@@ -215,7 +230,9 @@ impl LogRange {
                             Some(_) => check_field("blob length of a deleted entry", 0, blob.len())?,
                             None => verify_blob(entry)?,
                         }
-                        end.append_entry(header.bucket, header.id(), header.blob_length, |_, _| ());
+                        let entry_id = header.id();
+                        visit_hash(entry_id);
+                        end.append_entry(header.bucket, entry_id, header.blob_length, |_, hash| visit_hash(hash));
                     }
                 }
             }
@@ -258,11 +275,18 @@ impl LogRange {
 pub struct HashedRange {
     range: LogRange,
     end: Result<LogPosition, VerifyError>,
+    hashes: Vec<Digest>,
 }
 
 impl HashedRange {
     fn new(range: LogRange, verify_blob: impl Fn(&Entry) -> Result<(), VerifyError>) -> Self {
-        Self { end: range.hash_entries(verify_blob), range }
+        let mut hashes = Vec::with_capacity(3 * range.entries.len() + u64::BITS as usize);
+        Self { end: range.hash_entries(verify_blob, |hash| hashes.push(hash)), range, hashes }
+    }
+
+    /// Returns, for each entry in turn, its ID, its leaf's hash, and the hashes of the MMR nodes that it completes.
+    pub fn hashes(&self) -> &[Digest] {
+        &self.hashes
     }
 
     /// Has the result of [`LogRange::verify`].

@@ -159,6 +159,8 @@ pub enum NewEntries<'a> {
         entries: &'a [Entry],
         /// For each entry, the verified delete entry that has released its blob. The log may not have reached it.
         deleted_by: &'a [Option<u64>],
+        /// The entries' [`bucketlog_proof::HashedRange::hashes`]. If it is empty, the storage computes them.
+        hashes: &'a [Digest],
     },
 }
 

@@ -305,7 +305,9 @@ impl Storage for SharedDisk {
         }
         let entries = match update.entries {
             NewEntries::None => Vec::new(),
-            NewEntries::Copied { entries, deleted_by } => entries.iter().cloned().zip(deleted_by.to_vec()).collect(),
+            NewEntries::Copied { entries, deleted_by, .. } => {
+                entries.iter().cloned().zip(deleted_by.to_vec()).collect()
+            }
             NewEntries::Staged(staged, entries) => {
                 assert!(self.read_staged(staged)? == entries, "storage contract: the entries differ from {staged:?}");
                 entries.iter().map(|signed| (signed.entry.clone(), None)).collect()

@@ -55,13 +55,23 @@ impl Stripe {
     }
 
     /// Adds the rows of the entries of the update at `location`, and advances `head` past them.
-    pub fn append_entries(&mut self, log_key: BucketKey, record: &UpdateRecord, location: Location, head: &mut Head) {
+    pub fn append_entries(
+        &mut self,
+        log_key: BucketKey,
+        record: &UpdateRecord,
+        mut hashes: &[Digest],
+        location: Location,
+        head: &mut Head,
+    ) {
         let memtable = &mut self.memtables.active;
         head.prefix.max_write_time_us = head.prefix.max_write_time_us.max(record.max_write_time_us);
         let (update, has_checkpoint) = (location, record.checkpoint.is_some());
         for &EntrySummary { id, blob, location } in &record.entries {
             let (sequence, byte_offset) = (head.end.frontier.size(), head.end.byte_count);
-            let nodes = EntryRow::append_leaf(&mut head.end, record.bucket, id, blob.length);
+            let nodes = match head.end.append_hashed_entry(&mut hashes, blob.length) {
+                Some((_, nodes)) => nodes.to_vec(),
+                None => EntryRow::append_leaf(&mut head.end, record.bucket, id, blob.length),
+            };
             let row = EntryRow { id, byte_offset, location, blob, update, has_checkpoint, nodes };
             memtable.insert_row(Key::for_entry(log_key, sequence), &IndexedEntry::Row(row));
             let entry_id = self.hasher.hash_entry_id(&id);

@@ -21,6 +21,8 @@ pub(crate) struct PreparedUpdate<'a> {
     head: Head<'a>,
     is_new_bucket: bool,
     anchor_leaf: Option<Digest>,
+    /// The entries' [`bucketlog_proof::HashedRange::hashes`], or none.
+    pub hashes: &'a [Digest],
     /// The rows of the earlier updates' entries that the update's deletions cover.
     covered_rows: HashMap<u64, IndexedEntry>,
 }
@@ -42,7 +44,7 @@ impl<'a> PreparedUpdate<'a> {
             covered_rows.extend(sequences.zip(rows));
         }
         let anchor_leaf = record.checkpoint.as_deref().map(hash_checkpoint);
-        Ok(Self { record, bucket_key, head, is_new_bucket, anchor_leaf, covered_rows })
+        Ok(Self { record, bucket_key, head, is_new_bucket, anchor_leaf, hashes: &[], covered_rows })
     }
 }
 
@@ -75,7 +77,7 @@ impl State {
         update: PreparedUpdate<'_>,
         location: Location,
     ) {
-        let PreparedUpdate { record, bucket_key, mut head, is_new_bucket, covered_rows, .. } = update;
+        let PreparedUpdate { record, bucket_key, mut head, is_new_bucket, hashes, covered_rows, .. } = update;
         stripe.summary.bucket_count += u64::from(is_new_bucket);
         stripe.summary.live_blob_bytes -= head.checkpoint.live_byte_count;
         if record.is_log_deleted {
@@ -85,7 +87,7 @@ impl State {
             head.checkpoint = Checkpoint::initial(record.bucket);
         }
         let log_key = head.prefix.get_log_key(bucket_key);
-        stripe.append_entries(log_key, &record, location, &mut head);
+        stripe.append_entries(log_key, &record, hashes, location, &mut head);
         self.delete_blobs(segments, stripe, log_key, &record, &covered_rows);
         stripe.apply_pending(record.bucket, record.pending);
         let memtable = &mut stripe.memtables.active;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{BucketId, CollapsedRun, Entry, EntryKind, LogPosition, SignedEntry, encode};
+use bucketlog_proof::{BucketId, CollapsedRun, Digest, Entry, EntryKind, LogPosition, SignedEntry, encode};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
@@ -133,7 +133,7 @@ impl Store {
             is_log_deleted,
             is_near_quota: is_near_quota(&update),
             info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
-            entries: self.summarize_entries(update.entries)?,
+            entries: self.summarize_entries(update.entries, update.previous_end)?,
             max_write_time_us: update
                 .entries
                 .iter()
@@ -163,9 +163,11 @@ impl Store {
             end: update.previous_end.clone(),
             checkpoint: *update.previous_checkpoint,
         };
-        let update =
+        let hashes = if let NewEntries::Copied { hashes, .. } = update.entries { hashes } else { &[] };
+        let mut update =
             PreparedUpdate::new(&shared.state, &shared.tree, bucket_key, record, head, stored_prefix.is_none())
                 .map_err(|error| shared.handle_index_error(error))?;
+        update.hashes = hashes;
 
         let mut stripe = shared.state.get_stripe(bucket_key).write();
         let location = {
@@ -187,9 +189,13 @@ impl Store {
     }
 
     /// Journals copied entries, and locates staged ones.
-    fn summarize_entries(&self, entries: NewEntries<'_>) -> Result<Vec<EntrySummary>, StorageError> {
-        let summarize_entry = |entry: &Entry, deleted_by, location| EntrySummary {
-            id: entry.header.id(),
+    fn summarize_entries(
+        &self,
+        entries: NewEntries<'_>,
+        start: &LogPosition,
+    ) -> Result<Vec<EntrySummary>, StorageError> {
+        let summarize_entry = |entry: &Entry, id: Option<Digest>, deleted_by, location| EntrySummary {
+            id: id.unwrap_or_else(|| entry.header.id()),
             blob: BlobState {
                 length: entry.header.blob_length,
                 is_deletable: entry.header.kind == EntryKind::Blob,
@@ -199,7 +205,8 @@ impl Store {
         };
         match entries {
             NewEntries::None => Ok(Vec::new()),
-            NewEntries::Copied { entries, deleted_by } => {
+            NewEntries::Copied { entries, deleted_by, mut hashes } => {
+                let mut log_end = start.clone();
                 check_write_size(entries.iter())?;
                 let records = EncodedRecords::from_entries(entries.iter().map(|entry| (entry, ())));
                 let mut end = self.shared.journal.start_append()?.append_encoded(&records).position;
@@ -207,7 +214,8 @@ impl Store {
                     let location =
                         Location { position: end, length: EMPTY_ENTRY_RECORD_BYTES + entry.blob.len() as u32 };
                     end = location.get_end();
-                    summarize_entry(entry, deleted_by, location)
+                    let id = log_end.append_hashed_entry(&mut hashes, 0).map(|(id, _)| id);
+                    summarize_entry(entry, id, deleted_by, location)
                 };
                 Ok(entries.iter().zip(deleted_by).map(summarize_copy).collect())
             }
@@ -216,7 +224,7 @@ impl Store {
                 let mut position = staged.position;
                 for signed in entries {
                     let length = (HEADER_BYTES + borsh::object_length(&(&signed.entry, &signed.signature))?) as u32;
-                    summaries.push(summarize_entry(&signed.entry, None, Location { position, length }));
+                    summaries.push(summarize_entry(&signed.entry, None, None, Location { position, length }));
                     position += u64::from(length);
                 }
                 let length = position - staged.position;

@@ -352,7 +352,9 @@ impl Bucket {
             let count =
                 if is_complete { 0 } else { self.commit_previous_target(context, &range.entries, &deleted_by)? };
             if count < range.entries.len() {
-                let entries = NewEntries::Copied { entries: &range.entries[count..], deleted_by: &deleted_by[count..] };
+                let hashes = if count == 0 { range.hashes() } else { &[] };
+                let entries =
+                    NewEntries::Copied { entries: &range.entries[count..], deleted_by: &deleted_by[count..], hashes };
                 self.commit_copied_entries(context, entries, end, is_complete.then(|| verified.signed()))?;
             }
         }
@@ -388,7 +390,7 @@ impl Bucket {
         if end.frontier.root() != signed.checkpoint.root {
             return Ok(0);
         }
-        let entries = NewEntries::Copied { entries: &entries[..count], deleted_by: &deleted_by[..count] };
+        let entries = NewEntries::Copied { entries: &entries[..count], deleted_by: &deleted_by[..count], hashes: &[] };
         self.commit_copied_entries(context, entries, end, Some(&signed))?;
         Ok(count)
     }

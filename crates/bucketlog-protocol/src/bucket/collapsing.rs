@@ -113,7 +113,12 @@ impl Bucket {
                 let deleted_by = &deleted_by[indexes.start..][..entries.len()];
                 indexes.start += entries.len();
                 let signed = Some(signed).filter(|signed| signed.checkpoint.size == end.frontier.size());
-                self.commit_copied_entries(context, NewEntries::Copied { entries, deleted_by }, end.clone(), signed)?;
+                self.commit_copied_entries(
+                    context,
+                    NewEntries::Copied { entries, deleted_by, hashes: &[] },
+                    end.clone(),
+                    signed,
+                )?;
             }
         }
         Ok(())

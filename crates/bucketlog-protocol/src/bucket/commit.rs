@@ -134,7 +134,7 @@ impl Bucket {
         signed: Option<&SignedCheckpoint>,
     ) -> Result<(), StorageError> {
         let copied = match entries {
-            NewEntries::Copied { entries, deleted_by } => (entries, deleted_by),
+            NewEntries::Copied { entries, deleted_by, .. } => (entries, deleted_by),
             NewEntries::None | NewEntries::Staged(..) => Default::default(),
         };
         let checkpoint = signed.map(|signed| &signed.checkpoint);

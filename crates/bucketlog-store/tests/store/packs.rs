@@ -200,7 +200,11 @@ fn copied_history_is_packed_once_the_log_reaches_its_deletions() {
         for entries in source.entries[..800].chunks(100) {
             let remove_blob = |entry: &Entry| Entry { blob: Default::default(), ..entry.clone() };
             let deleted: Vec<_> = entries.iter().map(remove_blob).collect();
-            copy.copy_entries(store, NewEntries::Copied { entries: &deleted, deleted_by: &[Some(800); 100] }).unwrap();
+            copy.copy_entries(
+                store,
+                NewEntries::Copied { entries: &deleted, deleted_by: &[Some(800); 100], hashes: &[] },
+            )
+            .unwrap();
         }
         copy.entries = source.entries[..800].to_vec();
         copy.delete(store, 0..800).unwrap();

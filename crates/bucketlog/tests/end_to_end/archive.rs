@@ -157,7 +157,13 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
         let mut late_range = Some(19_000..19_500);
         let delete_once = |_| {
             let Some(range) = late_range.take() else { return };
-            let delete = async { create_client(&cluster).open_owned_bucket(&owner, 0).await?.delete([range]).await };
+            let delete = async {
+                let other = create_client(&cluster).open_owned_bucket(&owner, 0).await?;
+                other.delete([range]).await?;
+                // A follower that lacks the checkpoint would still serve the blobs.
+                let read_head = async |provider| other.pin_provider(provider)?.read_head().await;
+                futures::future::try_join_all(other.record().primaries.0.map(read_head)).await
+            };
             std::thread::scope(|scope| scope.spawn(|| block_on(delete)).join().unwrap().unwrap());
             cluster.pause_node("provider-0");
         };
