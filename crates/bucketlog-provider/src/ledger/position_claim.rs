@@ -25,7 +25,6 @@ impl PositionClaim {
     }
 
     /// Requests a heartbeat with a position, and waits until the ledger has one.
-    #[expect(dead_code)]
     pub async fn wait_until_claimed(&self) {
         self.0.send_modify(|state| *state = ClaimState::Requested.max(*state));
         self.wait_for_state(ClaimState::Claimed).await;

@@ -34,6 +34,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
+    let mut is_position_claimed = false;
     loop {
         let step_time = Instant::now();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
@@ -61,6 +62,10 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         durable_sequence.mark_unchanged();
         shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
         delivery.release_senders();
+        if !is_position_claimed && shard.get_statistics().signed_batch_count > 0 {
+            session.position_claim.wait_until_claimed().await;
+            is_position_claimed = true;
+        }
         outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {
             hook.intercept_outputs(&mut outputs, &session.store);
