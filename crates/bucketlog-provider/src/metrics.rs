@@ -96,6 +96,7 @@ impl Monitor for ProviderMonitor {
             ("refused_fetches", "Fetches of old entries with no declared loss", audits.refused_fetches.get()),
             ("scrubbed_bytes", "Bytes that the scrub has read", audits.scrubbed_bytes.get()),
             ("damaged_entries", "Reads that found a damaged entry", store.damaged_entry_count),
+            ("repaired_index_pages", "Index pages restored from parity", store.repaired_index_page_count),
             ("compacted_bytes", "Bytes that journal compaction wrote", store.compacted_bytes),
             ("journal_written_bytes", "Bytes ever appended to the journal", store.journal_bytes),
             ("journal_syncs", "Journal syncs", store.sync_count),

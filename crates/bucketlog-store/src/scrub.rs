@@ -31,7 +31,8 @@ pub struct ScrubStep {
 }
 
 impl Store {
-    /// Verifies about `max_bytes` of entries, and each of their buckets' latest checkpoint. Blocks.
+    /// Verifies about `max_bytes` of entries, and each of their buckets' latest checkpoint. A pass ends with the
+    /// index. Blocks.
     pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
         let (mut step, mut page) = (ScrubStep::default(), Vec::new().into_iter());
         loop {
@@ -45,6 +46,7 @@ impl Store {
                 page = self.list_buckets(cursor.previous_bucket.as_ref(), BUCKET_PAGE_LENGTH)?.into_iter();
             }
             let Some(bucket) = page.next() else {
+                self.shared.tree.scrub_files();
                 *cursor = ScrubCursor::default();
                 return Ok(ScrubStep { is_pass_complete: true, ..step });
             };

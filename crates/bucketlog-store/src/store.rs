@@ -70,6 +70,8 @@ pub struct StoreStatistics {
     pub sync_count: u64,
     /// Reads that found a damaged entry since the store was opened.
     pub damaged_entry_count: u64,
+    /// Pages of the index that were restored from their parity since the store was opened.
+    pub repaired_index_page_count: u64,
 }
 
 impl Store {
@@ -264,6 +266,7 @@ impl Store {
             available_bytes: journal.available_bytes.load(Ordering::Relaxed),
             sync_count: journal.sync_count.load(Ordering::Relaxed),
             damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
+            repaired_index_page_count: tree.count_repaired_pages(),
         }
     }
 }

@@ -6,6 +6,8 @@
 mod head;
 mod head_table;
 mod memtable;
+mod parity;
+mod repair;
 mod rows;
 mod tiers;
 mod tree;

@@ -1,7 +1,7 @@
 //! The flushed part of the index: an `lsm-tree`, fjall's storage engine without its write-ahead log and threads.
 
 use std::fs;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
@@ -11,9 +11,10 @@ use bucketlog_protocol::StorageError;
 use lsm_tree::compaction::CompactionStrategy;
 use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Slice};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, KeyRange, SeqNo, SequenceNumberCounter, Slice};
 use parking_lot::{Mutex, RwLock};
 
+use super::repair::Repairer;
 use super::tiers::TIER_COUNT;
 use super::writeback::{TableDirectory, Writeback, WritebackFactory};
 use super::{Key, Memtable, Table};
@@ -34,11 +35,18 @@ pub(crate) struct Tree {
     /// The rows that flushes have deleted or replaced since the whole tree was last merged.
     pub(super) obsolete_count: AtomicU64,
     table_directory: Arc<TableDirectory>,
+    repairer: Arc<Repairer>,
 }
 
 impl Tree {
     /// Opens the tree at `path`, or creates it if `path` does not exist.
     pub fn open(path: &Path, cache_bytes: u64) -> Result<Self, StorageError> {
+        let repairer = Arc::new(Repairer::new(path));
+        let list_table_ids = || repairer.list_file_numbers(lsm_tree::file::TABLES_FOLDER, "");
+        repairer.retry_after_repair(|| Self::open_files(path, cache_bytes, Arc::clone(&repairer)), list_table_ids)
+    }
+
+    fn open_files(path: &Path, cache_bytes: u64, repairer: Arc<Repairer>) -> Result<Self, StorageError> {
         if path.try_exists()? {
             verify_manifest(path)?;
         }
@@ -63,7 +71,7 @@ impl Tree {
             table_directory.id_counter.get_or_init(|| tree.table_id_counter.clone());
         }
         let (levels, refresh_lock, tier_locks, obsolete_count) = Default::default();
-        let tree = Self { tree, levels, refresh_lock, tier_locks, obsolete_count, table_directory };
+        let tree = Self { tree, levels, refresh_lock, tier_locks, obsolete_count, table_directory, repairer };
         tree.refresh_levels();
         Ok(tree)
     }
@@ -74,7 +82,8 @@ impl Tree {
         for run in self.levels.read().iter().flatten() {
             let table = run.get(run.partition_point(|table| **table.metadata.key_range.max() < *key));
             if let Some(table) = table.filter(|table| **table.metadata.key_range.min() <= *key)
-                && let Some(row) = table.get(key, SeqNo::MAX, key_hash).map_err(convert_error)?
+                && let get_row = (|| table.get(key, SeqNo::MAX, key_hash).map_err(convert_error))
+                && let Some(row) = self.repairer.retry_after_repair(get_row, || vec![table.id()])?
             {
                 return Ok((!row.is_tombstone()).then_some(row.value));
             }
@@ -83,13 +92,28 @@ impl Tree {
     }
 
     /// Lists the keys and values in `range`, in order.
-    pub fn list_rows(&self, range: &RangeInclusive<Key>) -> impl Iterator<Item = Result<(Slice, Slice), StorageError>> {
-        let rows = self.tree.range(range.start().as_slice()..=range.end().as_slice(), SeqNo::MAX, None);
-        rows.map(|row| row.into_inner().map_err(convert_error))
+    pub fn list_rows(
+        &self,
+        range: &RangeInclusive<Key>,
+    ) -> impl Iterator<Item = Result<(Slice, Slice), StorageError>> + use<'_> {
+        let (first, last) = (*range.start(), *range.end());
+        let (mut rows, mut start) = (None, Bound::Included(Slice::from(first.as_slice())));
+        std::iter::from_fn(move || {
+            let read_next = || {
+                let open_scan =
+                    || self.tree.range((start.clone(), Bound::Included(last.as_slice().into())), SeqNo::MAX, None);
+                let row = rows.get_or_insert_with(open_scan).next().map(Guard::into_inner).transpose();
+                // A retry continues after the last row with a new scan.
+                let row = row.inspect_err(|_| rows = None).map_err(convert_error)?;
+                Ok(row.inspect(|(key, _)| start = Bound::Excluded(key.clone())))
+            };
+            let overlaps = |keys: &KeyRange| **keys.min() <= *last.as_slice() && *first.as_slice() <= **keys.max();
+            self.repairer.retry_after_repair(read_next, || self.list_table_ids(overlaps)).transpose()
+        })
     }
 
     pub fn list_values(&self, table: Table) -> impl Iterator<Item = Result<Slice, StorageError>> {
-        self.tree.prefix([table as u8], SeqNo::MAX, None).map(|row| row.value().map_err(convert_error))
+        self.list_rows(&(Key::for_table(table)..=Key::for_table_end(table))).map(|row| Ok(row?.1))
     }
 
     /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
@@ -138,9 +162,31 @@ impl Tree {
 
     pub(super) fn run_strategy(&self, strategy: impl CompactionStrategy + 'static) -> Result<(), StorageError> {
         // No reader uses a snapshot, so every overwritten value may be dropped.
-        self.tree.compact(Arc::new(strategy), SeqNo::MAX).map_err(convert_error)?;
+        let strategy: Arc<dyn CompactionStrategy> = Arc::new(strategy);
+        let compact = || self.tree.compact(Arc::clone(&strategy), SeqNo::MAX).map_err(convert_error);
+        self.repairer.retry_after_repair(compact, || self.list_table_ids(|_| true))?;
         self.refresh_levels();
         Ok(())
+    }
+
+    /// Repairs the damage that no read has met, before a second damaged page makes that impossible.
+    pub fn scrub_files(&self) {
+        self.repairer.repair_files(self.list_table_ids(|_| true), "scrub");
+    }
+
+    pub fn count_repaired_pages(&self) -> u64 {
+        self.repairer.repaired_page_count.load(Ordering::Relaxed)
+    }
+
+    fn list_table_ids(&self, is_selected: impl Fn(&KeyRange) -> bool) -> Vec<u64> {
+        let levels = self.levels.read();
+        levels
+            .iter()
+            .flatten()
+            .flatten()
+            .filter(|table| is_selected(&table.metadata.key_range))
+            .map(lsm_tree::Table::id)
+            .collect()
     }
 
     fn sum_tables(&self, get_value: fn(&lsm_tree::Table) -> u64) -> u64 {
@@ -148,11 +194,13 @@ impl Tree {
     }
 
     fn refresh_levels(&self) {
-        let _refresh_lock = self.refresh_lock.lock();
+        let refresh_lock = self.refresh_lock.lock();
         let version = self.tree.current_version();
         let levels = version.iter_levels().map(|level| level.iter().map(|run| run.to_vec()).collect()).collect();
         // Dropping the last reference to a table removes its file, so that happens after `levels` is unlocked.
         let _previous_levels = std::mem::replace(&mut *self.levels.write(), levels);
+        drop(refresh_lock);
+        self.repairer.update_parity(|| self.list_table_ids(|_| true));
     }
 }
 

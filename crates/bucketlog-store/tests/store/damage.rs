@@ -91,6 +91,36 @@ fn flipped_bits_in_index_files_lose_nothing() {
 }
 
 #[test]
+fn damaged_index_page_is_repaired_without_a_restart_or_a_rebuild() {
+    let (mut disk, mut buckets) = build_disk();
+    disk.config.cache_bytes = 0;
+    let mut store = disk.open_store();
+    let get_repaired_count = |store: &Store| store.get_statistics().repaired_index_page_count;
+    let mut read_repair_count = 0;
+    for page_index in 0..6 {
+        let previous_count = get_repaired_count(&store);
+        for path in disk.list_files("index/tables") {
+            let length = fs::metadata(&path).unwrap().len() as usize;
+            flip_bit(&path, (page_index * 4096 + 100) % length, 3);
+        }
+        verify_buckets(&buckets, &store).unwrap();
+        buckets[1].save(&mut store, &[10]);
+        read_repair_count += get_repaired_count(&store) - previous_count;
+        assert!(store.scrub_entries(&mut Default::default(), u64::MAX).unwrap().is_pass_complete);
+        assert!(get_repaired_count(&store) > previous_count && store.get_failure().is_none());
+    }
+    assert!(read_repair_count > 0);
+    store.close();
+    // The end of a table is read at startup.
+    for path in disk.list_files("index/tables") {
+        flip_bit(&path, fs::metadata(&path).unwrap().len() as usize - 20, 3);
+    }
+    let store = disk.open_store();
+    assert!(store.get_statistics().repaired_index_page_count > 0, "the index was rebuilt");
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
 fn flipped_bits_in_the_identity_file_lose_nothing() {
     assert_eq!(flip_bits_in_files("identity", 4), 0);
 }
