@@ -29,8 +29,9 @@ const MAX_IDLE_DELAY_US: u64 = 100_000;
 
 /// A primary with waiting work gives the leader this many vote timeouts.
 const TAKEOVER_FACTOR: u64 = 2;
-/// Repeated attempts slow down to this many retry intervals.
+/// Repeated attempts slow down to this many retry intervals, but not beyond the longest interval.
 pub(crate) const MAX_BACKOFF_FACTOR: u64 = 4;
+const MAX_BACKOFF_US: u64 = RETRY_FACTOR * MAX_VOTE_TIMEOUT_US;
 /// An entry is overdue after this many retry intervals, if two rounds have omitted it.
 pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
 /// A primary with an overdue entry ignores competing proposals for this many retries of its own.
@@ -69,8 +70,8 @@ const _: () = {
     assert!(2 * TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US < QUEUE_EXPIRY_US);
     // A read outlasts the takeover of a stalled round, and one retry.
     assert!(TAKEOVER_FACTOR + 2 < READ_INTERVAL_COUNT);
-    // Under any load, a round whose messages were lost is repeated and decided before its receipts lapse.
-    assert!((MAX_BACKOFF_FACTOR * RETRY_FACTOR + 1) * MAX_VOTE_TIMEOUT_US < RECEIPT_DEADLINE_US);
+    // Under any load, a round is repeated four times before its receipts lapse.
+    assert!(4 * MAX_BACKOFF_US + MAX_VOTE_TIMEOUT_US < RECEIPT_DEADLINE_US);
     // Precedence outlasts a peer's fetch from a silent adversary.
     assert!(PRECEDENCE_RETRY_COUNT as u64 >= FETCH_INTERVAL_COUNT);
     assert!(RECEIPT_DEADLINE_MS < PROPOSAL_GRACE_MS);
@@ -138,7 +139,8 @@ impl Timeouts {
 
     /// Returns the pause after `attempt_count` attempts.
     pub fn get_backoff_us(&self, attempt_count: u64) -> u64 {
-        self.get_retry_us() * attempt_count.min(MAX_BACKOFF_FACTOR)
+        let retry_us = self.get_retry_us();
+        (retry_us * attempt_count.min(MAX_BACKOFF_FACTOR)).min(MAX_BACKOFF_US.max(retry_us))
     }
 
     /// Returns how long a write or read waits for a round that peers with `delays` should finish.

@@ -19,19 +19,25 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = SCRIPT_DIRECTORY.parents[2]
-TEST_COMMAND = ["cargo", "test", "--locked", "--quiet", "--package", "bucketlog-sim", "--test", "simulation"]
+TEST_COMMAND = ["cargo", "test", "--locked", "--quiet", "--package", "bucketlog-sim", "--test", "simulation", "--"]
 TEST_TIMEOUT_S = 1800
+# The tests that match these filters take most of the time, and run only if all others pass.
+SLOW_FILTERS = ["seeds", "at_each_step", "two_colluding", "load::", "model::"]
 
 
 def run_tests(workspace: Path) -> list[str]:
-    """Returns the names of the failed tests. Raises RuntimeError if the tests did not run to their end."""
+    """Returns the failed tests of the first group that has any. Raises RuntimeError if a group did not finish."""
     environment = os.environ | {"CARGO_TARGET_DIR": str(workspace / "target"), "RUST_BACKTRACE": "0"}
-    result = subprocess.run(
-        TEST_COMMAND, cwd=workspace, env=environment, capture_output=True, text=True, timeout=TEST_TIMEOUT_S
-    )
-    if "test result:" not in result.stdout:
-        raise RuntimeError(f"the tests did not run:\n{result.stderr}")
-    return sorted(re.findall(r"^---- (\S+) stdout ----$", result.stdout, re.MULTILINE))
+    for arguments in [[f"--skip={name}" for name in SLOW_FILTERS], *([name] for name in SLOW_FILTERS)]:
+        command = TEST_COMMAND + arguments
+        result = subprocess.run(
+            command, cwd=workspace, env=environment, capture_output=True, text=True, timeout=TEST_TIMEOUT_S
+        )
+        if "test result:" not in result.stdout:
+            raise RuntimeError(f"the tests did not run:\n{result.stderr}")
+        if failed_tests := re.findall(r"^---- (\S+) stdout ----$", result.stdout, re.MULTILINE):
+            return sorted(failed_tests)
+    return []
 
 
 def patch_source(mutation: dict[str, str], workspace: Path) -> str:
