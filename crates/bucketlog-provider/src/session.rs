@@ -194,8 +194,7 @@ impl Session {
 
     /// Checks that this disk holds everything that it held when the provider signed at `position`.
     pub fn check_position(&self, position: &BatchPosition, witness: &str) -> Result<(), SessionError> {
-        if Some(position.incarnation) < self.identity.losses.intact_incarnation || self.store.covers_position(position)
-        {
+        if !self.identity.must_cover(position) || self.store.covers_position(position) {
             return Ok(());
         }
         Err(SessionError::LostState(format!("the disk was rolled back: {witness} has seen {position:?}")))

@@ -39,7 +39,6 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         let step_time = Instant::now();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
         let mut filter_inputs = |inputs: &mut Vec<Input>| {
-            session.drop_unconfirmed_messages(inputs);
             if let Some(hook) = &mut hook {
                 hook.intercept_inputs(inputs, &session.store);
             }
