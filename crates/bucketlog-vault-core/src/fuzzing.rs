@@ -44,7 +44,12 @@ pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
         if sequence == 2 * third {
             partial = Catalog::decode_pages(&catalog.encode_current_pages().concat()).expect("the pages are valid");
         }
-        let origin = RecordOrigin { sequence, is_version_1: sequence < third, is_privileged: sequence % 4 > 0 };
+        let origin = RecordOrigin {
+            sequence,
+            is_version_1: sequence < third,
+            is_privileged: sequence % 4 > 0,
+            inline_chunk: (sequence % 16 == 15).then_some((Digest([1; 32]), 1)),
+        };
         let outcomes = [&mut catalog, &mut partial].map(|catalog| catalog.apply_record(origin, record.clone()));
         assert!(sequence < 2 * third || outcomes[0] == outcomes[1], "{outcomes:?}");
     }

@@ -126,7 +126,7 @@ pub enum Operation {
     /// Adds a version, unless one of its chunks' `locations` is closed. A different current version is kept as a
     /// conflict copy, unless it is `base` or an earlier edit of the same editor.
     Write { path: VaultPath, base: Option<u64>, node: Node, locations: Vec<ChunkLocation>, edit: Option<EditId> },
-    /// Makes the record itself a pack of this one chunk.
+    /// Makes the record itself a pack of this one chunk. It follows the operations whose outcomes the writer needs.
     InlineChunk(Vec<u8>),
     /// Privileged: later writes and snapshots that name these entries have no effect, so unused ones may be deleted.
     CloseEntries { ranges: Vec<Range<u64>> },
@@ -147,8 +147,22 @@ pub struct Snapshot {
     pub byte_count: u64,
     /// The latest compaction below `log_size`. A compaction has no effect if another one has followed that.
     pub previous_compaction: Option<SnapshotPointer>,
+    /// The latest inline records since the previous snapshot, so that loading the history downloads no contents.
+    pub outlines: Vec<RecordOutline>,
+    /// The records of the latest snapshots since the last compaction, oldest first. They have the earlier outlines.
+    pub earlier_records: Vec<u64>,
     /// With it, the snapshot is privileged.
     pub compaction: Option<Compaction>,
+}
+
+/// A record without the bytes of its inline chunk.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecordOutline {
+    pub sequence: u64,
+    /// The hash and length of the chunk.
+    pub chunk: (Digest, u32),
+    /// The encoding of the rest of the [`Record`]. Nesting the type would let a writer overflow a decoder's stack.
+    pub record: Vec<u8>,
 }
 
 /// What a snapshot needs in order to replace the earlier records.
@@ -182,6 +196,16 @@ impl Record {
         }
     }
 
+    /// Removes the inline chunks, and returns the hash and length of the first, which is the only one with an effect.
+    pub fn take_inline_chunk(&mut self) -> Option<(Digest, u32)> {
+        let chunk = self.operations.iter().find_map(|operation| match operation {
+            Operation::InlineChunk(chunk) => Some((hash_chunk(chunk), chunk.len() as u32)),
+            _ => None,
+        });
+        self.operations.retain(|operation| !matches!(operation, Operation::InlineChunk(_)));
+        chunk
+    }
+
     /// Returns the author, if the record has a valid signature.
     pub fn verify_signer(&self) -> Option<PublicKey> {
         let (&Operation::Sign { signer, signature }, operations) = self.operations.split_last()? else { return None };
@@ -211,6 +235,12 @@ impl Snapshot {
     /// Returns true if the record `sequence` may announce the snapshot.
     pub fn is_valid_at(&self, sequence: u64) -> bool {
         self.to_pointer(sequence).is_valid_before(sequence + 1)
+            && self
+                .outlines
+                .iter()
+                .map(|outline| &outline.sequence)
+                .chain(&self.earlier_records)
+                .all(|item| *item < self.log_size)
             && self.list_pages(true).all(|page| page.sequence < sequence)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::deletion::Deletion;
-use bucketlog_proof::{Digest, EntryKind, Policy, decode};
+use bucketlog_proof::{Digest, EntryKind, Policy, decode, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
 
@@ -12,13 +12,18 @@ use crate::catalog::{Catalog, RecordOrigin, RecordOutcome};
 use crate::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer, decompress_bytes};
 use crate::error::{Result, VaultError};
 use crate::keyring::Keyring;
-use crate::record::{Operation, PageReference, Record, Snapshot, clip_ranges, hash_chunk};
+use crate::record::{Operation, PageReference, Record, RecordOutline, Snapshot, clip_ranges, hash_chunk};
 use crate::{Item, VaultPath};
 
 /// A snapshot is due once it would save a new device this many bytes beyond its own length.
 const SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 10;
 /// The bytes that a reader receives with each entry, besides its blob.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// A reader needs a round trip per [`MAX_LINK_RUNS`] runs. With this weight, a snapshot is due after four.
+const RUN_OVERHEAD_BYTES: u64 = SNAPSHOT_INTERVAL_BYTES / 4 / MAX_LINK_RUNS as u64;
+/// The most outlines and earlier records in a snapshot.
+const MAX_OUTLINE_COUNT: usize = 4096;
+pub const MAX_EARLIER_SNAPSHOTS: usize = 128;
 
 /// The parts of a verified entry that an import preserves.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +42,15 @@ pub struct MetadataEntry {
     pub entry: StoredEntry,
     /// The blobs of a record's leading pieces.
     pub parts: Vec<Bytes>,
+    /// If present, it replaces the blob, which is empty.
+    pub outline: Option<RecordOutline>,
+}
+
+impl From<RecordOutline> for MetadataEntry {
+    fn from(outline: RecordOutline) -> Self {
+        let entry = StoredEntry { sequence: outline.sequence, kind: EntryKind::Blob, blob: Bytes::new() };
+        Self { entry, parts: Vec::new(), outline: Some(outline) }
+    }
 }
 
 pub struct Replica {
@@ -74,6 +88,10 @@ pub struct Replica {
     /// The length of each metadata entry that follows `snapshot`, and their sum.
     tail_lengths: BTreeMap<u64, u64>,
     tail_bytes: u64,
+    /// The inline records that follow `snapshot`.
+    tail_outlines: Vec<RecordOutline>,
+    /// The [`Snapshot::earlier_records`] of the next snapshot.
+    pub snapshot_records: Vec<u64>,
 }
 
 impl Replica {
@@ -99,6 +117,8 @@ impl Replica {
             last_deletion: None,
             tail_lengths: BTreeMap::new(),
             tail_bytes: 0,
+            tail_outlines: Vec::new(),
+            snapshot_records: Vec::new(),
         }
     }
 
@@ -165,13 +185,16 @@ impl Replica {
         let entries = &entries[entries.partition_point(|item| item.entry.sequence < self.log_size)..];
         let latest_keyring = self.collect_keys(entries)?;
         let mut outcomes = Vec::new();
-        for item @ MetadataEntry { entry, parts } in entries {
-            let length =
-                ENTRY_OVERHEAD_BYTES + parts.iter().chain([&entry.blob]).map(|blob| blob.len() as u64).sum::<u64>();
+        for item @ MetadataEntry { entry, parts, outline } in entries {
+            let starts_run = self.metadata_entries.last().is_none_or(|run| run.end < entry.sequence);
+            let length = u64::from(starts_run) * RUN_OVERHEAD_BYTES
+                + ENTRY_OVERHEAD_BYTES
+                + parts.iter().chain([&entry.blob]).map(|blob| blob.len() as u64).sum::<u64>();
             self.metadata_entries.insert(entry.sequence..entry.sequence + 1);
             self.tail_lengths.insert(entry.sequence, length);
             self.tail_bytes += length;
             match entry.kind {
+                _ if let Some(outline) = outline => self.apply_outline(outline),
                 EntryKind::Blob if parts.iter().chain([&entry.blob]).any(Bytes::is_empty) => {
                     self.lost_entries.push(entry.sequence)
                 }
@@ -264,9 +287,27 @@ impl Replica {
 
     /// Snapshots thus take at most half of the metadata, and a new device reads about twice the current files' rows.
     pub fn is_snapshot_due(&self) -> bool {
-        let load_bytes = self.tail_bytes.saturating_add(self.snapshot.as_ref().map_or(0, |pointer| pointer.byte_count));
-        let new_bytes = self.catalog.estimate_current_bytes();
-        self.tail_bytes >= SNAPSHOT_INTERVAL_BYTES && load_bytes >= 2 * new_bytes + SNAPSHOT_INTERVAL_BYTES
+        let old_bytes = self.snapshot.as_ref().map_or(0, |pointer| pointer.byte_count);
+        let saved_bytes =
+            self.tail_bytes.saturating_add(old_bytes).saturating_sub(2 * self.catalog.estimate_current_bytes());
+        // The estimate omits unfinished uploads, which the previous snapshot's length includes.
+        self.tail_bytes >= SNAPSHOT_INTERVAL_BYTES.max(old_bytes / 2) && saved_bytes >= SNAPSHOT_INTERVAL_BYTES
+    }
+
+    /// Returns a snapshot that lists no pages yet, and the pages of the current files.
+    pub fn start_snapshot(&self) -> (Box<Snapshot>, Vec<Vec<u8>>) {
+        let pages = self.catalog.encode_current_pages();
+        let snapshot = Snapshot {
+            log_size: self.log_size,
+            key_entries: self.keyring.list_key_entries(),
+            pages: Vec::new(),
+            byte_count: pages.iter().map(|page| page.len() as u64).sum(),
+            previous_compaction: self.compaction.clone(),
+            outlines: self.tail_outlines[self.tail_outlines.len().saturating_sub(MAX_OUTLINE_COUNT)..].to_vec(),
+            earlier_records: self.snapshot_records.clone(),
+            compaction: None,
+        };
+        (Box::new(snapshot), pages)
     }
 
     /// Returns the keyring after `entries`, and takes its keys: a new device receives them after the records that need them.
@@ -288,7 +329,7 @@ impl Replica {
         if header.link.compaction == self.compaction {
             self.linked_compaction_record = header.link.compaction.map(|pointer| pointer.record);
         }
-        let record = decode_record(&self.keyring, item).ok()?;
+        let mut record = decode_record(&self.keyring, item).ok()?;
         self.record_entries.extend(parts.into_iter().filter(|part| *part < sequence).map(|part| part..part + 1));
         let is_privileged = match header.is_version_1 {
             // The record names no author, and an import makes the owner the writer of every entry.
@@ -299,9 +340,26 @@ impl Replica {
             self.apply_snapshot(sequence, snapshot, is_privileged);
         }
         self.has_changes |= record.operations.iter().any(Operation::changes_catalog);
+        let inline_chunk = record.take_inline_chunk();
+        if let (Some(chunk), [Operation::Write { .. }], false) =
+            (inline_chunk, &record.operations[..], header.is_version_1)
+        {
+            self.tail_outlines.push(RecordOutline { sequence, chunk, record: encode(&record) });
+        }
         let (is_own, is_version_1) = (record.device == device, header.is_version_1);
-        Some(self.catalog.apply_record(RecordOrigin { sequence, is_version_1, is_privileged }, record))
+        Some(self.catalog.apply_record(RecordOrigin { sequence, is_version_1, is_privileged, inline_chunk }, record))
             .filter(|_| is_own)
+    }
+
+    fn apply_outline(&mut self, &RecordOutline { sequence, chunk, ref record }: &RecordOutline) {
+        if let Ok(record) = decode(record) {
+            self.record_entries.insert(sequence..sequence + 1);
+            self.has_changes = true;
+            self.catalog.apply_record(
+                RecordOrigin { sequence, is_version_1: false, is_privileged: false, inline_chunk: Some(chunk) },
+                record,
+            );
+        }
     }
 
     fn apply_snapshot(&mut self, sequence: u64, snapshot: &Snapshot, is_privileged: bool) {
@@ -327,6 +385,13 @@ impl Replica {
             _ => return,
         }
         self.snapshot_pages = snapshot.pages.iter().map(|page| page.sequence).collect();
+        self.snapshot_records.clear();
+        if snapshot.compaction.is_none() {
+            let earlier_records = snapshot.earlier_records.iter().rev().take(MAX_EARLIER_SNAPSHOTS - 1).rev();
+            self.snapshot_records
+                .extend(earlier_records.copied().filter(|record| *record < sequence).chain([sequence]));
+        }
+        self.tail_outlines.retain(|outline| outline.sequence >= pointer.log_size);
         self.tail_lengths = self.tail_lengths.split_off(&pointer.log_size);
         (self.tail_bytes, self.snapshot) = (self.tail_lengths.values().sum(), Some(pointer));
     }
@@ -344,6 +409,20 @@ pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry) -> Result<Vec<u8>> {
     let chunk =
         operations.find_map(|operation| if let Operation::InlineChunk(chunk) = operation { Some(chunk) } else { None });
     chunk.ok_or_else(|| VaultError::Malformed { sequence, reason: "it has no chunks".to_owned() })
+}
+
+/// Returns the snapshot in a record of one entry.
+pub fn decode_snapshot_record(keyring: &Keyring, entry: StoredEntry) -> Option<Box<Snapshot>> {
+    let sequence = entry.sequence;
+    match decode_record(keyring, &MetadataEntry { entry, parts: Vec::new(), outline: None })
+        .ok()?
+        .operations
+        .into_iter()
+        .next()?
+    {
+        Operation::Snapshot(snapshot) if snapshot.is_valid_at(sequence) => Some(snapshot),
+        _ => None,
+    }
 }
 
 fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {

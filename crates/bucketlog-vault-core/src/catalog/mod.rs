@@ -5,7 +5,7 @@ mod replay;
 mod snapshot;
 mod summary;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -139,6 +139,13 @@ impl Catalog {
     /// Returns true if a write of `node` needs no upload.
     pub fn can_reuse_content(&self, node: &Node) -> bool {
         self.chunks.has_content(node) && node.chunks().iter().all(|chunk| self.chunks.is_reusable(chunk))
+    }
+
+    /// Lists the packs of the current files of one chunk in the tree `root`.
+    pub fn list_small_file_packs(&self, root: &VaultPath) -> BTreeSet<u64> {
+        let nodes = self.walk_tree(root).filter_map(|(_, versions)| versions.last()?.node());
+        let hashes = nodes.map(|node| node.chunks()).filter(|chunks| chunks.len() == 1).flatten();
+        hashes.filter_map(|hash| Some(self.chunks.get_location(hash)?.pack)).collect()
     }
 
     /// Lists the live chunks of records, and of packs that are closed, partly used or share a chunk with another.

@@ -4,10 +4,12 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::Digest;
+
 use super::chunks::Placement;
 use super::{Catalog, ChunkLocation, Conflict, Version, VersionState};
 use crate::VaultPath;
-use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges, hash_chunk};
+use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges};
 
 const IMPLICIT_DIRECTORY_MODE: u32 = 0o755;
 
@@ -18,6 +20,8 @@ pub struct RecordOrigin {
     pub is_version_1: bool,
     /// True if the record's author may delete.
     pub is_privileged: bool,
+    /// The result of [`Record::take_inline_chunk`].
+    pub inline_chunk: Option<(Digest, u32)>,
 }
 
 /// What a record did.
@@ -116,20 +120,18 @@ impl Catalog {
             _ => Placement::Last,
         };
         for operation in operations {
-            match operation {
-                Operation::IndexPack { sequence, chunks } if *sequence < origin.sequence => {
-                    self.chunks.index_pack(*sequence, chunks, placement, false);
-                    if origin.is_privileged && !origin.is_version_1 {
-                        self.chunks.authenticated.insert(*sequence..sequence + 1);
-                    }
+            if let Operation::IndexPack { sequence, chunks } = operation
+                && *sequence < origin.sequence
+            {
+                self.chunks.index_pack(*sequence, chunks, placement, false);
+                if origin.is_privileged && !origin.is_version_1 {
+                    self.chunks.authenticated.insert(*sequence..sequence + 1);
                 }
-                // Replay computes this hash itself, so the location cannot be false.
-                Operation::InlineChunk(chunk) => {
-                    let chunks = [(hash_chunk(chunk), chunk.len() as u32)];
-                    self.chunks.index_pack(origin.sequence, &chunks, Placement::Replace, true);
-                }
-                _ => {}
             }
+        }
+        // A device that deletes has computed this hash itself, so the location cannot be false.
+        if let Some(chunk) = origin.inline_chunk {
+            self.chunks.index_pack(origin.sequence, &[chunk], Placement::Replace, true);
         }
     }
 

@@ -32,7 +32,10 @@ pub(super) struct CacheIndex {
 
 pub(super) enum Retention {
     Required,
-    Optional,
+    /// The contents of current files are evicted last.
+    Optional {
+        is_current: bool,
+    },
     Obsolete,
 }
 
@@ -63,8 +66,10 @@ impl Cache {
         for file in self.0.iter().flat_map(fs::read_dir).flatten().flatten() {
             match file.file_name().to_str().and_then(|name| name.parse().ok()).map(&get_retention) {
                 Some(Retention::Obsolete) => drop(fs::remove_file(file.path())),
-                Some(Retention::Optional) => {
-                    optional_files.extend(file.metadata().map(|data| (data.modified().ok(), data.len(), file.path())));
+                Some(Retention::Optional { is_current }) => {
+                    optional_files.extend(
+                        file.metadata().map(|data| ((is_current, data.modified().ok()), data.len(), file.path())),
+                    );
                 }
                 Some(Retention::Required) | None => {}
             }

@@ -3,7 +3,7 @@
 //! The search runs backwards. Each entry of a vault has a [`Link`], so the search reads the last entry, and then the
 //! entries that its link lists. Only entries that no link covers are all read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -11,8 +11,9 @@ use rangemap::RangeSet;
 use super::StoredEntry;
 use super::envelope::{BodyKind, Link, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer};
 use super::error::Result;
-use super::record::clip_ranges;
-use super::replica::MetadataEntry;
+use super::keyring::Keyring;
+use super::record::{RecordOutline, clip_ranges};
+use super::replica::{MAX_EARLIER_SNAPSHOTS, MetadataEntry, decode_snapshot_record};
 use super::source::{EntrySource, collect_ranges};
 
 /// The most entries that one step reads where there is no link. Steps start at 1 entry and double.
@@ -35,8 +36,8 @@ pub(super) enum ReplayDepth {
 pub(super) struct Search<'a> {
     pub range: Range<u64>,
     pub depth: ReplayDepth,
-    /// Entries that are known not to be metadata.
-    pub data_entries: RangeSet<u64>,
+    /// Entries that are known not to be metadata, or whose outlines are loaded.
+    pub skipped_entries: RangeSet<u64>,
     /// Pointers whose snapshots did not load.
     pub rejected_pointers: &'a [SnapshotPointer],
     pub links: Vec<Link>,
@@ -56,7 +57,8 @@ impl Search<'_> {
             if let Some(link) = covering_links.min_by_key(|link| link.range.start) {
                 let start = link.range.start.max(min_start);
                 let runs = clip_ranges(&link.runs, end).map(|run| run.start.max(start)..run.end);
-                let listed: RangeSet<u64> = runs.filter(|run| !run.is_empty()).collect();
+                let runs: RangeSet<u64> = runs.filter(|run| !run.is_empty()).collect();
+                let listed: RangeSet<u64> = runs.iter().flat_map(|run| self.skipped_entries.gaps(run)).collect();
                 source.load_entries(&listed | &self.list_snapshot_entries()).await?;
                 // A listed entry counts even if it is deleted, so that replay reports the loss.
                 for sequence in listed.into_iter().flatten() {
@@ -64,12 +66,12 @@ impl Search<'_> {
                     found.insert(sequence);
                 }
                 (end, scan_length) = (start, 1);
-            } else if let Some(data_run) = self.data_entries.get(&(end - 1)) {
+            } else if let Some(data_run) = self.skipped_entries.get(&(end - 1)) {
                 end = data_run.start;
             } else {
                 let link_end = self.links.iter().map(|link| link.range.end).max().unwrap_or(0);
                 let start = end.saturating_sub(scan_length).max(min_start).max(link_end);
-                let start = self.data_entries.overlapping(start..end).next_back().map_or(start, |run| run.end);
+                let start = self.skipped_entries.overlapping(start..end).next_back().map_or(start, |run| run.end);
                 let headers = source.scan_entries(start..end).await?;
                 for entry in source.entries.range(start..end).map(|(_, entry)| entry).chain(&headers) {
                     self.inspect_entry(source, entry);
@@ -95,11 +97,12 @@ impl Search<'_> {
         let to_metadata = |(sequence, parts): (u64, Vec<u64>)| MetadataEntry {
             entry: source.entries[&sequence].clone(),
             parts: parts.iter().map(|part| source.entries[part].blob.clone()).collect(),
+            outline: None,
         };
         Ok(found.into_iter().map(to_metadata).collect())
     }
 
-    fn get_start(&self) -> u64 {
+    pub fn get_start(&self) -> u64 {
         self.snapshot.as_ref().map_or(self.range.start, |pointer| pointer.log_size)
     }
 
@@ -137,4 +140,23 @@ impl Search<'_> {
             self.snapshot.iter().chain(compaction).chain(snapshot).max_by_key(|pointer| pointer.record).cloned();
         self.links.extend((self.depth < ReplayDepth::Verified).then_some(link));
     }
+}
+
+/// Returns the outlines in the snapshot records `records`, which are ascending, and in all earlier ones that they list.
+pub(super) async fn load_outlines(
+    source: &mut EntrySource<'_>,
+    keyring: &Keyring,
+    mut records: Vec<u64>,
+) -> Result<BTreeMap<u64, RecordOutline>> {
+    let mut outlines = BTreeMap::new();
+    while !records.is_empty() {
+        source.load_entries(collect_ranges(records.iter().copied())).await?;
+        let entries = std::mem::take(&mut records).into_iter().rev().map(|record| source.entries[&record].clone());
+        for snapshot in entries.filter_map(|entry| decode_snapshot_record(keyring, entry)) {
+            outlines.extend(snapshot.outlines.into_iter().map(|outline| (outline.sequence, outline)));
+            records = snapshot.earlier_records;
+        }
+        records.truncate(MAX_EARLIER_SNAPSHOTS);
+    }
+    Ok(outlines)
 }

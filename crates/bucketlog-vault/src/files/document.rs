@@ -115,12 +115,7 @@ impl Vault {
 
     /// Downloads the files of one chunk in the tree `root` that are not cached, so that they open offline.
     pub async fn cache_documents(&self, root: &VaultPath) -> Result<()> {
-        let packs: BTreeSet<u64> = {
-            let catalog = &self.0.state.read().catalog;
-            let nodes = catalog.walk_tree(root).filter_map(|(_, versions)| versions.last()?.node());
-            let hashes = nodes.map(|node| node.chunks()).filter(|chunks| chunks.len() == 1).flatten();
-            hashes.filter_map(|hash| Some(catalog.chunks.get_location(hash)?.pack)).collect()
-        };
+        let packs = self.0.state.read().catalog.list_small_file_packs(root);
         let select_missing =
             |shared: &Shared| Vec::from_iter(packs.into_iter().filter(|pack| !shared.cache.contains_entry(*pack)));
         let cache_pack = |sequence| {

@@ -1,16 +1,16 @@
 //! Brings the replica up to a checkpoint: by replaying the new entries, or by loading a snapshot and those after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Vault;
 use super::cache::{CacheIndex, Retention};
-use super::discovery::{ReplayDepth, Search};
+use super::discovery::{ReplayDepth, Search, load_outlines};
 use super::envelope::{Link, SnapshotPointer};
 use super::error::{FileError, Result};
 use super::replica::{MetadataEntry, Replica};
 use super::source::{EntrySource, collect_ranges};
 use super::vault::Shared;
 use super::writer::KeyConfirmation;
+use super::{Vault, VaultPath};
 
 /// The cache is searched for entries to evict each time that the log has grown by this many.
 const EVICTION_INTERVAL_ENTRIES: u64 = 1024;
@@ -29,8 +29,10 @@ impl Vault {
 
     /// Like [`Self::refresh`], after which the catalog may lack old versions. From now on, it has those too.
     pub(super) async fn refresh_history(&self) -> Result<u64> {
+        // The latest snapshot comes first, because it leads to the outlines.
+        let log_size = self.refresh().await?;
         self.0.raise_depth(ReplayDepth::History);
-        self.refresh().await
+        self.replay_log(log_size).await
     }
 
     /// Loads the state of the last replay, unless a part of it is missing from the cache.
@@ -77,7 +79,7 @@ impl Vault {
                 return Ok(());
             };
             search.links.extend(cached_link.clone());
-            let tail = search.find_metadata(&mut source).await?;
+            let tail = self.find_tail(&mut source, &mut search).await?;
             let Search { range, depth, snapshot, .. } = search;
             let base = match &snapshot {
                 Some(pointer) => Some(self.load_snapshot(&mut source, pointer, &tail, depth).await),
@@ -97,6 +99,23 @@ impl Vault {
                 }
             }
         }
+    }
+
+    /// Runs `search`. When it reloads the history, outlines replace the inline records.
+    async fn find_tail(&self, source: &mut EntrySource<'_>, search: &mut Search<'_>) -> Result<Vec<MetadataEntry>> {
+        let mut outlines = BTreeMap::new();
+        if search.depth == ReplayDepth::History && search.range.start == 0 {
+            let (keyring, records) = {
+                let state = self.0.state.read();
+                (state.keyring.clone(), state.snapshot_records.clone())
+            };
+            outlines = load_outlines(source, &keyring, records).await?;
+            search.skipped_entries.extend(collect_ranges(outlines.keys().copied()));
+        }
+        let mut tail = search.find_metadata(source).await?;
+        tail.extend(outlines.split_off(&search.get_start()).into_values().map(MetadataEntry::from));
+        tail.sort_by_key(|item| item.entry.sequence);
+        Ok(tail)
     }
 
     async fn load_snapshot(
@@ -139,6 +158,7 @@ impl Shared {
         if evicts {
             let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);
             let required: BTreeSet<u64> = key_entries.chain(&state.snapshot_pages).copied().collect();
+            let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
             let is_in_tail = |sequence| {
                 sequence >= tail_start
                     && (state.metadata_entries.contains(&sequence) || state.record_entries.contains(&sequence))
@@ -146,7 +166,7 @@ impl Shared {
             self.cache.evict_entries(|sequence| match sequence {
                 _ if required.contains(&sequence) || is_in_tail(sequence) => Retention::Required,
                 _ if chunks.deleted.contains(&sequence) => Retention::Obsolete,
-                _ => Retention::Optional,
+                _ => Retention::Optional { is_current: current_packs.contains(&sequence) },
             });
         }
     }
@@ -174,7 +194,7 @@ impl Shared {
         if range.is_empty() {
             return None;
         }
-        let mut data_entries = self.own_entries.lock().data.clone();
+        let mut skipped_entries = self.own_entries.lock().data.clone();
         if depth == ReplayDepth::Verified {
             let mut packs = state.catalog.chunks.authenticated.clone();
             // The others are records, which count until a later entry points to their compaction.
@@ -183,10 +203,10 @@ impl Shared {
                 .iter()
                 .filter(|pointer| pointer.log_size > 0)
                 .for_each(|pointer| packs.remove(0..pointer.log_size));
-            data_entries.extend(packs);
+            skipped_entries.extend(packs);
         }
         let links = Vec::from_iter(needs_reload.then(|| state.to_link(0)));
-        Some(Search { range, depth, data_entries, rejected_pointers, links, snapshot: None })
+        Some(Search { range, depth, skipped_entries, rejected_pointers, links, snapshot: None })
     }
 
     /// Applies `tail` to `base` and makes that the state, or else applies it to the state.

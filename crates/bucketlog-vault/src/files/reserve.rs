@@ -39,6 +39,9 @@ impl Vault {
         for sequence in reserves.into_iter().filter(|_| self.0.may_delete()) {
             // Any writer can call any entry a reserve.
             let blob = read_entry(&*self.0.log, sequence).await?.blob;
+            if blob.is_empty() {
+                self.0.state.write().catalog.chunks.mark_deleted(sequence..sequence + 1);
+            }
             let opened = self.0.state.read().keyring.decrypt_entry(sequence, &blob);
             let is_padding = opened.is_ok_and(|(header, body)| {
                 matches!(header.body_kind, BodyKind::Part) && body.iter().all(|byte| *byte == 0)

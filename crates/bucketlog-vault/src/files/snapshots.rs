@@ -8,8 +8,7 @@ use rangemap::RangeSet;
 use super::Vault;
 use super::envelope::{BodyKind, compress_bytes};
 use super::error::{FileError, Result};
-use super::record::{Compaction, Operation, PageReference, Snapshot, hash_chunk};
-use super::replica::Replica;
+use super::record::{Compaction, Operation, PageReference, hash_chunk};
 use super::source::collect_ranges;
 use super::vault::Shared;
 use super::window::run_transfers;
@@ -22,7 +21,7 @@ impl Vault {
             return;
         }
         let store_snapshot = async {
-            let (mut snapshot, pages) = self.run_blocking(|shared| start_snapshot(&shared.state.read())).await;
+            let (mut snapshot, pages) = self.run_blocking(|shared| shared.state.read().start_snapshot()).await;
             snapshot.pages = self.store_pages(pages, &[]).await?;
             self.append_record(vec![Operation::Snapshot(snapshot)]).await
         };
@@ -38,7 +37,7 @@ impl Vault {
             let state = shared.state.read();
             let obsolete: RangeSet<u64> = &state.record_entries | &state.page_entries;
             (
-                start_snapshot(&state),
+                state.start_snapshot(),
                 state.catalog.encode_history_pages(),
                 state.compaction_pages.clone(),
                 state.record_entries.clone(),
@@ -52,6 +51,7 @@ impl Vault {
         let used_pages = collect_ranges(snapshot.pages.iter().chain(&history_pages).map(|page| page.sequence));
         used_pages.into_iter().chain(records.clone()).for_each(|run| obsolete.remove(run));
         let [obsolete_records, obsolete_pages] = [records, obsolete].map(Vec::from_iter);
+        (snapshot.outlines, snapshot.earlier_records) = Default::default();
         snapshot.compaction = Some(Compaction { history_pages, obsolete_records, obsolete_pages });
         let (sequence, _) = self.append_freeing_record(vec![Operation::Snapshot(snapshot)]).await?;
         let is_latest = self.0.state.read().compaction.as_ref().is_some_and(|pointer| pointer.record == sequence);
@@ -73,18 +73,4 @@ impl Vault {
         };
         run_transfers(pages.into_iter().map(store_page)).try_collect().await
     }
-}
-
-/// Returns a snapshot without pages, and the pages of the current files.
-fn start_snapshot(state: &Replica) -> (Box<Snapshot>, Vec<Vec<u8>>) {
-    let pages = state.catalog.encode_current_pages();
-    let snapshot = Snapshot {
-        log_size: state.log_size,
-        key_entries: state.keyring.list_key_entries(),
-        pages: Vec::new(),
-        byte_count: pages.iter().map(|page| page.len() as u64).sum(),
-        previous_compaction: state.compaction.clone(),
-        compaction: None,
-    };
-    (Box::new(snapshot), pages)
 }

@@ -13,7 +13,7 @@ use super::error::{FileError, Result};
 use super::keyring::Keyring;
 use super::{StoredEntry, Vault};
 
-const READ_CONCURRENCY: usize = 32;
+const READ_CONCURRENCY: usize = 64;
 
 pub(super) struct EntrySource<'a> {
     vault: &'a Vault,

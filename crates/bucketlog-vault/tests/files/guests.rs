@@ -5,7 +5,7 @@ use bucketlog_vault::files::{EntryLog, GarbageOptions, Timestamp, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
-use bucketlog_vault_core::record::{Compaction, Operation, PageReference, Record, Snapshot, hash_chunk};
+use bucketlog_vault_core::record::{Compaction, Operation, PageReference, Record, RecordOutline, Snapshot, hash_chunk};
 
 use crate::support::{TestBucket, generate_bytes, parse_path};
 
@@ -37,6 +37,8 @@ async fn collection_keeps_every_version_whatever_a_guest_appends() {
             ),
             byte_count: 0,
             previous_compaction: None,
+            outlines: vec![RecordOutline { sequence: second, chunk: chunks[0], record: Vec::new() }],
+            earlier_records: Vec::new(),
             compaction: (case == "compaction").then_some(compaction),
         };
         let pointer = Some(snapshot.to_pointer(record));

@@ -28,14 +28,32 @@ fn discard_all() -> GarbageOptions {
 #[tokio::test]
 async fn new_device_reads_the_current_files_and_loads_the_history_on_demand() {
     let bucket = TestBucket::new();
-    let notes = save_versions(&bucket.open_device().await, 1000).await;
+    let writer = bucket.open_device().await;
+    let notes = save_versions(&writer, 1000).await;
     let device = bucket.open_device().await;
     for (name, (version, contents)) in &notes {
         assert!(device.vault.read_file(&parse_path(name), Some(*version)).await.unwrap() == *contents);
     }
     let read_bytes = device.log.control.borrow().read_bytes;
     assert!(read_bytes < MIB / 2, "{read_bytes}");
-    assert_eq!(device.vault.list_history(&VaultPath::default()).await.unwrap().len(), 1000);
+    let history = device.vault.list_history(&VaultPath::default()).await.unwrap();
+    assert!(history.len() == 1000 && history == writer.vault.list_history(&VaultPath::default()).await.unwrap());
+    assert_eq!(device.vault.read_file(&history[0].0, Some(history[0].1.number)).await.unwrap().len(), 4096);
+    let history_bytes = device.log.control.borrow().read_bytes - read_bytes;
+    assert!(history_bytes < 1000 * 150, "{history_bytes}");
+}
+
+#[tokio::test]
+async fn new_device_needs_few_requests_after_records_that_alternate_with_packs() {
+    let bucket = TestBucket::new();
+    let writer = bucket.open_device().await;
+    for index in 0..300 {
+        writer.write_local("note", index.to_string());
+        writer.put_path("note").await;
+    }
+    let device = bucket.open_device().await;
+    assert_eq!(device.read_remote("note").await, b"299");
+    assert!(device.log.control.borrow().request_count < 70);
 }
 
 #[tokio::test]
