@@ -13,7 +13,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::error::{Result, VaultError};
 use crate::keyring::{KeyId, Recipient};
-use crate::{BlobCipher, MAX_PLAINTEXT_BYTES};
+use crate::{BlobCipher, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
 
 /// The most chunk bytes in a pack, and the most bytes in a part or a page.
 pub const PACK_BYTES: usize = MAX_PLAINTEXT_BYTES - 4096;
@@ -38,6 +38,12 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+/// Returns true if a version 2 entry of `length` bytes is not metadata. A reader can thus skip a pack by its length,
+/// which the log proves without the blob and an import preserves.
+pub fn is_data_length(length: usize) -> bool {
+    length % 2 == 1
+}
+
 /// Returns true if a vault wrote `blob`, which is then not for [`BlobCipher::decrypt_blob`].
 pub fn is_file_entry(blob: &[u8]) -> bool {
     blob.first() == Some(&HEADER_TAG)
@@ -49,6 +55,8 @@ pub struct Header {
     /// The key of the body.
     pub key: KeyId,
     pub body_kind: BodyKind,
+    /// Gives the entry the parity that [`is_data_length`] expects.
+    pub padding: Option<u8>,
     #[borsh(skip)]
     pub is_version_1: bool,
 }
@@ -116,10 +124,13 @@ impl BodyKind {
 }
 
 /// Requires a `body` of at most [`MAX_PLAINTEXT_BYTES`].
-pub fn seal_entry(header_cipher: &BlobCipher, header: &Header, body_cipher: &BlobCipher, body: &[u8]) -> Bytes {
+pub fn seal_entry(header_cipher: &BlobCipher, mut header: Header, body_cipher: &BlobCipher, body: &[u8]) -> Bytes {
     let body_kind = BodyKind::Record { parts: Vec::new() };
     let guard = HeaderVersion1 { range: 0..0, sequences: Vec::new(), key: GUARD_KEY, body_kind };
-    let [guard, header] = [encode(&guard), encode(header)].map(|header| {
+    let length =
+        2 * (1 + size_of::<u16>()) + 3 * ENVELOPE_OVERHEAD_BYTES + encode(&(&guard, &header)).len() + body.len();
+    header.padding = (is_data_length(length) == header.body_kind.is_metadata()).then_some(0);
+    let [guard, header] = [encode(&guard), encode(&header)].map(|header| {
         let header = header_cipher.encrypt_blob(&header).expect("a header has less than MAX_HEADER_BYTES");
         [&[HEADER_TAG][..], &(header.len() as u16).to_le_bytes(), &header].concat()
     });
@@ -133,9 +144,13 @@ pub fn open_header<'a>(header_cipher: &BlobCipher, blob: &'a [u8]) -> Option<(He
         decrypt_prefix(header_cipher, rest)?
     } else {
         let runs = sequences.into_iter().map(|sequence| sequence..sequence.saturating_add(1)).collect();
-        (Header { link: Link { range, runs, ..Link::default() }, key, body_kind, is_version_1: true }, rest)
+        (
+            Header { link: Link { range, runs, ..Link::default() }, key, body_kind, padding: None, is_version_1: true },
+            rest,
+        )
     };
-    (blob.len() - body.len() <= MAX_HEADER_BYTES).then_some((header, body))
+    let has_valid_length = header.is_version_1 || is_data_length(blob.len()) != header.body_kind.is_metadata();
+    (has_valid_length && blob.len() - body.len() <= MAX_HEADER_BYTES).then_some((header, body))
 }
 
 fn decrypt_prefix<'a, T: BorshDeserialize>(cipher: &BlobCipher, blob: &'a [u8]) -> Option<(T, &'a [u8])> {

@@ -238,8 +238,8 @@ impl Keyring {
     }
 
     fn encrypt_with_key(&self, key: &DataKey, link: Link, body_kind: BodyKind, body: &[u8]) -> Bytes {
-        let header = Header { link, key: derive_key_id(key), body_kind, is_version_1: false };
-        seal_entry(&self.header_cipher, &header, &self.create_cipher(key.clone()), body)
+        let header = Header { link, key: derive_key_id(key), body_kind, padding: None, is_version_1: false };
+        seal_entry(&self.header_cipher, header, &self.create_cipher(key.clone()), body)
     }
 
     fn list_members(&self) -> BTreeSet<PublicKey> {

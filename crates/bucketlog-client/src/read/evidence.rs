@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bucketlog_client_core::{Answer, Target, Task};
 use bucketlog_proof::file::{AnchorProof, ProofFile, ReceiptFile};
-use bucketlog_proof::{ProviderId, SignedCheckpoint};
+use bucketlog_proof::{EntryHeader, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::device::{AnchorPath, EntryKey, ProveResponse};
 
 use crate::{Bucket, Error, KeptReceipt};
@@ -28,6 +28,12 @@ impl Bucket {
         let ((), anchor, record_proof) =
             tokio::try_join!(link_checkpoint, anchor, self.get_record_proof(checkpoint.checkpoint.epoch))?;
         Ok(ProofFile::new(*self.client.network_id(), header, proof, checkpoint, record_proof, anchor))
+    }
+
+    /// Returns the verified header of entry `sequence`, without downloading its blob.
+    pub async fn read_header(&self, sequence: u64) -> Result<EntryHeader, Error> {
+        self.confirm_entry(sequence).await?;
+        Ok(self.fetch_proof(EntryKey::Sequence(sequence), self.get_read_target()).await?.1.header)
     }
 
     /// Returns the stored receipts of entries that this client has not seen saved. It uses no network.

@@ -81,7 +81,8 @@ pub struct Catalog {
     /// What remains of discarded versions, and of the removals of paths whose names are deleted.
     summaries: BTreeMap<PathHash, Vec<VersionSummary>>,
     pub chunks: ChunkIndex,
-    has_version_2_record: bool,
+    /// If true, later records of version 1 have no effect.
+    pub has_version_2_record: bool,
     /// The approximate length of the current versions' rows.
     version_bytes: u64,
 }

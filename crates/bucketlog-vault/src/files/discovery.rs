@@ -36,6 +36,8 @@ pub(super) enum ReplayDepth {
 pub(super) struct Search<'a> {
     pub range: Range<u64>,
     pub depth: ReplayDepth,
+    /// True if a record of version 2 precedes `range`.
+    pub follows_version_2: bool,
     /// Entries that are known not to be metadata, or whose outlines are loaded.
     pub skipped_entries: RangeSet<u64>,
     /// Pointers whose snapshots did not load.
@@ -72,7 +74,9 @@ impl Search<'_> {
                 let link_end = self.links.iter().map(|link| link.range.end).max().unwrap_or(0);
                 let start = end.saturating_sub(scan_length).max(min_start).max(link_end);
                 let start = self.skipped_entries.overlapping(start..end).next_back().map_or(start, |run| run.end);
-                let headers = source.scan_entries(start..end).await?;
+                let may_skip = self.follows_version_2 || self.snapshot.is_some();
+                let packs = if may_skip { source.find_large_packs(start..end).await } else { RangeSet::new() };
+                let headers = source.scan_entries(packs.gaps(&(start..end)).collect()).await?;
                 for entry in source.entries.range(start..end).map(|(_, entry)| entry).chain(&headers) {
                     self.inspect_entry(source, entry);
                     found.extend(source.is_metadata(entry).then_some(entry.sequence));

@@ -50,6 +50,11 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns all entries of `range` in order, or an error.
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>>;
 
+    /// Returns the length of the entry `sequence` without its blob, or `None` unless its kind is [`EntryKind::Blob`].
+    fn fetch_blob_length(&self, _sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
+        future::ok(None).boxed()
+    }
+
     /// Returns once the entry `sequence` exists.
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -71,6 +76,12 @@ pub trait EntryLog: Send + Sync + 'static {
 }
 
 impl EntryLog for Bucket {
+    fn fetch_blob_length(&self, sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
+        self.read_header(sequence)
+            .map_ok(|header| (header.kind == EntryKind::Blob).then_some(header.blob_length as usize))
+            .boxed()
+    }
+
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
         self.head().map_ok(|head| LogHead { size: head.checkpoint.size, policy_hash: head.policy_hash }).boxed()
     }

@@ -206,7 +206,8 @@ impl Shared {
             skipped_entries.extend(packs);
         }
         let links = Vec::from_iter(needs_reload.then(|| state.to_link(0)));
-        Some(Search { range, depth, skipped_entries, rejected_pointers, links, snapshot: None })
+        let follows_version_2 = !needs_reload && state.catalog.has_version_2_record;
+        Some(Search { range, depth, follows_version_2, skipped_entries, rejected_pointers, links, snapshot: None })
     }
 
     /// Applies `tail` to `base` and makes that the state, or else applies it to the state.

@@ -2,17 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::envelope::MAX_HEADER_BYTES;
+use super::envelope::{MAX_HEADER_BYTES, is_data_length};
 use super::error::{FileError, Result};
 use super::keyring::Keyring;
 use super::{StoredEntry, Vault};
 
+/// A pack of this length costs more than the round trip that asks for its length.
+const MIN_SKIPPED_BYTES: usize = 64 << 10;
+/// The scan steps that ask for lengths first, after one has found such a pack.
+const LENGTH_REQUEST_CREDIT: i64 = 4;
 const READ_CONCURRENCY: usize = 64;
 
 pub(super) struct EntrySource<'a> {
@@ -35,9 +41,34 @@ impl<'a> EntrySource<'a> {
         self.read_entries(sequences, false).await.map(drop)
     }
 
-    /// Adds the metadata entries of `range`. Of the others it returns only the headers, unless they are loaded.
-    pub async fn scan_entries(&mut self, range: Range<u64>) -> Result<Vec<StoredEntry>> {
-        self.read_entries([range].into(), true).await
+    /// Adds the metadata entries of `sequences`. Of the others it returns only the headers, unless they are loaded.
+    pub async fn scan_entries(&mut self, sequences: RangeSet<u64>) -> Result<Vec<StoredEntry>> {
+        self.read_entries(sequences, true).await
+    }
+
+    /// Returns the large entries of `range` that are not metadata, while another device is uploading. It requires that
+    /// a record of version 2 precedes `range`.
+    pub async fn find_large_packs(&self, range: Range<u64>) -> RangeSet<u64> {
+        let shared = &self.vault.0;
+        if shared.length_request_credit.load(Ordering::Relaxed) <= 0 {
+            return RangeSet::new();
+        }
+        // After an error, the entry is read like any other.
+        let check_entry = |sequence| {
+            let is_large_pack = |length| length >= MIN_SKIPPED_BYTES && is_data_length(length);
+            shared
+                .log
+                .fetch_blob_length(sequence)
+                .map(move |length| length.ok().flatten().is_some_and(is_large_pack).then_some(sequence))
+        };
+        let unknown: Vec<u64> = range.filter(|sequence| !self.entries.contains_key(sequence)).collect();
+        let results: Vec<_> = stream::iter(unknown).map(check_entry).buffered(READ_CONCURRENCY).boxed().collect().await;
+        shared.length_request_credit.fetch_sub(i64::from(!results.is_empty()), Ordering::Relaxed);
+        collect_ranges(results.into_iter().flatten().inspect(|_| self.expect_packs()))
+    }
+
+    fn expect_packs(&self) {
+        self.vault.0.length_request_credit.store(LENGTH_REQUEST_CREDIT, Ordering::Relaxed);
     }
 
     pub fn is_metadata(&self, entry: &StoredEntry) -> bool {
@@ -70,7 +101,11 @@ impl<'a> EntrySource<'a> {
         while let Some(mut entry) = entries.try_next().await? {
             let is_kept = !skips_data || self.is_metadata(&entry);
             // The blob shares its buffer with the packs of the same response.
-            let length = if is_kept { entry.blob.len() } else { entry.blob.len().min(MAX_HEADER_BYTES) };
+            let length =
+                if is_kept { entry.blob.len() } else { entry.blob.len().min(MAX_HEADER_BYTES + entry.blob.len() % 2) };
+            if !is_kept && entry.blob.len() >= MIN_SKIPPED_BYTES {
+                self.expect_packs();
+            }
             entry.blob = Bytes::copy_from_slice(&entry.blob[..length]);
             if is_kept || length == 0 {
                 downloaded.extend(is_kept.then(|| entry.clone()));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use bucketlog_proof::SigningKey;
 use bucketlog_proof::random::generate_u64;
@@ -75,6 +75,8 @@ pub(super) struct Shared {
     pub own_entries: Mutex<OwnEntries>,
     /// The outcomes of this device's records, by sequence number.
     pub outcomes: Mutex<BTreeMap<u64, RecordOutcome>>,
+    /// While it is positive, another device seems to be uploading, so a scan asks for lengths before blobs.
+    pub length_request_credit: AtomicI64,
     pub completed_bytes: AtomicU64,
     pub total_bytes: AtomicU64,
     /// Held while [`Replica::log_size`] advances.
@@ -112,6 +114,7 @@ impl Vault {
             key_confirmation: Mutex::default(),
             own_entries: Mutex::default(),
             outcomes: Mutex::default(),
+            length_request_credit: AtomicI64::new(0),
             completed_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(0),
             replay_lock: tokio::sync::Mutex::default(),

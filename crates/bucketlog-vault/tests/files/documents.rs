@@ -136,3 +136,18 @@ async fn refused_edit_stays_queued_and_stops_no_other() {
     assert_eq!(flush_queue(&device).await, 1);
     assert!(bucket.open_device().await.read_remote("large").await == large);
 }
+
+#[tokio::test]
+async fn autosaves_beside_the_upload_of_another_device_download_one_pack() {
+    let bucket = TestBucket::new();
+    let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+    let mut note = open_note(&phone).await;
+    for index in 0..6 {
+        note.queue_contents(index.to_string()).await.unwrap();
+        flush_queue(&phone).await;
+        laptop.log.fail_after(3);
+        laptop.vault.write_file(&parse_path("video"), generate_bytes(4 * MIB), None).await.unwrap_err();
+    }
+    assert_eq!(phone.read_remote("note").await, b"5");
+    assert!(phone.log.control.borrow().read_bytes < MIB + MIB / 2);
+}

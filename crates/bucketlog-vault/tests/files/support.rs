@@ -168,6 +168,12 @@ impl EntryLog for MemoryLog {
         stream::iter(entries).map(Ok).boxed()
     }
 
+    fn fetch_blob_length(&self, sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
+        let entry = self.entries.lock()[sequence as usize].clone();
+        future::ready(self.admit_request().map(|()| (entry.kind == EntryKind::Blob).then_some(entry.blob.len())))
+            .boxed()
+    }
+
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
         async move {
             while self.fetch_size().await? <= sequence {
