@@ -20,7 +20,7 @@ fi
 
 # Optimization and debug information would only cost time here.
 options=(--config 'profile.dev.opt-level=0' --config 'profile.dev.package."*".opt-level=0' --config 'profile.dev.debug=false')
-cargo build "${options[@]}" --target $wasm_target --package bucketlog-client-core
+cargo build "${options[@]}" --target $wasm_target --package bucketlog-client-core --package bucketlog-vault-core
 
 # Microsoft's headers cannot be redistributed, so the C code of the dependencies is compiled against MinGW's.
 # A library needs no linker.

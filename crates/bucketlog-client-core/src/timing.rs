@@ -9,9 +9,7 @@ use bucketlog_protocol::device::{IDLE_TIMEOUT_MS, MAX_RETRY_AFTER_MS};
 /// The most that measured latency raises an attempt's timeout, and the wait before a provider gets a request again.
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A transfer may stall for as long as it has run, up to this, before it is repeated elsewhere.
-pub(crate) const MAX_TRANSFER_STALL: Duration = Duration::from_secs(2);
-/// The time for which a small message may wait in the link's queue behind a transfer that is making progress.
-pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_TRANSFER_STALL: Duration = Duration::from_secs(4);
 /// A transfer below this rate, which is 64 kbit/s, moves to another primary.
 pub(crate) const MIN_BYTES_PER_SECOND: u64 = 8_000;
 /// The rate, 256 kbit/s, at which the first bytes of a transfer are expected.

@@ -1,7 +1,8 @@
 //! Limits the unacknowledged bytes of uploads, so that a small message never waits long behind them.
 //!
 //! The kernel would accept megabytes, which take minutes on a slow link. The window is the number of bytes that the
-//! link delivers in the target delay.
+//! link delivers in the target delay at its highest recent rate. That exceeds what TCP keeps in flight, so TCP alone
+//! reacts to loss. journal/client-slow-links.md has the windows that were measured.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,12 +10,15 @@ use std::time::Duration;
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
-/// The delay that uploads may add to the round trip of a nearby provider.
+/// The target delay is this many round trips, because TCP's startup grows by up to 2.9 per round trip.
+const ROUND_TRIP_FACTOR: u32 = 3;
+/// It is longer by this, which covers the scheduling delays of a nearby provider.
 const QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// On an empty link, the window grows by this factor per round trip. TCP's slow start grows by 2.
-const ROUND_TRIP_FACTOR: f64 = 2.25;
+/// A rate is remembered for one to two periods of this many target delays, which outlasts the recovery from a loss.
+const PERIOD_FACTOR: u32 = 3;
 /// The window is written in this many parts, each of which is acknowledged separately.
 const PART_COUNT: u64 = 4;
+const FIRST_PART_BYTES: u64 = 1 << 10;
 const MIN_PART_BYTES: u64 = 4 << 10;
 const MAX_PART_BYTES: u64 = 256 << 10;
 
@@ -26,6 +30,9 @@ pub(crate) struct SendWindow {
     parts: VecDeque<Part>,
     /// The shortest delay of an acknowledgement since the window was last at its minimum.
     base_delay: Duration,
+    /// The largest window that an acknowledgement of the current period has called for.
+    period_window_bytes: u64,
+    period_end: Duration,
 }
 
 #[derive(Debug)]
@@ -40,7 +47,15 @@ struct Part {
 impl Default for SendWindow {
     fn default() -> Self {
         let (parts, base_delay) = (VecDeque::new(), Duration::MAX);
-        Self { window_bytes: INITIAL_WINDOW_BYTES, sent_bytes: 0, acknowledged_bytes: 0, parts, base_delay }
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+            parts,
+            base_delay,
+            period_window_bytes: 0,
+            period_end: Duration::ZERO,
+        }
     }
 }
 
@@ -48,7 +63,12 @@ impl SendWindow {
     /// Returns the most chunk bytes to write now, which may be 0.
     pub fn get_part_length(&self) -> usize {
         let free_bytes = self.window_bytes.saturating_sub(self.sent_bytes - self.acknowledged_bytes);
-        let part_bytes = (self.window_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
+        // The first part is short, so that its delay is close to the round trip.
+        let part_bytes = if self.sent_bytes == 0 {
+            FIRST_PART_BYTES
+        } else {
+            (self.window_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES)
+        };
         if free_bytes < MIN_PART_BYTES { 0 } else { free_bytes.min(part_bytes) as usize }
     }
 
@@ -64,20 +84,23 @@ impl SendWindow {
     pub fn record_acknowledgement(&mut self, total_bytes: u64, now: Duration) -> u64 {
         let total_bytes = total_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
         while let Some(part) = self.parts.pop_front_if(|part| part.end <= total_bytes) {
-            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)));
+            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)), now);
         }
         total_bytes - std::mem::replace(&mut self.acknowledged_bytes, total_bytes)
     }
 
-    fn resize_window(&mut self, flight_bytes: u64, delay: Duration) {
+    fn resize_window(&mut self, flight_bytes: u64, delay: Duration, now: Duration) {
         // At the minimum window, the delay is not caused by uploads: the path has changed or the provider is busy.
         let is_minimal = self.window_bytes.max(flight_bytes) <= MIN_WINDOW_BYTES;
         self.base_delay = if is_minimal { delay } else { self.base_delay.min(delay) };
-        let target_delay = self.base_delay.mul_f64(ROUND_TRIP_FACTOR).max(self.base_delay + QUEUE_DELAY);
+        let target_delay = ROUND_TRIP_FACTOR * self.base_delay + QUEUE_DELAY;
         let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
-        // A short delay with few bytes in flight shows only a lower bound of the link's rate.
-        let window_bytes = if delay < target_delay { self.window_bytes.max(target_bytes) } else { target_bytes };
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        if now >= self.period_end {
+            self.window_bytes = std::mem::take(&mut self.period_window_bytes);
+            self.period_end = now + PERIOD_FACTOR * target_delay;
+        }
+        self.period_window_bytes = self.period_window_bytes.max(target_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
+        self.window_bytes = self.window_bytes.max(self.period_window_bytes);
     }
 }
 
@@ -89,6 +112,7 @@ mod tests {
     /// Uploads for 60 s over a link with an unbounded queue. Returns its utilization and the longest queueing delay.
     fn simulate_upload(window: &mut SendWindow, bytes_per_second: u64, round_trip: Duration) -> (f64, Duration) {
         let (mut now, mut link_free_at, mut max_delay) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+        window.period_end = now;
         let (first_bytes, mut acknowledgements) = (window.sent_bytes, VecDeque::new());
         loop {
             while now.as_secs() < 60
@@ -113,7 +137,7 @@ mod tests {
                 let (utilization, max_delay) =
                     simulate_upload(&mut SendWindow::default(), bytes_per_second, round_trip);
                 let initial_delay = get_transfer_time(INITIAL_WINDOW_BYTES, bytes_per_second);
-                let limit = (2 * round_trip + 2 * QUEUE_DELAY).max(initial_delay);
+                let limit = (ROUND_TRIP_FACTOR * round_trip + 2 * QUEUE_DELAY).max(initial_delay);
                 assert!(
                     utilization > 0.9 && max_delay <= limit,
                     "{bytes_per_second}, {round_trip:?}: {utilization}, {max_delay:?}"

@@ -8,9 +8,7 @@ use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Retries};
 use crate::connection::Wait;
 use crate::health::{Fault, RequestClass};
-use crate::timing::{
-    MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_QUEUE_DELAY, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff,
-};
+use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
 use crate::{Event, Failure, OperationError, Target, Task};
 
 /// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
@@ -98,14 +96,13 @@ impl ClientCore {
         let Some(round_trip) = connection.round_trip else {
             return attempt.timeout + (3 * connection.first_packet_delay).min(MAX_ATTEMPT_TIMEOUT);
         };
-        let mut allowance = round_trip.max(2 * connection.progress.get_answer_interval());
-        if attempt.wait.is_transfer {
-            // TCP needs several round trips to recover from a loss, and a repetition wastes the time spent so far.
-            allowance += 3 * round_trip + (attempt.wait.progress_at - attempt.wait.started_at).min(MAX_TRANSFER_STALL);
-        } else if connection.progress.has_transferred_since(attempt.wait.progress_at) {
-            allowance += MAX_QUEUE_DELAY;
-        }
-        attempt.timeout + allowance.min(MAX_ATTEMPT_TIMEOUT)
+        // TCP needs several round trips to recover from a loss, and a repetition wastes the time spent so far.
+        let (round_trips, transfer_time) = match attempt.wait.is_transfer {
+            true => (4 * round_trip, attempt.wait.progress_at - attempt.wait.started_at),
+            false => (round_trip, Duration::ZERO),
+        };
+        let allowance = round_trips.max(2 * connection.progress.get_answer_interval());
+        attempt.timeout + allowance.min(MAX_ATTEMPT_TIMEOUT) + transfer_time.min(MAX_TRANSFER_STALL)
     }
 
     /// Returns the median of the candidates' latencies, with 0 for an unknown one. One primary cannot raise it, so it

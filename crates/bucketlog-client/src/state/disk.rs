@@ -20,7 +20,7 @@ pub struct DiskStore {
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct Version {
+pub(crate) struct Version {
     generation: u64,
     value: Vec<u8>,
 }
@@ -120,7 +120,7 @@ fn encode_version(version: &Version) -> Vec<u8> {
 }
 
 /// Ignores the bytes after the hash, which remain of a longer value.
-fn decode_version(bytes: &[u8]) -> Option<Version> {
+pub(crate) fn decode_version(bytes: &[u8]) -> Option<Version> {
     let mut remainder = bytes;
     let version = borsh::BorshDeserialize::deserialize(&mut remainder).ok()?;
     remainder.starts_with(blake3::hash(&bytes[..bytes.len() - remainder.len()]).as_bytes()).then_some(version)

@@ -1,6 +1,6 @@
 //! What a client remembers about a bucket, in memory and in its store.
 
-mod disk;
+pub(crate) mod disk;
 mod persistence;
 mod store;
 pub(crate) mod stored;

@@ -47,3 +47,18 @@ async fn receipts_of_two_proposals_for_one_round_convict_their_signer() {
     let summary = evidence.try_recv().unwrap().verify(&world.genesis).unwrap();
     assert_eq!(signers, [summary.provider.unwrap(); 2]);
 }
+
+#[tokio::test]
+async fn fork_after_a_restart_of_the_client_yields_evidence() {
+    let (world, store) = (World::start(), Arc::new(MemoryStore::default()));
+    let open_bucket = async || {
+        let client = world.create_client(build_config(LONG_TIMEOUT), store.clone());
+        client.create_bucket(&world.owner, 0, Some(world.primaries)).await.unwrap()
+    };
+    open_bucket().await.append(build_blob(0)).await.unwrap();
+    *world.log.lock() = Log::default();
+    let bucket = open_bucket().await;
+    let mut evidence = collect_evidence(&bucket);
+    assert!(matches!(bucket.append(build_blob(7)).await, Err(Error::Fork { .. })));
+    assert!(evidence.try_recv().unwrap().verify(&world.genesis).unwrap().provider.is_some());
+}

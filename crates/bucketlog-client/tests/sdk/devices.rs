@@ -1,0 +1,103 @@
+//! What one device costs the network: connections, ledger calls and writes to its store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bucketlog_client::*;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::mock::*;
+
+#[derive(Default)]
+struct CountingStore {
+    values: MemoryStore,
+    update_count: AtomicUsize,
+}
+
+impl StateStore for CountingStore {
+    fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
+        self.values.read_value(key)
+    }
+
+    fn update_value(&self, key: &str, update: &mut UpdateFunction<'_>) -> Result<(), Error> {
+        self.update_count.fetch_add(1, Ordering::SeqCst);
+        self.values.update_value(key, update)
+    }
+}
+
+#[tokio::test]
+async fn session_uses_one_connection_and_calls_the_ledger_once_without_state_and_never_with_it() {
+    let (world, store) = (World::start(), Arc::new(MemoryStore::default()));
+    world.open_bucket(LONG_TIMEOUT).await;
+    for expected_call_count in [1, 0] {
+        world.ledger_call_count.store(0, Ordering::SeqCst);
+        world.connection_indexes.lock().clear();
+        let client = world.create_client(build_config_without_timeouts(), store.clone());
+        let bucket = client.open_owned_bucket(&world.owner, 0).await.unwrap();
+        let (_, saved) = tokio::try_join!(bucket.head(), bucket.append(vec![7; 300_000])).unwrap();
+        let entry = bucket.subscribe(saved.sequence).try_next().await.unwrap().unwrap();
+        assert_eq!(bucket.read(saved.sequence).await.unwrap().blob, entry.blob);
+        bucket.grant_reader(world.get_provider_id(0)).await.unwrap();
+        assert_eq!(bucket.get_policy().await.unwrap().readers.len(), 1);
+        assert_eq!(*world.connection_indexes.lock(), [0]);
+        assert_eq!(world.ledger_call_count.load(Ordering::SeqCst), expected_call_count);
+    }
+}
+
+#[tokio::test]
+async fn append_updates_the_store_at_most_twice_and_an_unchanged_head_never() {
+    let (world, store) = (World::start(), Arc::new(CountingStore::default()));
+    let client = world.create_client(build_config_without_timeouts(), store.clone());
+    let bucket = client.create_bucket(&world.owner, 0, Some(world.primaries)).await.unwrap();
+    store.update_count.store(0, Ordering::SeqCst);
+    bucket.append(build_blob(0)).await.unwrap();
+    assert!((1..=2).contains(&store.update_count.swap(0, Ordering::SeqCst)));
+    bucket.head().await.unwrap();
+    assert_eq!(store.update_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn batch_of_mixed_lengths_keeps_its_order_and_a_separate_note_overtakes_it() {
+    let world = World::start();
+    let (_, bucket) = world.create_device(build_config_without_timeouts()).await;
+    let lengths = [900_000, 10, 60_000, 20, 200_000, 9_000, 30];
+    let blobs = Vec::from(lengths.map(|length| Bytes::from(vec![1; length])));
+    tokio::try_join!(biased; bucket.append_batch(blobs), bucket.append(vec![2; 5])).unwrap();
+    let saved_lengths = Vec::from_iter(world.log.lock().entries.iter().map(|entry| entry.blob.len()));
+    assert_eq!(saved_lengths.split_first(), Some((&5, &lengths[..])));
+}
+
+#[tokio::test]
+async fn unpolled_subscriptions_block_nothing_and_resume_without_a_gap() {
+    let world = World::start();
+    let (_, bucket) = world.create_device(build_config_without_timeouts()).await;
+    world.append_entries(1);
+    let mut subscriptions = Vec::from_iter((0..30).map(|_| bucket.subscribe(0)));
+    for subscription in &mut subscriptions {
+        subscription.try_next().await.unwrap();
+    }
+    // The mock pushes 100 entries at a time, so this exceeds a subscription's credit.
+    world.append_entries(700);
+    assert_eq!(bucket.append(build_blob(701)).await.unwrap().sequence, 701);
+    assert_eq!(bucket.read_range(..).count().await, 702);
+    for subscription in subscriptions {
+        let blobs: Vec<_> = subscription.take(701).map_ok(|entry| entry.blob).try_collect().await.unwrap();
+        assert!(blobs.into_iter().eq((1..702).map(build_blob)));
+    }
+    assert_eq!(world.subscription_indexes.lock().len(), 30);
+}
+
+#[tokio::test]
+async fn own_write_exposes_a_source_that_withholds_entries() {
+    let world = World::start();
+    let config = ClientConfig { subscription_check_interval: 2 * LONG_TIMEOUT, ..build_config(LONG_TIMEOUT) };
+    let (_, bucket) = world.create_device(config).await;
+    world.append_entries(1);
+    let mut entries = bucket.subscribe(0);
+    entries.try_next().await.unwrap();
+    world.set_behavior(*world.subscription_indexes.lock().last().unwrap(), Behavior::RolledBack(1));
+    bucket.append(build_blob(1)).await.unwrap();
+    let entry = tokio::time::timeout(LONG_TIMEOUT, entries.try_next()).await.unwrap();
+    assert_eq!(entry.unwrap().unwrap().blob, build_blob(1));
+}
