@@ -119,7 +119,8 @@ fn primary_that_crashes_after_each_first_heartbeat_is_not_slashed() {
         let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
         ledger.submit(&Transaction::sign(operation, &owner, client.network_id())).await.unwrap();
 
-        let get_boot_id = async || ledger.get_provider(provider).await.unwrap().unwrap().position.unwrap().boot_id;
+        let get_boot_id =
+            async || ledger.get_provider(provider).await.unwrap().unwrap().position.map(|item| item.boot_id);
         for _ in 0..32 {
             let boot_id = get_boot_id().await;
             cluster.cluster.spawn_node(&name).unwrap();
