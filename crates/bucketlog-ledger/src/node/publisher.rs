@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::raft::types::LogId;
 use crate::state::{AppendedRecord, Audience, FeedBatch, Ledger, Summary, View};
-use crate::storage::prefetch::PrefetchingStore;
+use crate::storage::batching::BatchingStore;
 use crate::storage::tree::TreeStore;
 
 /// A feed that is at most this many records behind is served from memory.
@@ -26,7 +26,7 @@ pub struct AppliedState {
 }
 
 impl AppliedState {
-    fn new(ledger: &Ledger<PrefetchingStore>, id: LogId) -> Arc<Self> {
+    fn new(ledger: &Ledger<BatchingStore>, id: LogId) -> Arc<Self> {
         let View { store, summary } = ledger.view();
         Arc::new(Self { store: store.tree.clone(), pinned_store: store.tree.pin_rows(), summary: summary.clone(), id })
     }
@@ -55,7 +55,7 @@ pub enum RecentFeed {
 }
 
 impl Publisher {
-    pub fn new(ledger: &Ledger<PrefetchingStore>, id: LogId) -> Self {
+    pub fn new(ledger: &Ledger<BatchingStore>, id: LogId) -> Self {
         let state = AppliedState::new(ledger, id);
         Self(Mutex::new(Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() }))
     }
@@ -65,7 +65,7 @@ impl Publisher {
     }
 
     /// Publishes the state after entry `id`, which appended `records`. They are `None` for an installed snapshot.
-    pub fn publish_state(&self, ledger: &Ledger<PrefetchingStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
+    pub fn publish_state(&self, ledger: &Ledger<BatchingStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
         let state = AppliedState::new(ledger, id);
         let published = &mut *self.0.lock();
         published.state = state;

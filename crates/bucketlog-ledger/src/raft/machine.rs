@@ -16,19 +16,19 @@ use super::types::{Entry, LogId, NodeIndex, RaftTypes};
 use crate::node::publisher::Publisher;
 use crate::state::{Applied, Ledger, StoreError, list_bucket_keys};
 use crate::storage::Monitor;
+use crate::storage::batching::BatchingStore;
 use crate::storage::log::Log;
-use crate::storage::prefetch::PrefetchingStore;
 use crate::storage::tree::TreeStore;
 
 /// The most entries that one call to a blocking thread applies.
 const MAX_APPLY_BATCH: usize = 1024;
-/// Entries are prefetched in groups that read about this many rows.
-const PREFETCH_KEY_COUNT: usize = 1024;
+/// Entries are applied and published in groups that read about this many rows.
+const PREFETCH_KEY_COUNT: usize = 2048;
 
 /// Applying an entry does not make it durable: after a crash, the log replays the entries since the last snapshot.
 pub struct StateMachine {
     /// Only one task uses it. The lock lets that task lend it to a blocking thread.
-    ledger: Arc<Mutex<Ledger<PrefetchingStore>>>,
+    ledger: Arc<Mutex<Ledger<BatchingStore>>>,
     publisher: Arc<Publisher>,
     log: Log,
     monitor: Monitor,
@@ -45,7 +45,7 @@ pub struct SnapshotBuilder {
 
 impl StateMachine {
     pub fn new(
-        ledger: Ledger<PrefetchingStore>,
+        ledger: Ledger<BatchingStore>,
         publisher: Arc<Publisher>,
         log: Log,
         monitor: Monitor,
@@ -69,7 +69,7 @@ pub fn describe_snapshot(id: LogId, node_count: NodeIndex) -> SnapshotMetaOf<Raf
 }
 
 fn apply_entries(
-    ledger: &mut Ledger<PrefetchingStore>,
+    ledger: &mut Ledger<BatchingStore>,
     publisher: &Publisher,
     entries: Vec<EntryResponder<RaftTypes>>,
 ) -> Result<(), StoreError> {
@@ -84,30 +84,35 @@ fn apply_entries(
             }
             group.push(entry);
         }
-        ledger.view().store.prefetch_rows(&keys)?;
-        group.into_iter().try_for_each(|entry| apply_entry(ledger, publisher, entry))?;
+        ledger.store_mut().prefetch_rows(keys)?;
+        apply_group(ledger, publisher, group)?;
     }
     Ok(())
 }
 
-fn apply_entry(
-    ledger: &mut Ledger<PrefetchingStore>,
+fn apply_group(
+    ledger: &mut Ledger<BatchingStore>,
     publisher: &Publisher,
-    (entry, responder): EntryResponder<RaftTypes>,
+    group: Vec<EntryResponder<RaftTypes>>,
 ) -> Result<(), StoreError> {
-    let Entry { id, command } = entry.try_into()?;
-    let Applied { result, records } = match command {
-        Some(stamped) => ledger.apply(&stamped.command, stamped.timestamp_ms)?,
-        None => {
-            ledger.mark_outage();
-            Applied { result: Ok(Outcome::Applied), records: Vec::new() }
-        }
-    };
-    ledger.view().store.tree.put_applied_id(id);
-    publisher.publish_state(ledger, id, Some(records));
-    if let Some(responder) = responder {
-        responder.send(result);
+    let (mut last_id, mut records, mut responses) = (LogId::default(), Vec::new(), Vec::new());
+    for (entry, responder) in group {
+        let Entry { id, command } = entry.try_into()?;
+        let mut applied = match command {
+            Some(stamped) => ledger.apply(&stamped.command, stamped.timestamp_ms)?,
+            None => {
+                ledger.mark_outage();
+                Applied { result: Ok(Outcome::Applied), records: Vec::new() }
+            }
+        };
+        last_id = id;
+        records.append(&mut applied.records);
+        responses.extend(responder.map(|responder| (responder, applied.result)));
     }
+    ledger.store_mut().flush_writes();
+    ledger.view().store.tree.put_applied_id(last_id);
+    publisher.publish_state(ledger, last_id, Some(records));
+    responses.into_iter().for_each(|(responder, result)| responder.send(result));
     Ok(())
 }
 
@@ -153,7 +158,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         self.log.sync_records().await?;
         let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
         let replace_ledger = move || {
-            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open_replicated(PrefetchingStore::new(store))?);
+            let (id, new_ledger) = (store.get_applied_id()?, Ledger::open_replicated(BatchingStore::new(store))?);
             new_ledger.view().store.tree.make_current()?;
             publisher.publish_state(&new_ledger, id, None);
             std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.tree.retire();

@@ -165,6 +165,11 @@ impl<S: Store> Ledger<S> {
         View { store: &self.store, summary: &self.summary }
     }
 
+    /// The caller must not change any row.
+    pub(crate) fn store_mut(&mut self) -> &mut S {
+        &mut self.store
+    }
+
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
         match command {
             Command::Tick => Ok(Outcome::Applied),

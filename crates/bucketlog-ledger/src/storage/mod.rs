@@ -8,9 +8,9 @@
 //! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
 
 pub mod archive;
+pub mod batching;
 pub mod files;
 pub mod log;
-pub mod prefetch;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -27,9 +27,9 @@ use bucketlog_proof::NetworkId;
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
+use self::batching::BatchingStore;
 use self::files::allow_missing;
 use self::log::Log;
-use self::prefetch::PrefetchingStore;
 use self::tree::TreeDirectory;
 use crate::raft::types::LogId;
 use crate::state::{Ledger, StoreError};
@@ -90,7 +90,7 @@ impl Monitor {
 pub struct Storage {
     pub log: Log,
     pub trees: TreeDirectory,
-    pub ledger: Ledger<PrefetchingStore>,
+    pub ledger: Ledger<BatchingStore>,
     pub applied_id: LogId,
     /// False if the files are new, or if the node has not yet caught up with them.
     pub has_been_voter: bool,
@@ -117,7 +117,7 @@ impl Storage {
         Ok(Self {
             log,
             trees,
-            ledger: Ledger::open_replicated(PrefetchingStore::new(store))?,
+            ledger: Ledger::open_replicated(BatchingStore::new(store))?,
             applied_id,
             has_been_voter,
             is_replacing_corrupt_data,

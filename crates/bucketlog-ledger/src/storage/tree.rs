@@ -138,7 +138,15 @@ impl TreeStore {
     }
 
     pub fn put_applied_id(&self, id: LogId) {
-        self.clone().put(APPLIED_KEY, &encode(&id));
+        self.write_row(APPLIED_KEY, Some(&encode(&id)));
+    }
+
+    /// `None` deletes the row. Threads may write different rows at once.
+    pub fn write_row(&self, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(value) => self.shared.tree.insert(key, value, self.shared.sequence.next()),
+            None => self.shared.tree.remove(key, self.shared.sequence.next()),
+        };
     }
 
     /// Returns a handle that keeps reading the current rows. No command may be in progress.
@@ -236,11 +244,11 @@ impl Store for TreeStore {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.shared.tree.insert(key, value, self.shared.sequence.next());
+        self.write_row(key, Some(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.shared.tree.remove(key, self.shared.sequence.next());
+        self.write_row(key, None);
     }
 
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {
