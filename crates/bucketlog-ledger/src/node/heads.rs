@@ -21,6 +21,8 @@ use crate::raft::messages::Request;
 
 /// The longest time between two comparisons, and so that a diverged node serves unsigned answers.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the requests that calls for new records cause at the other nodes.
+const MIN_COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,6 +72,7 @@ pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible,
         if replica.has_recent_state() && compare_head(node, applied_index, head).await? {
             let signature = node.key.sign_digest(&head.signing_digest(&node.network));
             replica.heads.latest.send_replace(Some(SignedHead { head, signature }));
+            sleep(MIN_COMPARISON_INTERVAL).await;
             _ = timeout(COMPARISON_INTERVAL, replica.heads.demand.notified()).await;
         } else {
             sleep(RETRY_DELAY).await;

@@ -72,8 +72,8 @@ fn the_state_stops_growing_under_anchors_decisions_purchases_and_challenges() {
 fn a_migration_leaves_less_than_the_documented_size() {
     const MIGRATION_COUNT: u32 = 64;
     let mut harness = Harness::with_bucket();
-    harness.apply_command(&Command::SetRetention { retention_ms: RETENTION_MS }).unwrap();
-    harness.post_anchors(20);
+    harness.apply_command(&Command::SetRetention { retention_ms: 3 * RETENTION_MS }).unwrap();
+    harness.post_anchors(40);
     let initial_size = harness.count_stored_bytes();
     // 180 anchors per migration, as with 60 providers and 30,000 migrations a day.
     for epoch in 1..=MIGRATION_COUNT {
@@ -89,10 +89,10 @@ fn a_migration_leaves_less_than_the_documented_size() {
         assert_eq!(indexes.map(|index| harness.pass_challenges(index)), [1; 3]);
         harness.post_anchors(8);
     }
-    harness.post_anchors(20);
+    harness.post_anchors(40);
     let byte_count = (harness.count_stored_bytes() - initial_size) / MIGRATION_COUNT as usize;
     println!("{byte_count} bytes per migration");
-    assert!(byte_count < 6000, "{byte_count}");
+    assert!(byte_count < 4900, "{byte_count}");
 }
 
 #[test]

@@ -18,6 +18,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until};
 
 use crate::cluster::{Cluster, TIMEOUT, wait_until};
+use crate::disk_faults::list_files;
 use crate::fixtures::Parties;
 use crate::workload::read_feed;
 
@@ -52,18 +53,7 @@ async fn measure_full_size() {
         let name = format!("{rate} decisions/s in batches of {batch_size}");
         measure_phase(&cluster, &name, decide_rounds(&cluster, round, rate, batch_size)).await;
     }
-    for bucket_index in BUCKET_COUNT..BUCKET_COUNT + 3 {
-        let leader = cluster.find_leader().await;
-        let start = Instant::now();
-        cluster.kill_nodes(&[leader]);
-        cluster.client.submit(&cluster.parties.sign_creation(bucket_index..bucket_index + 1)).await.unwrap();
-        let failover_time = start.elapsed();
-        cluster.start_stopped_nodes().await;
-        println!(
-            "leader killed: next commit after {failover_time:.0?}; restart {:.1?}",
-            start.elapsed() - failover_time
-        );
-    }
+    measure_failovers(&mut cluster).await;
     let follower = (cluster.find_leader().await + 1) % 5;
     cluster.kill_nodes(&[follower]);
     fs::remove_dir_all(&cluster.configs[follower].data_directory).unwrap();
@@ -95,7 +85,8 @@ async fn measure_overload() {
 async fn measure_decisions() {
     const BATCH_SIZE: u32 = 250;
     let bucket_count = std::env::var("BUCKET_COUNT").map_or(BUCKET_COUNT, |count| count.parse().unwrap());
-    let cluster = start_default_cluster().await;
+    let mut cluster = start_default_cluster().await;
+    measure_failovers(&mut cluster).await;
     measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
     measure_phase(&cluster, "10,000 decisions/s", decide_rounds(&cluster, 1, 10_000, 4)).await;
     let sign_transactions = |provider_index| {
@@ -129,6 +120,53 @@ async fn measure_decisions() {
     println!("saturating");
     measure_phase(&cluster, "saturation", providers.join_all()).await;
     println!("highest rate: {:.0} decisions/s", f64::from(2 * KNOWN_BUCKET_COUNT) / start_time.elapsed().as_secs_f64());
+}
+
+/// Prints the disk use of one node with a retention of 10 s, under 60 anchors and 6,000 decisions a second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "takes eight minutes"]
+async fn measure_growth() {
+    let mut cluster = Cluster::new(1, PROVIDER_COUNT as usize);
+    cluster.has_disk_faults = false;
+    cluster.configs[0].history_retention = Duration::from_secs(10);
+    cluster.configs[0].snapshot_interval_bytes = 2 << 20;
+    cluster.start_network().await;
+    create_buckets(&cluster, 2 * CREATION_BATCH).await;
+    let (parties, mut interval) = (&cluster.parties, tokio::time::interval(Duration::from_secs(1)));
+    let clients: Vec<_> = (0..PROVIDER_COUNT).map(|index| cluster.connect_as_provider(index)).collect();
+    for round in 1..=480 {
+        interval.tick().await;
+        let submit_transactions = async |(index, client): (u32, &LedgerClient)| {
+            sleep(Duration::from_millis(14) * index).await;
+            let values: Vec<_> =
+                (0..100).map(|offset| parties.build_value(index + offset * PROVIDER_COUNT, round)).collect();
+            client.submit(&parties.sign_submissions(index, &values)).await.unwrap();
+            client
+                .submit(&parties.sign_operation(index, Operation::PostAnchor(parties.build_anchor(index, 100))))
+                .await
+                .unwrap();
+        };
+        futures::future::join_all((0..).zip(&clients).map(submit_transactions)).await;
+        if round % 20 == 0 {
+            let [state_bytes, log_bytes] = ["raft/state", "raft/log"].map(|name| {
+                let files = list_files(&cluster.configs[0].data_directory.join(name));
+                files.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum::<u64>()
+            });
+            let [history_mb, state_mb, log_mb] =
+                [cluster.client.get_status().await.unwrap().history_bytes, state_bytes, log_bytes]
+                    .map(|bytes| bytes / 1_000_000);
+            println!("{history_mb} MB of records appended: state {state_mb} MB, log {log_mb} MB");
+        }
+    }
+    let (bucket, genesis) = (parties.get_bucket_id(0), &cluster.genesis);
+    cluster
+        .client
+        .lookup_bucket(bucket)
+        .await
+        .unwrap()
+        .unwrap()
+        .verify(&bucket, genesis, &bucketlog_proof::DirectVerifier)
+        .unwrap();
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -276,4 +314,19 @@ fn count_delivery(pending: &PendingDecisions, record: &Record) -> Option<Duratio
     let (_, delivery_count) = pending.get_mut(&value.proposal)?;
     *delivery_count += 1;
     if *delivery_count < 3 { None } else { pending.remove(&value.proposal).map(|(time, _)| time.elapsed()) }
+}
+
+async fn measure_failovers(cluster: &mut Cluster) {
+    for bucket_index in BUCKET_COUNT..BUCKET_COUNT + 3 {
+        let leader = cluster.find_leader().await;
+        let start = Instant::now();
+        cluster.kill_nodes(&[leader]);
+        cluster.client.submit(&cluster.parties.sign_creation(bucket_index..bucket_index + 1)).await.unwrap();
+        let failover_time = start.elapsed();
+        cluster.start_stopped_nodes().await;
+        println!(
+            "leader killed: next commit after {failover_time:.0?}; restart {:.1?}",
+            start.elapsed() - failover_time
+        );
+    }
 }

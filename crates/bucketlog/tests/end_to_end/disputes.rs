@@ -154,11 +154,18 @@ fn lapsed_receipt_becomes_evidence_that_a_third_party_verifies_offline() {
     let result = user.get_json(&["dispute", "--evidence-dir", "evidence"]);
     let [evidence] = &result["evidence"].as_array().unwrap()[..] else { panic!("expected one file: {result}") };
     assert_eq!(user.get_json(&["receipts"])["receipts"], serde_json::json!([]));
+    let download_evidence = || {
+        let page = cluster.fetch_page("ledger-0", "/verdicts");
+        let path = page.split('"').find(|part| part.ends_with("/evidence"))?;
+        Some(cluster.fetch_page("ledger-0", path))
+    };
+    let downloaded = crate::harness::wait_until("the explorer lists the verdict", download_evidence);
     cluster.kill_all();
     let text = std::fs::read_to_string(user.get_path(evidence["file"].as_str().unwrap())).unwrap();
     let third_party = cluster.create_user();
     let summary = String::from_utf8(third_party.get_stdout(&["verify", "-"], text.as_bytes())).unwrap();
     assert!(summary.contains(&format!("Provider {} did not honor a receipt", primaries[0])), "{summary}");
+    assert_eq!(third_party.get_stdout(&["verify", "-"], downloaded.as_bytes()), summary.as_bytes());
     assert!(summary.contains("was offline") && summary.contains("charged the provider nothing"), "{summary}");
     third_party.assert_failure(
         &["verify", "-"],

@@ -1,6 +1,6 @@
 //! Runs the binary and a cluster in a temporary directory.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -135,6 +135,15 @@ impl TestCluster {
         let user = self.create_user();
         user.get_stdout(&["init", "--recover"], phrase.as_bytes());
         user
+    }
+
+    /// Returns the body of `path` on the node's HTTP port.
+    pub fn fetch_page(&self, name: &str, path: &str) -> String {
+        let mut stream = std::net::TcpStream::connect(self.cluster.get_node(name).unwrap().http_address).unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response.split_once("\r\n\r\n").unwrap().1.to_owned()
     }
 
     pub fn start_all(&self) {

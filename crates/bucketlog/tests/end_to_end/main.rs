@@ -13,6 +13,7 @@ mod evidence;
 mod faults;
 mod files;
 mod harness;
+mod ledger_pruning;
 mod ledger_runbook;
 mod local_cluster;
 mod malformed;

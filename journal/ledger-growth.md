@@ -1,0 +1,45 @@
+# Ledger: bounded growth
+
+## Problem
+
+Nothing was ever deleted. 60 anchors a second, with their index rows, added about 360 GB a year to each node. A migration left about 12 KB, by the sizes of its
+rows, mostly three copies of each release challenge. And a key without credits could add an account and an operation row with every transfer of nothing.
+
+## What to prune
+
+| Option | Result |
+|---|---|
+| Drop a prefix of the history, and give a provider that is behind it a snapshot of its buckets | Not built. It needs a second way to join, in the provider and in the simulator. Every bucket record would also have to be appended again to stay provable. |
+| Keep anchors in a second log that rotates | Not built. It changes the proof format, and leaves decisions and challenges. |
+| **Prune single records, and keep the hashes that the others' proofs need** | Chosen. No format, provider or client changes, and a feed can be replayed from any index. |
+
+A cursor examines each record once, when it is 7 days of uptime old. A record that is still current then, such as a bucket's last agreement, is remembered with its
+feeds, and goes when the cursor reaches its replacement. Two pruned siblings merge into their parent's hash, so a stretch of anchors costs a logarithmic number of rows.
+
+Pruning is part of the state machine and not a background job of each node, because rules read these rows: a dispute's answer names an anchor.
+
+The first provider record of each incarnation stays, because a provider decides which buckets to recover by their position before that record.
+
+## Free operations
+
+A fee on everything was rejected: a company-paid owner has no credits, and must still be able to move its bucket. One shared budget for keys without
+credits was rejected because one key could use it up for everybody. So each allowance belongs to something that was paid for, or whose number is limited: a bucket, a provider or a funded account.
+New accounts share one budget, since otherwise one credit could walk through any number of fresh keys, and exhausting it only makes others pay 0.0001 credits.
+
+## Measurements
+
+| Test | Result |
+|---|---|
+| 2,000 s of anchors, decisions, purchases, posted checkpoints and challenges; 10 s retention | 3.2 MB of records. The state was 47,874, 47,748, 48,000 and 47,874 bytes at each quarter. |
+| 114 logs of the first release, pruned and not | The same roots and results. Every remaining record proves, and each feed keeps its latest records. |
+| A real node, 6,000 decisions and 60 anchors a second for 8 minutes, 10 s retention, 2 MiB snapshots | 20 to 78 MB of state on disk, as compaction comes and goes |
+| One migration among 180 anchors | 4,769 bytes for good |
+
+The first test at first grew by 219 bytes a second: each purchase left three emptied rows in the table of expiring loads, which nobody had counted.
+
+## What remains
+
+By the rows' sizes, continuity needs about a third of a migration's bytes. The rest is `Opened`, `Confirmed` and `Released`, with their feed rows and sibling hashes, which only a provider with an
+old cursor needs. Pruning them takes the first option above.
+
+The tree's space overhead with a full week in several levels is not measured. Deleted rows stay on disk until their tombstones are compacted down to them.
