@@ -13,7 +13,7 @@ All of these were evaluated by argument, not by measurement.
 
 | Option | Saves | Outcome |
 |---|---|---|
-| Votes sign the new root, and the proposer signs last; a checkpoint is 3 of 3 | One provider round trip | Rejected. It is fork-free, but a follower whose proposal loses has signed a root that conflicts with the final one. The promise is about signed roots, and "two conflicting root signatures are proof of cheating" would be lost. |
+| Votes sign the new root, and the proposer signs last; a checkpoint is 3 of 3 | One provider round trip | Rejected. It is fork-free, but a follower whose proposal loses has signed a root that conflicts with the final one. The promise is about signed roots, and "two conflicting root signatures are proof of cheating" would be lost. [Locked co-signatures](locked-cosignatures.md) later saved that round trip. |
 | Skip the proposer's second fsync, and never yield after a restart | One fsync | Rejected. If A and B both propose and both restart while X is silent, neither can yield, and the bucket is blocked. |
 | Exempt one primary per round from yielding, so that it needs no second fsync | One fsync in a third of the rounds | Rejected. The exempt primary cannot depend on a clock, so it is the leader only a third of the time, and p99 would not move. |
 | Store only a "has co-signed" flag in the second fsync, not both votes | About 640 bytes per round | Chosen. The flag is what forbids a yield. After a restart the followers repeat their votes, and one of them is enough for the ledger. |

@@ -29,6 +29,7 @@ impl FaultHook {
 
 impl ShardHook for FaultHook {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _reader: &dyn LogReader) {
+        self.tap.add_inputs(inputs);
         self.step_watcher.watch_inputs(inputs);
         if get_active_state().behavior == Behavior::Equivocate {
             inputs.retain(|input| self.equivocator.handle_input(input));

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use bucketlog_proof::{Checkpoint, ProviderId, RoundValue, SignedCheckpoint, StatementSignature, Support, SupportKind};
 use bucketlog_protocol::api::AppendReply;
 use bucketlog_protocol::message::{Commit, Report};
-use bucketlog_protocol::{Message, Output};
+use bucketlog_protocol::{Input, Message, Output};
 
 use crate::checker::statements::{SignedStatement, StatementKind};
 use crate::faults::disk::list_files;
@@ -25,6 +25,15 @@ impl StatementTap {
     pub fn create(directory: &Path, provider: ProviderId, provider_index: u16) -> io::Result<Self> {
         let file = File::create_new(directory.join(format!("{:016x}", rand::random::<u64>())))?;
         Ok(Self { file, provider, provider_index, statements: Vec::new() })
+    }
+
+    /// Adds the co-signatures that proposers have unlocked. No simulated behavior forges one.
+    pub fn add_inputs(&mut self, inputs: &[Input]) {
+        for input in inputs {
+            if let Input::Message { message: Message::Checkpoint(signed), .. } = input {
+                self.add_checkpoint(signed);
+            }
+        }
     }
 
     pub fn record_outputs(&mut self, outputs: &[Output]) -> io::Result<()> {
@@ -85,7 +94,7 @@ impl StatementTap {
     }
 
     fn add_checkpoint(&mut self, signed: &SignedCheckpoint) {
-        signed.get_plain_signatures().iter().for_each(|signature| self.add_cosignature(&signed.checkpoint, signature));
+        signed.signatures.iter().for_each(|signature| self.add_cosignature(&signed.checkpoint, signature));
     }
 
     fn add_cosignature(&mut self, checkpoint: &Checkpoint, signature: &StatementSignature) {
