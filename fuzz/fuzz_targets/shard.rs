@@ -23,7 +23,7 @@ enum Action {
         shard: u8,
         edits: Vec<Edit>,
     },
-    Settle {
+    AwaitRound {
         shard: u8,
         min_round: u64,
         is_fresh: bool,
@@ -71,8 +71,8 @@ fn run_action(replicas: &mut Replicas<SharedDisk>, action: Action) -> Result<(),
             let input = edit_value(&sign_entry(7), &edits).map(|entry| Input::Append { token, entry });
             return replicas.step_shard((shard % 3).into(), input.into_iter().collect());
         }
-        Action::Settle { shard, min_round, is_fresh } => {
-            let input = Input::Settle { token, bucket: RECORD.bucket, min_round, is_fresh };
+        Action::AwaitRound { shard, min_round, is_fresh } => {
+            let input = Input::AwaitRound { token, bucket: RECORD.bucket, min_round, is_fresh };
             return replicas.step_shard((shard % 3).into(), vec![input]);
         }
         Action::Deliver { count } => return replicas.deliver_packets((count % 16).into()),

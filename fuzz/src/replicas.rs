@@ -133,7 +133,7 @@ impl<S: Storage> Replicas<S> {
             }
             Output::Reply { .. }
             | Output::Relay(_)
-            | Output::Settled { .. }
+            | Output::RoundReached { .. }
             | Output::Locate(_)
             | Output::Migrate(_)
             | Output::Committed { .. } => {}

@@ -32,9 +32,9 @@ pub struct RequestToken {
 pub enum Input {
     /// A client's write, not yet verified. A primary that does not lead forwards it.
     Append { token: RequestToken, entry: SignedEntry },
-    /// Asks for [`Output::Settled`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
+    /// Asks for [`Output::RoundReached`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
     /// every round that this primary has voted in or knows to be decided.
-    Settle { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
+    AwaitRound { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
     /// A client's latest checkpoint, not yet verified. After its proposer has failed, no primary may have it.
     Checkpoint(Box<SignedCheckpoint>),
     /// A step of a relayed fresh read.
@@ -74,7 +74,7 @@ pub enum Output {
         token: RequestToken,
         reply: AppendReply,
     },
-    Settled {
+    RoundReached {
         token: RequestToken,
         result: Result<(), Refusal>,
     },

@@ -1,6 +1,6 @@
 //! Relayed fresh reads: one primary collects a [`FreshnessProof`] from its peers, and from the ledger if it must.
 //!
-//! The relay reaches a bucket only through [`Input::Settle`], which succeeds only at an active primary that has
+//! The relay reaches a bucket only through [`Input::AwaitRound`], which succeeds only at an active primary that has
 //! completed every round that it voted in. That success is the only condition for signing a [`FreshStatement`].
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::storage::Role;
 use crate::{Input, Message, Output, RequestToken, Storage, StorageError};
 
-/// The [`RequestToken::connection_id`] of the relay's own [`Input::Settle`]s. A driver must not use it.
+/// The [`RequestToken::connection_id`] of the relay's own [`Input::AwaitRound`]s. A driver must not use it.
 const RELAY_CONNECTION_ID: u64 = u64::MAX;
 /// The most requests of one peer that wait for a round in one shard.
 const MAX_WAITS_PER_PEER: usize = 4096;
@@ -78,7 +78,7 @@ pub(crate) struct Relay {
     waits: HashMap<u64, Wait>,
     wait_counts: HashMap<ProviderId, usize>,
     /// The inputs that start the latest of `waits`.
-    settle_inputs: Vec<Input>,
+    wait_inputs: Vec<Input>,
     /// The statements in [`Context::unsigned`], in the same order, with the waits that produced them.
     unsigned: VecDeque<(FreshStatement, Wait)>,
 }
@@ -104,7 +104,7 @@ enum Answer<T> {
     Received(T),
 }
 
-/// An [`Input::Settle`] in progress.
+/// An [`Input::AwaitRound`] in progress.
 #[derive(Clone, Copy)]
 struct Wait {
     /// The provider that relays the read.
@@ -147,7 +147,7 @@ impl Relay {
         }
     }
 
-    /// Takes the relay's own [`Output::Settled`]s out of the outputs, and returns the inputs that it needs next.
+    /// Takes the relay's own [`Output::RoundReached`]s out of the outputs, and returns the inputs that it needs next.
     /// The shard handles those, and calls this again until there are none.
     pub fn poll_inputs(&mut self, context: &mut Context<impl Storage>) -> Result<Vec<Input>, StorageError> {
         if self.waits.is_empty() {
@@ -155,14 +155,14 @@ impl Relay {
         }
         let mut results = Vec::new();
         context.outputs.retain(|output| match output {
-            Output::Settled { token: RequestToken { connection_id: RELAY_CONNECTION_ID, request_id }, result } => {
+            Output::RoundReached { token: RequestToken { connection_id: RELAY_CONNECTION_ID, request_id }, result } => {
                 results.push((*request_id, result.clone()));
                 false
             }
             _ => true,
         });
         results.into_iter().try_for_each(|(wait_id, result)| self.finish_wait(context, wait_id, result))?;
-        Ok(std::mem::take(&mut self.settle_inputs))
+        Ok(std::mem::take(&mut self.wait_inputs))
     }
 
     pub fn handle_signed(&mut self, context: &mut Context<impl Storage>, signed: SignedFreshStatement) {
@@ -245,7 +245,7 @@ impl Relay {
         *self.wait_counts.entry(wait.relay).or_default() += 1;
         let token = RequestToken { connection_id: RELAY_CONNECTION_ID, request_id: self.last_id };
         let (bucket, is_fresh) = (wait.query.bucket, wait.needs_statement);
-        self.settle_inputs.push(Input::Settle { token, bucket, min_round, is_fresh });
+        self.wait_inputs.push(Input::AwaitRound { token, bucket, min_round, is_fresh });
     }
 
     fn finish_wait(

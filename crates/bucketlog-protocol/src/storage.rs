@@ -57,7 +57,7 @@ impl BucketInfo {
     pub fn new(record: BucketRecord, incarnation: u32) -> Self {
         Self {
             record,
-            role: Role::FOUNDING,
+            role: Role::INITIAL,
             latest_epoch: record.epoch,
             policy: Policy::default(),
             policy_version: 0,
@@ -111,7 +111,7 @@ pub enum Role {
 
 impl Role {
     /// The role of a primary of a new bucket.
-    pub const FOUNDING: Self = Self::Active { successor: None, may_seal: false, is_confirmed: true };
+    pub const INITIAL: Self = Self::Active { successor: None, may_seal: false, is_confirmed: true };
 }
 
 /// Everything that the protocol needs in order to take part in a bucket's next round.

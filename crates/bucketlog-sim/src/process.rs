@@ -276,7 +276,7 @@ impl Process {
             Output::Reply { token, reply } => {
                 Some((get_client(token), Packet::AppendReply { request_id: token.request_id, reply }, 0))
             }
-            Output::Settled { token, result } => {
+            Output::RoundReached { token, result } => {
                 Some((get_client(token), self.reads.finish_read(token, result.map(|()| None), &self.disk)?, 0))
             }
             Output::Relay(RelayOutput::Finished { token, result }) => {

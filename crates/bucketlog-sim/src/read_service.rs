@@ -29,7 +29,9 @@ impl ReadService {
         let ReadRequest { bucket, min_round, .. } = *query;
         let (reads, input) = match mode {
             ReadMode::Push => (&mut self.subscribed, None),
-            ReadMode::Plain => (&mut self.running, Some(Input::Settle { token, bucket, min_round, is_fresh: false })),
+            ReadMode::Plain => {
+                (&mut self.running, Some(Input::AwaitRound { token, bucket, min_round, is_fresh: false }))
+            }
             ReadMode::Fresh(nonce) => {
                 let input = RelayInput::Start { token, query: ProgressQuery { nonce, bucket }, min_round };
                 (&mut self.running, Some(Input::Relay(input)))

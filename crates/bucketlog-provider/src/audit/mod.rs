@@ -100,7 +100,7 @@ async fn read_at_round<T: Send + 'static>(
     };
     match threads.read_with_repair(session, bucket, read.clone()).await {
         Err(ReadError::Refused(Refusal::CatchingUp)) => {
-            service::settle_bucket(session, bucket, min_round, false).await?;
+            service::wait_for_round(session, bucket, min_round, false).await?;
             threads.read_with_repair(session, bucket, read).await
         }
         result => result,

@@ -37,7 +37,7 @@ pub(crate) struct Clients {
     pub(super) append_limiter: AppendLimiter,
     pub(super) bucket_lookups: Semaphore,
     pub(super) append_streams: Arc<Registry<ResponseSender>>,
-    settles: Arc<Waiters<()>>,
+    round_waits: Arc<Waiters<()>>,
     relayed_reads: Arc<Waiters<Box<FreshnessProof>>>,
 }
 
@@ -52,7 +52,7 @@ impl Default for Clients {
             append_limiter: AppendLimiter::default(),
             bucket_lookups: Semaphore::new(MAX_BUCKET_LOOKUPS),
             append_streams: Registry::new(),
-            settles: Registry::new(),
+            round_waits: Registry::new(),
             relayed_reads: Registry::new(),
         }
     }
@@ -73,19 +73,23 @@ impl Clients {
         }
     }
 
-    pub fn finish_settle(&self, token: RequestToken, result: Result<(), Refusal>) {
-        self.settles.send_result(token, result);
+    pub fn finish_round_wait(&self, token: RequestToken, result: Result<(), Refusal>) {
+        self.round_waits.send_result(token, result);
     }
 }
 
-/// Waits for the shard's answer to an [`Input::Settle`].
-pub(crate) async fn settle_bucket(
+/// Waits for the shard's answer to an [`Input::AwaitRound`].
+pub(crate) async fn wait_for_round(
     session: &Session,
     bucket: BucketId,
     min_round: u64,
     is_fresh: bool,
 ) -> Result<(), Refusal> {
-    session.clients.settles.call_shard(session, |token| Input::Settle { token, bucket, min_round, is_fresh }).await
+    session
+        .clients
+        .round_waits
+        .call_shard(session, |token| Input::AwaitRound { token, bucket, min_round, is_fresh })
+        .await
 }
 
 /// Waits for the shard's answer to a [`RelayInput::Start`].

@@ -22,7 +22,7 @@ use bucketlog_protocol::device::Overload;
 use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream};
 use tokio::time::timeout;
 
-pub(crate) use self::clients::{Clients, settle_bucket};
+pub(crate) use self::clients::{Clients, wait_for_round};
 pub(crate) use self::grpc::create_server;
 pub(crate) use self::relay::fetch_ledger_statements;
 use crate::session::Session;

@@ -22,7 +22,7 @@ use bucketlog_rpc::{ConnectionBudget, Permit};
 use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
 
-use super::clients::{relay_read, settle_bucket};
+use super::clients::{relay_read, wait_for_round};
 use super::read_queue::ReadQueue;
 use super::read_quota::admit_read;
 use super::{RequestError, costs, wait_for_bucket};
@@ -215,7 +215,7 @@ impl ReadCall {
             }
         }
         let Access { bucket, min_round, .. } = access;
-        self.call_shard(&bucket, || settle_bucket(&self.session, bucket, min_round, is_fresh)).await?;
+        self.call_shard(&bucket, || wait_for_round(&self.session, bucket, min_round, is_fresh)).await?;
         self.finish_read(self.attempt_read(&access, read).await)
     }
 

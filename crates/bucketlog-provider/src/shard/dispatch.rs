@@ -45,7 +45,7 @@ impl Dispatcher {
                     let response = AppendResponse { request_id: token.request_id, reply };
                     self.replies.entry(token.connection_id).or_default().push(response);
                 }
-                Output::Settled { token, result } => self.session.clients.finish_settle(token, result),
+                Output::RoundReached { token, result } => self.session.clients.finish_round_wait(token, result),
                 Output::Relay(output) => self.session.clients.handle_relay_output(output),
                 Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
                 Output::Fetch { peer, request, expected_bytes } => {

@@ -17,7 +17,7 @@ pub(super) struct ReadWaiter {
 }
 
 impl Bucket {
-    pub fn handle_settle(
+    pub fn add_read_waiter(
         &mut self,
         context: &mut Context<impl Storage>,
         token: RequestToken,
@@ -31,7 +31,7 @@ impl Bucket {
             && let Some(index) = (0..self.read_waiters.len()).max_by_key(|index| self.read_waiters[*index].min_round)
         {
             let token = self.read_waiters.remove(index).token;
-            context.outputs.push(Output::Settled { token, result: Err(Refusal::Overloaded) });
+            context.outputs.push(Output::RoundReached { token, result: Err(Refusal::Overloaded) });
         }
     }
 
@@ -56,7 +56,7 @@ impl Bucket {
             } else {
                 return true;
             };
-            context.outputs.push(Output::Settled { token: waiter.token, result });
+            context.outputs.push(Output::RoundReached { token: waiter.token, result });
             false
         });
     }

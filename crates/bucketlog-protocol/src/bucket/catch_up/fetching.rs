@@ -1,0 +1,99 @@
+//! Requests an attempt's ranges, and judges each source by its responses.
+
+use bucketlog_proof::{HashedRange, ProviderId};
+
+use super::Bucket;
+use crate::api::{FetchRequest, FetchResponse};
+use crate::context::Context;
+use crate::fetch_window::{Fetch, MissingRange};
+use crate::storage::Role;
+use crate::timing::SYNC_WAIT_US;
+use crate::{Output, Storage, StorageError};
+
+/// The most ranges that a shard reads ahead, for all of its buckets.
+const MAX_READ_AHEAD_COUNT: usize = 24;
+
+impl Bucket {
+    pub(super) fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
+        let (bucket, first_sequence) = (self.id(), self.end.frontier.size());
+        let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_free_space()) else { return };
+        let target = self.phase.target().map_or(&self.checkpoint, |target| &target.checkpoint);
+        let missing = MissingRange {
+            bucket,
+            first_sequence,
+            entry_count: target.size.saturating_sub(first_sequence),
+            byte_count: target.byte_count.saturating_sub(self.end.byte_count),
+        };
+        let is_sync_behind =
+            missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence());
+        if is_sync_behind || !context.storage.has_capacity() {
+            // A short copy for which no write waits is left to its next attempt.
+            catch_up.resume_us =
+                (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
+            return;
+        }
+        catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
+        let may_read_ahead = context.usage.read_ahead_count < MAX_READ_AHEAD_COUNT;
+        while let Some(&Fetch { peer, request, .. }) =
+            catch_up.window.start_fetch(missing, may_read_ahead, context.now_us())
+        {
+            let expected_bytes = missing.count_response_bytes();
+            context.outputs.push(Output::Fetch { peer, request, expected_bytes });
+            if request.first_sequence == first_sequence {
+                catch_up.extend_deadline(context);
+            }
+        }
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        peer: &ProviderId,
+        request: &FetchRequest,
+        response: Option<Box<FetchResponse<HashedRange>>>,
+    ) -> Result<(), StorageError> {
+        let prompt_start_us = context.now_us().saturating_sub(context.get_retry_interval_us() / 2);
+        let window = self.catch_up.as_mut().map(|catch_up| &mut catch_up.window);
+        let Some((mut fetch, window)) =
+            window.and_then(|window| Some((window.finish_fetch(peer, request, prompt_start_us)?, window)))
+        else {
+            // A response that came too late for its attempt may still extend the log.
+            let response = response.filter(|_| self.info.role != Role::Retired);
+            let result = response.map_or(Ok(()), |response| self.apply_fetched(context, *response));
+            return context.discard_invalid(result);
+        };
+        fetch.response = response;
+        window.record_response(&fetch);
+        if fetch.count_entries() > 0 && request.first_sequence > self.end.frontier.size() {
+            window.hold_fetch(fetch);
+            return Ok(());
+        }
+        self.complete_fetch(context, fetch)?;
+        while let Some(fetch) =
+            self.catch_up.as_mut().and_then(|catch_up| catch_up.window.take_held_fetch(self.end.frontier.size()))
+        {
+            self.complete_fetch(context, fetch)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the result of `fetch`, and judges its source by it.
+    fn complete_fetch(&mut self, context: &mut Context<impl Storage>, fetch: Fetch) -> Result<(), StorageError> {
+        let before = (self.end.frontier.size(), self.checkpoint.round);
+        let is_outdated = fetch.request.first_sequence < before.0;
+        let result = fetch.response.map(|response| self.apply_fetched(context, *response));
+        let is_valid = matches!(result, Some(Ok(())));
+        context.discard_invalid(result.unwrap_or(Ok(())))?;
+        let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
+        let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
+        catch_up.request_us = catch_up.request_us.map(|_| context.now_us());
+        if !is_valid || !(is_progress || is_outdated) {
+            catch_up.window.remove_source(&fetch.peer);
+        }
+        catch_up.extend_deadline(context);
+        if is_valid {
+            self.record_valid_response(context, fetch.peer);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! Copies missed rounds from peers, verifying each range against a checkpoint.
+
+mod fetching;
+mod ranges;
+
+use bucketlog_proof::{MigrationStep, ProviderId, RoundValue};
+
+use self::ranges::CopyProgress;
+use super::Bucket;
+use crate::attempts::{AttemptClass, AttemptCounts};
+use crate::context::Context;
+use crate::fetch_window::FetchWindow;
+use crate::message::Report;
+use crate::timing::{FETCH_INTERVAL_COUNT, FETCH_PENALTY_US, SIZE_PROOF_INTERVAL_US};
+use crate::{Message, Output, Storage, StorageError};
+
+/// With this many attempts, the provider has been away, and its peers have checkpoints for what it lacks.
+const MIN_BULK_ATTEMPT_COUNT: usize = 16;
+
+/// One attempt to catch up and, if necessary, to recover or to confirm custody.
+pub(super) struct CatchUp {
+    class: AttemptClass,
+    /// The attempt ends at this time unless it makes progress.
+    deadline_us: u64,
+    /// The end of a pause for the disk.
+    resume_us: Option<u64>,
+    next_size_proof_us: u64,
+    /// When to ask both peers for the decided proposal, if that has not been done.
+    request_us: Option<u64>,
+    /// True if the attempt began after the seal was known.
+    is_after_seal: bool,
+    /// The peers' answers to `Recover`.
+    pub reports: [Option<Report>; 3],
+    /// A source that fails or brings nothing new is removed for the rest of the attempt.
+    pub window: FetchWindow,
+    progress: CopyProgress,
+}
+
+impl CatchUp {
+    pub fn to_counts(&self) -> AttemptCounts {
+        AttemptCounts::from_attempt(self.class, self.window.get_awaited_source().is_some())
+    }
+
+    pub fn get_deadline_us(&self) -> u64 {
+        [self.resume_us, self.request_us].into_iter().flatten().fold(self.deadline_us, u64::min)
+    }
+
+    fn extend_deadline(&mut self, context: &Context<impl Storage>) {
+        let interval_count = if self.window.get_awaited_source().is_some() { FETCH_INTERVAL_COUNT } else { 1 };
+        self.deadline_us = context.now_us() + interval_count * context.get_retry_interval_us();
+    }
+}
+
+impl Bucket {
+    /// Starts an attempt, unless one is running.
+    pub fn start_catch_up(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        class: AttemptClass,
+    ) -> Result<(), StorageError> {
+        if self.catch_up.is_some() {
+            return Ok(());
+        }
+        let own_id = context.identity.key.public_key();
+        let mut sources: Vec<ProviderId> =
+            self.get_source().primaries.0.into_iter().filter(|peer| *peer != own_id).collect();
+        // The order varies, which spreads the load and keeps a peer that stalls from always being first.
+        let first_index = ((context.now_us() / 1000).count_ones() as usize + self.own_index) % sources.len();
+        sources.rotate_left(first_index);
+        sources.sort_by_key(|peer| {
+            let peer = context.peers.get(peer);
+            (peer.last_source_until_us.max(context.now_us()), !peer.is_responsive())
+        });
+        for &peer in &sources {
+            if self.is_recovering(context) {
+                let message = Message::Recover { bucket: self.id(), incarnation: context.identity.incarnation };
+                context.send_message(peer, message, true);
+            }
+            // A peer may hold the data of this checkpoint and lack only its signatures.
+            if let Some(target) = self.phase.target() {
+                context.send_message(peer, Message::Checkpoint(target.clone()), true);
+            }
+        }
+        // A report counts only during an attempt, and a background attempt that ends is not repeated soon.
+        let are_reports_due = matches!(class, AttemptClass::Background)
+            && self.is_recovering(context)
+            && sources.iter().all(|peer| context.peers.get(peer).is_connected);
+        let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
+        let is_bulk = context.usage.attempts.count_total() >= MIN_BULK_ATTEMPT_COUNT;
+        self.catch_up = Some(Box::new(CatchUp {
+            class,
+            deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
+            reports: Default::default(),
+            resume_us: None,
+            request_us: Some(context.now_us() + if is_bulk { context.get_retry_interval_us() } else { 0 }),
+            is_after_seal: self.is_seal_known(),
+            next_size_proof_us: context.now_us() + SIZE_PROOF_INTERVAL_US / 2,
+            window: FetchWindow::new(sources),
+            progress: CopyProgress::default(),
+        }));
+        self.report_custody(context)
+    }
+
+    pub(super) fn handle_request(
+        &self,
+        context: &mut Context<impl Storage>,
+        sender_index: usize,
+        value: RoundValue,
+    ) -> Result<(), StorageError> {
+        if value.round < self.get_next_round() {
+            return self.send_checkpoint(context, sender_index);
+        }
+        if let Some(index) = self.phase.round().and_then(|round| round.find_candidate(&value)) {
+            self.send_offer(context, index, sender_index);
+        }
+        Ok(())
+    }
+
+    /// Asks for the decided proposal: if a peer withholds its co-signature, no checkpoint exists until this primary has it.
+    /// A bulk catch-up asks only if a write or read waits, or if a fetch is late or has not brought the round.
+    fn request_decided_proposal(&mut self, context: &mut Context<impl Storage>) {
+        let is_awaited = !self.queue.is_empty() || !self.read_waiters.is_empty();
+        let Some(catch_up) = &mut self.catch_up else { return };
+        if catch_up.request_us.take_if(|time_us| is_awaited || *time_us <= context.now_us()).is_some()
+            && let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context))
+        {
+            for index in self.list_peer_indexes() {
+                context.send_message(self.get_primary(index), Message::Request(value), true);
+            }
+        }
+    }
+
+    pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        self.request_decided_proposal(context);
+        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
+            if let Some(peer) = catch_up.window.get_awaited_source() {
+                context.peers.get_mut(peer).last_source_until_us = context.now_us() + FETCH_PENALTY_US;
+                catch_up.window.remove_source(&peer);
+                catch_up.extend_deadline(context);
+            } else {
+                self.catch_up = None;
+                self.early_offers.clear();
+            }
+        }
+        // Writes wait for the tail, and the sources that an earlier attempt has given up on may have it now.
+        let is_seal_known = self.is_seal_known();
+        self.catch_up.take_if(|catch_up| is_seal_known && !catch_up.is_after_seal);
+        let needs_entries = self.needs_entries();
+        if !needs_entries && !self.is_recovering(context) && !self.needs_confirmation() && self.early_offers.is_empty()
+        {
+            self.catch_up = None;
+            return Ok(());
+        }
+        // The shard starts the attempts of other buckets, a few at a time.
+        if self.catch_up.is_none() && (self.has_waiting_work() || self.phase.round().is_some() || self.is_seal_known())
+        {
+            let is_limited = (needs_entries || self.is_recovering(context)) && !self.is_seal_known();
+            if is_limited && !context.may_start_attempt(AttemptClass::Urgent) {
+                // Their senders repeat them, and only the end of an attempt would free them.
+                self.early_offers.clear();
+            } else {
+                self.start_catch_up(context, AttemptClass::Urgent)?;
+                self.request_decided_proposal(context);
+            }
+        }
+        let copy_target = self.phase.target().filter(|_| self.is_copying());
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.resume_us = None;
+            if let Some(target) = copy_target.filter(|_| catch_up.next_size_proof_us <= context.now_us()) {
+                catch_up.next_size_proof_us = context.now_us() + SIZE_PROOF_INTERVAL_US;
+                context.outputs.push(Output::Migrate(MigrationStep::ProveSize(Box::new(target.clone()))));
+            }
+        }
+        if needs_entries {
+            self.fetch_entries(context);
+        }
+        Ok(())
+    }
+
+    /// Returns true if a peer probably has a later checkpoint. Offers and readers are unverified hints.
+    fn needs_entries(&self) -> bool {
+        let next_round = self.get_next_round();
+        let round = self.phase.round();
+        let is_finishing = round.is_some_and(|round| round.decided_index.is_some());
+        let is_joined = round.is_some_and(|round| round.is_joined());
+        // A primary that abstains after a recovery may get no message about the round's outcome.
+        let is_excluded = round.is_some_and(|round| {
+            round.retry_count > 0 && round.candidates.iter().all(|candidate| candidate.own_kind.is_none())
+        });
+        self.phase.target().is_some()
+            || self.is_copying()
+            || is_excluded
+            || self.decision.is_some_and(|value| value.round > next_round || !is_finishing)
+            || self.early_offers.iter().any(|(_, offer)| {
+                offer.proposal.epoch == self.get_source().epoch
+                    && offer.proposal.round > next_round + u64::from(is_finishing)
+            })
+            || self.read_waiters.iter().any(|waiter| waiter.min_round >= next_round + u64::from(is_joined))
+    }
+}
