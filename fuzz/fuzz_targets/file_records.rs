@@ -5,8 +5,9 @@
 use bucketlog_fuzz::{Edit, apply_edits};
 use bucketlog_vault::files::fuzzing::{decode_snapshot, encode_record, replay_records};
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<([u8; 4], Vec<Edit>)>, Vec<Edit>)| {
-    let (records, page_edits) = input;
+libfuzzer_sys::fuzz_target!(|input: (Vec<([u8; 4], Vec<Edit>)>, Vec<Edit>, Vec<u8>)| {
+    let (records, page_edits, sync_state) = input;
+    bucketlog_vault::files::decode_sync_state(&sync_state);
     let mut pages = replay_records(records.into_iter().map(|(choices, edits)| {
         let mut bytes = encode_record(choices);
         apply_edits(&mut bytes, &edits);

@@ -40,5 +40,7 @@ pub use log::{EntryLog, LogHead};
 pub use path::VaultPath;
 pub use record::{Content, EditId, Node, Timestamp};
 pub use replica::StoredEntry;
+#[cfg(feature = "fuzzing")]
+pub use tree::decode_sync_state;
 pub use tree::{GetReport, LocalCopy, PutReport, SyncReport, SyncSession, Transfer};
 pub use vault::{Progress, Vault, VaultOptions};

@@ -60,7 +60,7 @@ impl Drop for RunningCommand {
 #[test]
 fn tree_is_restored_from_the_phrase_with_a_dead_primary_an_archive_or_an_import() {
     let cluster = TestCluster::start();
-    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let Owner { user, phrase, .. } = cluster.create_owner();
     create_tree(&user);
     let expected = describe_files(&user.get_path("tree"));
     assert_eq!(user.get_json(&["put", "tree", "backup"])["file_count"], 4);
@@ -72,7 +72,7 @@ fn tree_is_restored_from_the_phrase_with_a_dead_primary_an_archive_or_an_import(
     importer.get_json(&["get", "backup", "copy"]);
     assert_eq!(describe_files(&importer.get_path("copy")), expected);
 
-    cluster.kill_node(&primaries[0]);
+    cluster.kill_node(user.get_json(&["switch"])["providers"][0].as_str().unwrap());
     user.get_json(&["get", "backup", "copy"]);
     assert_eq!(describe_files(&user.get_path("copy")), expected);
     let listing = String::from_utf8(user.get_stdout(&["ls"], b"")).unwrap();

@@ -82,3 +82,17 @@ fn list_seen_versions(path: &Path, catalog: &Catalog) -> io::Result<Vec<(VaultPa
     }
     Ok(seen)
 }
+
+/// Decodes `bytes` as each format of the sync state. A tree of version 2 must survive its compaction.
+#[cfg(feature = "fuzzing")]
+pub fn decode_sync_state(bytes: &[u8]) {
+    let compact = |updates: Vec<super::synced::Update>| {
+        let mut tree = super::synced::SyncedTree::default();
+        updates.into_iter().for_each(|update| tree.apply_update(update));
+        tree.to_updates()
+    };
+    if let Ok(updates) = decode(bytes).map(compact) {
+        assert_eq!(encode(&updates), encode(&compact(updates)));
+    }
+    drop((decode::<DirectoryState>(bytes), decode::<SeenFrame>(bytes)));
+}

@@ -22,6 +22,8 @@ mod sync;
 mod synced;
 
 pub use self::get::{GetReport, LocalCopy};
+#[cfg(feature = "fuzzing")]
+pub use self::migration::decode_sync_state;
 pub use self::put::PutReport;
 pub(super) use self::store::StateStore;
 pub use self::sync::{SyncReport, SyncSession};

@@ -8,8 +8,9 @@ use super::plan::Plan;
 use super::push::MeasuredLengths;
 use super::synced::Update;
 use super::{Command, MAX_PASS_COUNT, Transfer};
-use crate::files::error::{FileError, Result};
+use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{PathMapping, Selection, read_clock};
+use crate::files::vault::Shared;
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// A file that was modified this recently counts as open in an editor that saves it again.
@@ -83,6 +84,7 @@ impl SyncSession {
     /// Adds to `report`. Also returns [`Trees::needs_next_pass`].
     async fn run_pass(&mut self, report: SyncReport) -> Result<(Transfer<SyncReport>, bool)> {
         let Self { vault, directory, remote, .. } = &*self;
+        let is_new = !directory.exists();
         let mapping = PathMapping::create_directory(directory, remote)?;
         vault.refresh().await?;
         if vault.0.state.read().catalog.get_current(remote).is_some_and(|(_, node)| !node.is_directory()) {
@@ -91,9 +93,9 @@ impl SyncSession {
         }
         let selection = Selection::Unignored { includes_editor_rules: true };
         let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
-        pass.run_step(|trees, _| {
+        pass.run_step(move |trees, shared| {
             trees.report = SyncReport { skipped: Vec::new(), ..report };
-            trees.check_root().map(|()| trees.clear_state_of_other_directory())
+            trees.check_root().and_then(|()| trees.check_directory(shared, is_new))
         })
         .await?;
         let log_size = vault.0.state.read().log_size;
@@ -114,16 +116,22 @@ impl SyncSession {
 }
 
 impl Trees {
-    /// A directory whose ID is not unique counts as another one if it has none of the synced paths.
-    fn clear_state_of_other_directory(&mut self) {
-        let (root, synced) = (&self.local.mapping.remote, &mut self.state.tree);
-        let is_present =
-            |path: &VaultPath| self.local.items.contains_key(path) || !self.local.is_known_absent(path, false);
-        let list_paths = || synced.walk_bases(root).map(|(path, _)| path).filter(|path| *path != root);
-        if !self.state.root.directory_id.is_unique() && list_paths().next().is_some() && !list_paths().any(is_present) {
+    /// Where the file system gives no unique ID, the state may be that of another directory with the same path.
+    fn check_directory(&mut self, shared: &Shared, is_new: bool) -> Result<()> {
+        let (local, root, synced) = (&self.local, &self.local.mapping.remote, &mut self.state.tree);
+        if is_new && !self.state.is_new {
             synced.clear_tree(root);
             synced.add_update(Update::FirstUnsyncedVersion(0));
         }
+        let is_absent = |path: &VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
+        let is_stored = |path: &VaultPath| shared.state.read().catalog.get_current(path).is_some();
+        let list_paths = || synced.walk_bases(root).map(|(path, _)| path).filter(|path| *path != root);
+        if !self.state.root.directory_id.is_unique() && list_paths().all(is_absent) && list_paths().any(is_stored) {
+            let message = "it has none of its synchronized files, and may be on another disk; mount the right one, \
+                restore the files with `bucketlog get`, or delete them with `bucketlog rm`";
+            return Err(std::io::Error::other(message)).with_path(&local.mapping.local);
+        }
+        Ok(())
     }
 
     fn postpone_downloads(&self, plan: &mut Plan) {
