@@ -66,7 +66,7 @@ Two devices with `--watch` rewrite one note for 10 s. Each figure is the number 
 |---|--:|--:|--:|--:|
 | Before | 34 | 17 | 11 | 5 |
 | The planner removes the copy of an edit's base | 2 | 1 | 2 | 1 |
-| That copy is looked up after the commit | AUTO |
+| That copy is looked up after the commit | 1 | 1 | 1 | 1 |
 
 The planner cannot see a copy that is created between its plan and its commit. Keeping one copy per device was rejected, because last week's conflict is
 no ancestor of today's.

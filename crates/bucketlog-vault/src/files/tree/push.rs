@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio_util::task::AbortOnDropHandle;
+
 use super::bases::{find_copy_removal, resolve_intents};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
@@ -15,13 +17,39 @@ use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
 use crate::files::local::Fingerprint;
 use crate::files::packs::Upload;
 use crate::files::vault::Shared;
-use crate::files::{Node, NodeSummary, VaultPath};
+use crate::files::{Node, NodeSummary, Vault, VaultPath};
 
 /// The free space comes from the ledger, and an upload does not wait for a ledger outage.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The compressed lengths of the files that exceeded the free space, so that a later pass does not measure them again.
-pub(super) type MeasuredLengths = BTreeMap<Fingerprint, u64>;
+/// What is known in advance about whether files fit in the bucket.
+#[derive(Default)]
+pub(super) struct SpaceCheck {
+    /// The compressed lengths of the files that did not fit, so that a later pass does not measure them again.
+    measured_lengths: BTreeMap<Fingerprint, u64>,
+    free_bytes: Option<AbortOnDropHandle<u64>>,
+}
+
+impl SpaceCheck {
+    /// For an upload of `byte_count` bytes. The connection to the ledger then opens beside that to the providers.
+    pub fn prefetch(vault: &Vault, byte_count: u64) -> Self {
+        let spawn_fetch = || AbortOnDropHandle::new(tokio::spawn(fetch_free_bytes(vault.clone())));
+        Self { free_bytes: (byte_count > PACK_BYTES as u64).then(spawn_fetch), ..Self::default() }
+    }
+
+    async fn fetch_free_bytes(&mut self, vault: &Vault) -> u64 {
+        match self.free_bytes.take() {
+            Some(task) => task.await.unwrap_or(u64::MAX),
+            None => fetch_free_bytes(vault.clone()).await,
+        }
+    }
+}
+
+/// Returns `u64::MAX` if the free space is unknown.
+async fn fetch_free_bytes(vault: Vault) -> u64 {
+    let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, vault.0.log.fetch_free_bytes()).await;
+    result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
+}
 
 #[derive(Default)]
 pub(super) struct PushSummary {
@@ -34,7 +62,7 @@ pub(super) struct PushSummary {
 
 impl Pass {
     /// Stores the local changes. Returns the plan of what remains afterwards.
-    pub async fn push_changes(&self, measured: &mut MeasuredLengths) -> Result<(Plan, PushSummary)> {
+    pub async fn push_changes(&self, space: &mut SpaceCheck) -> Result<(Plan, PushSummary)> {
         let mut plan = self.plan_changes().await;
         let mut summary = PushSummary { unseen_count: plan.unseen_count, ..PushSummary::default() };
         for attempt in 1..=MAX_ATTEMPTS {
@@ -42,7 +70,7 @@ impl Pass {
                 break;
             }
             let paths = plan.uploads.iter().map(|upload| &upload.path).chain(&plan.repairs).rev().cloned().collect();
-            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, measured).await?;
+            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, space).await?;
             summary.uploaded_bytes += byte_count;
             let repairs = std::mem::take(&mut plan.repairs);
             let changes = self.run_step(|trees, shared| trees.store_intents(shared, plan)).await?;
@@ -75,21 +103,21 @@ impl Pass {
 
     /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
     /// because its packs would fill the bucket.
-    async fn upload_files(&self, paths: Vec<VaultPath>, measured: &mut MeasuredLengths) -> Result<Upload<u64>> {
+    async fn upload_files(&self, paths: Vec<VaultPath>, space: &mut SpaceCheck) -> Result<Upload<u64>> {
         let mut files = self.run_step(|trees, shared| trees.list_files_to_upload(shared, paths)).await;
         let total_bytes: u64 = files.iter().map(|(_, fingerprint)| fingerprint.size).sum();
         let small_count = files.partition_point(|(_, fingerprint)| fingerprint.size <= PACK_BYTES as u64);
         let list_paths = |files: &[(VaultPath, Fingerprint)]| files.iter().map(|(path, _)| path.clone()).collect();
-        if small_count == files.len() || add_overhead(total_bytes) <= self.fetch_free_bytes().await {
+        if small_count == files.len() || add_overhead(total_bytes) <= space.fetch_free_bytes(&self.vault).await {
             return self.read_files(list_paths(&files), ReadMode::Upload).await;
         }
         let large_files = files.split_off(small_count);
         let mut upload = self.read_files(list_paths(&files), ReadMode::Upload).await?;
-        let mut lengths = std::mem::take(measured);
+        let mut lengths = std::mem::take(&mut space.measured_lengths);
         let unmeasured: Vec<_> = large_files.iter().filter(|file| !lengths.contains_key(&file.1)).cloned().collect();
         let outputs = self.read_files(list_paths(&unmeasured), ReadMode::Measure).await?.outputs;
         lengths.extend(unmeasured.iter().map(|file| file.1).zip(outputs));
-        let (mut free_bytes, mut fitting_paths) = (self.fetch_free_bytes().await, Vec::new());
+        let (mut free_bytes, mut fitting_paths) = (space.fetch_free_bytes(&self.vault).await, Vec::new());
         for (path, fingerprint) in large_files {
             let (mut trees, needed_bytes) = (self.trees.lock(), add_overhead(lengths[&fingerprint]));
             match free_bytes.checked_sub(needed_bytes) {
@@ -99,7 +127,7 @@ impl Pass {
                     fitting_paths.push(path);
                 }
                 None => {
-                    measured.insert(fingerprint, lengths[&fingerprint]);
+                    space.measured_lengths.insert(fingerprint, lengths[&fingerprint]);
                     trees.fail_path(&path, FileError::ExceedsFreeSpace { needed_bytes, free_bytes });
                 }
             }
@@ -111,12 +139,6 @@ impl Pass {
             refusal: upload.refusal.or(rest.refusal),
             ..upload
         })
-    }
-
-    /// Returns `u64::MAX` if the free space is unknown.
-    async fn fetch_free_bytes(&self) -> u64 {
-        let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, self.vault.0.log.fetch_free_bytes()).await;
-        result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::pass::{Pass, Trees};
-use super::push::MeasuredLengths;
+use super::push::SpaceCheck;
 use super::{Command, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{PathMapping, Selection};
@@ -46,6 +46,7 @@ impl Vault {
 
     /// Runs [`Self::put_tree`], and also returns the report if some paths failed.
     pub async fn run_put(&self, local: &Path, remote: &VaultPath) -> Result<Transfer<PutReport>> {
+        let mut space = SpaceCheck::prefetch(self, local.metadata().with_path(local)?.len());
         self.refresh().await?;
         let mut mapping = PathMapping { local: local.canonicalize().with_path(local)?, remote: remote.clone() };
         let is_directory = mapping.local.is_dir();
@@ -56,7 +57,7 @@ impl Vault {
         let pass = Pass::start(self, Command::Put, mapping, is_directory, selection).await?;
         pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
-        let (plan, summary) = pass.push_changes(&mut MeasuredLengths::new()).await?;
+        let (plan, summary) = pass.push_changes(&mut space).await?;
         pass.run_step(move |trees, _| {
             let (report, error) = trees.finish(plan.skipped)?;
             let nodes = trees.local.items.values().map(|item| &item.node);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use super::pass::{Pass, Trees};
 use super::plan::Plan;
-use super::push::MeasuredLengths;
+use super::push::SpaceCheck;
 use super::synced::Update;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
@@ -39,7 +39,7 @@ pub struct SyncSession {
     directory: PathBuf,
     remote: VaultPath,
     is_continuous: bool,
-    measured_lengths: MeasuredLengths,
+    space: SpaceCheck,
 }
 
 impl Vault {
@@ -58,7 +58,7 @@ impl SyncSession {
     /// keeps its contents while an editor is saving it, so that the editor's saves share one conflict copy.
     pub fn new(vault: &Vault, directory: &Path, remote: &VaultPath, is_continuous: bool) -> Self {
         let (vault, directory, remote) = (vault.clone(), directory.into(), remote.clone());
-        Self { vault, directory, remote, is_continuous, measured_lengths: MeasuredLengths::new() }
+        Self { vault, directory, remote, is_continuous, space: SpaceCheck::default() }
     }
 
     /// Runs [`Vault::sync_directory`], and also returns the report if some paths failed.
@@ -101,7 +101,7 @@ impl SyncSession {
         let log_size = vault.0.state.read().log_size;
         pass.prepare_trees().await?;
         pass.trees.lock().state.tree.raise_first_unsynced_version(log_size);
-        let (mut plan, _) = pass.push_changes(&mut self.measured_lengths).await?;
+        let (mut plan, _) = pass.push_changes(&mut self.space).await?;
         if self.is_continuous {
             pass.trees.lock().postpone_downloads(&mut plan);
         }
