@@ -12,7 +12,8 @@ use bucketlog_rpc::AdmissionConfig;
 use bucketlog_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHook, RunError};
+use crate::RunError;
+use crate::audit::BlobHook;
 
 /// Each sample is audited at both other primaries of its bucket.
 pub const DEFAULT_AUDIT_SAMPLES_PER_SECOND: u32 = 4;
@@ -61,9 +62,13 @@ pub struct ProviderConfig {
     pub dispute_retention: Duration,
     #[serde(default)]
     pub admission: AdmissionConfig,
-    /// Only tests set this.
+    #[cfg(feature = "test-hooks")]
     #[serde(skip)]
     pub blob_hook: Option<Arc<dyn BlobHook>>,
+    /// Always `None`.
+    #[cfg(not(feature = "test-hooks"))]
+    #[serde(skip)]
+    pub(crate) blob_hook: Option<Arc<dyn BlobHook>>,
 }
 
 impl ProviderConfig {

@@ -6,7 +6,7 @@ use bucketlog_protocol::{Identity, Input, LogReader, Output};
 
 /// Runs on a shard's task around each step.
 pub trait ShardHook: Send {
-    /// Called before the step, and again for the late co-signatures of a paced one. It may change the inputs.
+    /// Called before the step, and may change its inputs.
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, reader: &dyn LogReader);
 
     /// Called after the step, and may change its outputs before they are dispatched.

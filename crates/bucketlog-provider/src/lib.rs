@@ -22,8 +22,12 @@ mod session;
 mod shard;
 mod witnesses;
 
+#[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};
 pub use config::{DEFAULT_AUDIT_SAMPLES_PER_SECOND, ProviderConfig};
 pub use error::RunError;
+#[cfg(feature = "test-hooks")]
 pub use hook::{HookFactory, ShardHook};
-pub use node::{run_provider, run_provider_until, run_provider_with_hooks};
+pub use node::run_provider;
+#[cfg(feature = "test-hooks")]
+pub use node::{run_provider_until, run_provider_with_hooks};

@@ -12,9 +12,10 @@ use bucketlog_store::{OpenError, Store};
 use tokio::time::{Instant, sleep};
 
 use crate::error::SessionError;
+use crate::hook::HookFactory;
 use crate::metrics::ProviderMonitor;
 use crate::session::run_session;
-use crate::{HookFactory, ProviderConfig, RunError, metadata};
+use crate::{ProviderConfig, RunError, metadata};
 
 /// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
@@ -27,6 +28,7 @@ pub async fn run_provider(config: ProviderConfig, key: SigningKey, genesis: Gene
 }
 
 /// Like [`run_provider`], with a hook around every step of every shard.
+#[cfg(feature = "test-hooks")]
 pub async fn run_provider_with_hooks(
     config: ProviderConfig,
     key: SigningKey,

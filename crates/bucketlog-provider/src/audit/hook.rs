@@ -24,6 +24,7 @@ pub trait BlobHook: Debug + Send + Sync {
 
 /// What a provider does about an entry that it cannot read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "test-hooks"), expect(dead_code, reason = "only a hook selects the other modes"))]
 pub enum RepairMode {
     None,
     FetchOnly,

@@ -9,8 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bucketlog_protocol::{Input, Now, Shard};
-use tokio::task::yield_now;
+use bucketlog_protocol::{Now, Shard};
 use tokio::time::{Instant, sleep_until};
 
 use self::dispatch::Dispatcher;
@@ -38,14 +37,11 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     loop {
         let step_time = Instant::now();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
-        let mut filter_inputs = |inputs: &mut Vec<Input>| {
-            if let Some(hook) = &mut hook {
-                hook.intercept_inputs(inputs, &session.store);
-            }
-            session.counters.step_inputs.add(inputs.len());
-        };
         mailbox.take_delivery(&mut delivery);
-        filter_inputs(&mut delivery.inputs);
+        if let Some(hook) = &mut hook {
+            hook.intercept_inputs(&mut delivery.inputs, &session.store);
+        }
+        session.counters.step_inputs.add(delivery.inputs.len());
         session.counters.steps.add(1);
         shard.set_ledger_late(session.feed.is_late(step_time));
         if next_step_time.is_some() {
@@ -53,10 +49,6 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
             let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
             block_until_complete(sync, node.config.max_step_interval);
-            // Co-signatures that arrived meanwhile need no sync, and so need not wait for the next step.
-            yield_now().await;
-            mailbox.take_cosignatures(&mut delivery.inputs);
-            filter_inputs(&mut delivery.inputs);
         }
         durable_sequence.mark_unchanged();
         shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
