@@ -40,6 +40,11 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 pub trait Monitor: Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
+    /// Returns what a node that is not ready waits for, which `/health` then includes.
+    fn get_wait_reason(&self) -> Option<String> {
+        None
+    }
+
     fn collect_metrics(&self, metrics: &mut Metrics);
 
     /// Returns the admission of the node's main port, whose refusals and usage `/health` and `/metrics` then include.
@@ -123,7 +128,8 @@ async fn get_health(State(monitor): State<Arc<dyn Monitor>>) -> impl IntoRespons
     let (status, state) =
         if monitor.is_ready() { (StatusCode::OK, "ready") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready") };
     let causes = monitor.get_admission().map(Admission::list_recent_causes).unwrap_or_default();
-    (status, causes.iter().fold(format!("{state}\n"), |text, cause| format!("{text}refusing: {cause}\n")))
+    let reason = monitor.get_wait_reason().map(|reason| format!("waiting: {reason}\n")).unwrap_or_default();
+    (status, causes.iter().fold(format!("{state}\n{reason}"), |text, cause| format!("{text}refusing: {cause}\n")))
 }
 
 async fn get_metrics(State(monitor): State<Arc<dyn Monitor>>) -> impl IntoResponse {

@@ -7,8 +7,8 @@ use bucketlog_rpc::{Admission, Metrics, Monitor};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 
-use super::Node;
 use super::explorer::create_explorer;
+use super::{Node, Phase};
 
 impl Node {
     pub(super) fn create_status(&self) -> LedgerStatus {
@@ -36,6 +36,14 @@ impl Node {
 impl Monitor for Node {
     fn is_ready(&self) -> bool {
         self.get_current_replica().is_ok()
+    }
+
+    fn get_wait_reason(&self) -> Option<String> {
+        match &*self.phase.read() {
+            Phase::Closed => Some("the storage is being opened, or its disk is not writable".to_owned()),
+            Phase::Starting(_, reason) => Some(reason.to_string()),
+            Phase::Running(_) => None,
+        }
     }
 
     fn create_pages(self: Arc<Self>) -> axum::Router {

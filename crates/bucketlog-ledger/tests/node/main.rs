@@ -5,6 +5,7 @@ mod cluster;
 mod disk_faults;
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
+mod isolation;
 mod load;
 mod reads;
 mod recovery;

@@ -152,7 +152,7 @@ async fn restarted_nodes_with_changed_file_metadata_rejoin_two_voters_by_one_com
         wait_until("the voter has lost its leader", async || (!cluster.is_ready(index).await).then_some(())).await;
     }
     assert_unavailable(&cluster, &workload).await;
-    assert!(cluster.read_output(restarted).contains("bucketlog ledger resume"));
+    assert!(cluster.send_http_request(restarted, "/health").await.unwrap().contains("bucketlog ledger resume"));
     assert_eq!(cluster.resume_ledger(false).await.unwrap().absent_indexes, [fifth]);
     workload.wait_for_progress().await;
 

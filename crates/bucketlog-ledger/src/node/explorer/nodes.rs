@@ -1,5 +1,6 @@
 //! The ledger nodes, as this node sees them.
 
+use bucketlog_rpc::Monitor;
 use maud::{Markup, html};
 
 use super::layout::{format_count, render_notice, render_table};
@@ -55,9 +56,8 @@ pub fn render_nodes(node: &Node) -> Markup {
         } }
     };
     let rows = reports.into_iter().enumerate().map(render_node);
-    let reason = if let Phase::Starting(_, reason) = &*node.phase.read() { Some(reason.to_string()) } else { None };
     html! {
-        @if let Some(reason) = reason { (render_notice("warning", "This node is waiting to rejoin", reason)) }
+        @if let Some(reason) = node.get_wait_reason() { (render_notice("warning", "This node is waiting to rejoin", reason)) }
         h2 { "Ledger nodes" }
         div #nodes { (render_table(&["Node", "Address", "State", "#Last log entry"], rows, "")) }
     }
