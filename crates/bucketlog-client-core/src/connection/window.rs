@@ -1,8 +1,8 @@
 //! Limits the unacknowledged bytes of uploads, so that a small message never waits long behind them.
 //!
 //! The kernel would accept megabytes, which take minutes on a slow link. The window is the number of bytes that the
-//! link delivers in the target delay at its highest recent rate. That exceeds what TCP keeps in flight, so TCP alone
-//! reacts to loss. journal/client-slow-links.md has the windows that were measured.
+//! link delivers in the target delay at its highest recent rate.
+//! journal/client-slow-links.md has the windows that were measured.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,12 +10,14 @@ use std::time::Duration;
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
-/// The target delay is this many round trips, because TCP's startup grows by up to 2.9 per round trip.
-const ROUND_TRIP_FACTOR: u32 = 3;
-/// It is longer by this, which covers the scheduling delays of a nearby provider.
-const QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// A rate is remembered for one to two periods of this many target delays, which outlasts the recovery from a loss.
-const PERIOD_FACTOR: u32 = 3;
+/// The target delay in round trips during an upload's first period. TCP's startup grows by up to 2.9 per round trip.
+const STARTUP_FACTOR: f64 = 3.0;
+/// The same afterwards. It leaves room in the link's queue for the device's other traffic.
+const STEADY_FACTOR: f64 = 1.25;
+/// The target delay is longer by this, which covers the scheduling delays of a nearby provider.
+const QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// A rate is remembered for one to two periods of this many round trips, which outlasts the recovery from a loss.
+const PERIOD_FACTOR: u32 = 10;
 /// The window is written in this many parts, each of which is acknowledged separately.
 const PART_COUNT: u64 = 4;
 const FIRST_PART_BYTES: u64 = 1 << 10;
@@ -33,6 +35,7 @@ pub(crate) struct SendWindow {
     /// The largest window that an acknowledgement of the current period has called for.
     period_window_bytes: u64,
     period_end: Duration,
+    is_starting: bool,
 }
 
 #[derive(Debug)]
@@ -55,6 +58,7 @@ impl Default for SendWindow {
             base_delay,
             period_window_bytes: 0,
             period_end: Duration::ZERO,
+            is_starting: true,
         }
     }
 }
@@ -93,12 +97,16 @@ impl SendWindow {
         // At the minimum window, the delay is not caused by uploads: the path has changed or the provider is busy.
         let is_minimal = self.window_bytes.max(flight_bytes) <= MIN_WINDOW_BYTES;
         self.base_delay = if is_minimal { delay } else { self.base_delay.min(delay) };
-        let target_delay = ROUND_TRIP_FACTOR * self.base_delay + QUEUE_DELAY;
-        let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
         if now >= self.period_end {
-            self.window_bytes = std::mem::take(&mut self.period_window_bytes);
-            self.period_end = now + PERIOD_FACTOR * target_delay;
+            let period = PERIOD_FACTOR * (self.base_delay + QUEUE_DELAY);
+            self.is_starting = self.period_window_bytes == 0 || now >= self.period_end + period;
+            let previous_bytes = std::mem::take(&mut self.period_window_bytes);
+            self.window_bytes = if self.is_starting { INITIAL_WINDOW_BYTES } else { previous_bytes };
+            self.period_end = now + period;
         }
+        let target_delay =
+            self.base_delay.mul_f64(if self.is_starting { STARTUP_FACTOR } else { STEADY_FACTOR }) + QUEUE_DELAY;
+        let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
         self.period_window_bytes = self.period_window_bytes.max(target_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
         self.window_bytes = self.window_bytes.max(self.period_window_bytes);
     }
@@ -137,7 +145,7 @@ mod tests {
                 let (utilization, max_delay) =
                     simulate_upload(&mut SendWindow::default(), bytes_per_second, round_trip);
                 let initial_delay = get_transfer_time(INITIAL_WINDOW_BYTES, bytes_per_second);
-                let limit = (ROUND_TRIP_FACTOR * round_trip + 2 * QUEUE_DELAY).max(initial_delay);
+                let limit = (round_trip.mul_f64(STARTUP_FACTOR) + 2 * QUEUE_DELAY).max(initial_delay);
                 assert!(
                     utilization > 0.9 && max_delay <= limit,
                     "{bytes_per_second}, {round_trip:?}: {utilization}, {max_delay:?}"
