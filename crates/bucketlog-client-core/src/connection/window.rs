@@ -1,23 +1,23 @@
 //! Limits the unacknowledged bytes of uploads, so that a small message never waits long behind them.
 //!
 //! The kernel would accept megabytes, which take minutes on a slow link. The window is the number of bytes that the
-//! link delivers in the target delay at its highest recent rate.
-//! journal/client-slow-links.md has the windows that were measured.
+//! link delivers in the target delay. journal/client-slow-links.md has the windows that were measured.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, get_transfer_time};
+
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
-/// The target delay in round trips during an upload's first period. TCP's startup grows by up to 2.9 per round trip.
-const STARTUP_FACTOR: f64 = 3.0;
-/// The same afterwards. It leaves room in the link's queue for the device's other traffic.
-const STEADY_FACTOR: f64 = 1.25;
+/// The target delay in round trips is the round trip divided by this, within `DELAY_FACTORS`. On a short path that
+/// keeps the link's queue nearly empty. On a long one, a window that limited TCP would cost seconds at the start and
+/// after each loss.
+const DELAY_FACTOR_UNIT: Duration = Duration::from_millis(100);
+const DELAY_FACTORS: (f64, f64) = (1.25, 6.0);
 /// The target delay is longer by this, which covers the scheduling delays of a nearby provider.
 const QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// A rate is remembered for one to two periods of this many round trips, which outlasts the recovery from a loss.
-const PERIOD_FACTOR: u32 = 10;
 /// The window is written in this many parts, each of which is acknowledged separately.
 const PART_COUNT: u64 = 4;
 const FIRST_PART_BYTES: u64 = 1 << 10;
@@ -32,10 +32,6 @@ pub(crate) struct SendWindow {
     parts: VecDeque<Part>,
     /// The shortest delay of an acknowledgement since the window was last at its minimum.
     base_delay: Duration,
-    /// The largest window that an acknowledgement of the current period has called for.
-    period_window_bytes: u64,
-    period_end: Duration,
-    is_starting: bool,
 }
 
 #[derive(Debug)]
@@ -50,16 +46,7 @@ struct Part {
 impl Default for SendWindow {
     fn default() -> Self {
         let (parts, base_delay) = (VecDeque::new(), Duration::MAX);
-        Self {
-            window_bytes: INITIAL_WINDOW_BYTES,
-            sent_bytes: 0,
-            acknowledged_bytes: 0,
-            parts,
-            base_delay,
-            period_window_bytes: 0,
-            period_end: Duration::ZERO,
-            is_starting: true,
-        }
+        Self { window_bytes: INITIAL_WINDOW_BYTES, sent_bytes: 0, acknowledged_bytes: 0, parts, base_delay }
     }
 }
 
@@ -88,39 +75,36 @@ impl SendWindow {
     pub fn record_acknowledgement(&mut self, total_bytes: u64, now: Duration) -> u64 {
         let total_bytes = total_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
         while let Some(part) = self.parts.pop_front_if(|part| part.end <= total_bytes) {
-            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)), now);
+            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)));
         }
         total_bytes - std::mem::replace(&mut self.acknowledged_bytes, total_bytes)
     }
 
-    fn resize_window(&mut self, flight_bytes: u64, delay: Duration, now: Duration) {
-        // At the minimum window, the delay is not caused by uploads: the path has changed or the provider is busy.
+    fn resize_window(&mut self, flight_bytes: u64, delay: Duration) {
+        // At the minimum window, a delay that no slow link explains means that the path has changed.
         let is_minimal = self.window_bytes.max(flight_bytes) <= MIN_WINDOW_BYTES;
-        self.base_delay = if is_minimal { delay } else { self.base_delay.min(delay) };
-        if now >= self.period_end {
-            let period = PERIOD_FACTOR * (self.base_delay + QUEUE_DELAY);
-            self.is_starting = self.period_window_bytes == 0 || now >= self.period_end + period;
-            let previous_bytes = std::mem::take(&mut self.period_window_bytes);
-            self.window_bytes = if self.is_starting { INITIAL_WINDOW_BYTES } else { previous_bytes };
-            self.period_end = now + period;
-        }
-        let target_delay =
-            self.base_delay.mul_f64(if self.is_starting { STARTUP_FACTOR } else { STEADY_FACTOR }) + QUEUE_DELAY;
+        let min_delay = if is_minimal {
+            delay.saturating_sub(get_transfer_time(flight_bytes, SLOW_LINK_BYTES_PER_SECOND))
+        } else {
+            Duration::ZERO
+        };
+        self.base_delay = self.base_delay.clamp(min_delay, delay);
+        let factor = self.base_delay.div_duration_f64(DELAY_FACTOR_UNIT).clamp(DELAY_FACTORS.0, DELAY_FACTORS.1);
+        let target_delay = self.base_delay.mul_f64(factor) + QUEUE_DELAY;
         let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
-        self.period_window_bytes = self.period_window_bytes.max(target_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
-        self.window_bytes = self.window_bytes.max(self.period_window_bytes);
+        // A short delay with few bytes in flight shows only a lower bound of the link's rate.
+        let window_bytes = if delay < target_delay { self.window_bytes.max(target_bytes) } else { target_bytes };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::get_transfer_time;
 
     /// Uploads for 60 s over a link with an unbounded queue. Returns its utilization and the longest queueing delay.
     fn simulate_upload(window: &mut SendWindow, bytes_per_second: u64, round_trip: Duration) -> (f64, Duration) {
         let (mut now, mut link_free_at, mut max_delay) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
-        window.period_end = now;
         let (first_bytes, mut acknowledgements) = (window.sent_bytes, VecDeque::new());
         loop {
             while now.as_secs() < 60
@@ -145,7 +129,7 @@ mod tests {
                 let (utilization, max_delay) =
                     simulate_upload(&mut SendWindow::default(), bytes_per_second, round_trip);
                 let initial_delay = get_transfer_time(INITIAL_WINDOW_BYTES, bytes_per_second);
-                let limit = (round_trip.mul_f64(STARTUP_FACTOR) + 2 * QUEUE_DELAY).max(initial_delay);
+                let limit = (round_trip.mul_f64(DELAY_FACTORS.1) + 2 * QUEUE_DELAY).max(initial_delay);
                 assert!(
                     utilization > 0.9 && max_delay <= limit,
                     "{bytes_per_second}, {round_trip:?}: {utilization}, {max_delay:?}"
