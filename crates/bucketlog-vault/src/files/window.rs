@@ -14,7 +14,7 @@ const MAX_WINDOW: usize = 24;
 /// One transfer uses the link while the other waits for its round trip.
 const MIN_WINDOW: usize = 2;
 /// The window grows by one after each faster transfer, and shrinks by one after each slower one.
-/// On a link where no transfer is that fast, twice the shortest latency replaces it.
+/// On a link where no transfer is that fast, 1.5 times the shortest earlier latency replaces it.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 
 /// Spawns `transfers` and returns their outputs in order. Dropping the stream aborts those that are running.
@@ -22,16 +22,16 @@ pub(super) fn run_transfers<T: Send + 'static>(
     transfers: impl Iterator<Item = impl Future<Output = T> + Send + 'static>,
 ) -> impl Stream<Item = T> + Unpin {
     let (mut transfers, mut running, mut window) = (transfers.fuse(), FuturesOrdered::new(), MIN_WINDOW);
-    let mut min_latency = Duration::MAX;
+    let mut min_latency: Option<Duration> = None;
     stream::poll_fn(move |context| {
         for transfer in transfers.by_ref().take(window.saturating_sub(running.len())) {
             let start = Instant::now();
             running.push_back(join_task(tokio::spawn(async move { (transfer.await, start.elapsed()) })));
         }
         let adjust_window = |(output, latency)| {
-            min_latency = min_latency.min(latency);
-            window = if latency < TARGET_LATENCY.max(2 * min_latency) { window + 1 } else { window - 1 }
-                .clamp(MIN_WINDOW, MAX_WINDOW);
+            let target_latency = TARGET_LATENCY.max(min_latency.unwrap_or_default() * 3 / 2);
+            min_latency = Some(min_latency.unwrap_or(latency).min(latency));
+            window = if latency < target_latency { window + 1 } else { window - 1 }.clamp(MIN_WINDOW, MAX_WINDOW);
             output
         };
         running.poll_next_unpin(context).map(|result| result.map(adjust_window))
