@@ -59,6 +59,12 @@ impl ReadService {
         let result = result.and_then(|proof| {
             let fetched = read_range(disk, &query.bucket, query.first_sequence, query.max_count).expect(STORAGE_ERROR);
             let size = fetched.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+            // A released provider may delete its copy in the step in which the read has settled.
+            let rounds =
+                proof.iter().flat_map(|proof| proof.statements()).map(|signed| signed.statement.checkpoint.round);
+            if fetched.checkpoint.is_none() && rounds.fold(query.min_round, u64::max) > 0 {
+                return Err(Refusal::Moved);
+            }
             if fetched.range.is_none() && query.max_count > 0 && query.first_sequence < size {
                 return Err(Refusal::CatchingUp);
             }
