@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bucketlog_proof::BucketId;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::device::{IDLE_TIMEOUT_MS, MAX_RETRY_AFTER_MS};
 
 /// The most that measured latency raises an attempt's timeout, and the wait before a provider gets a request again.
@@ -32,12 +33,12 @@ pub(crate) const LEDGER_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two lookups of an unreachable provider's address.
 pub(crate) const ADDRESS_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_BACKOFF);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(MAX_RETRY_AFTER_MS as u64);
 
 /// Returns the pause before retry number `retry_index`. The jitter depends on the bucket, which keeps its order.
 pub fn get_backoff(retry_index: u32, bucket: &BucketId) -> Duration {
-    let backoff = MIN_BACKOFF.saturating_mul(1 << retry_index.min(16)).min(MAX_BACKOFF);
+    let backoff = RETRY_BACKOFF.get_delay(retry_index);
     backoff / 2 + backoff / 2 * u32::from(bucket.0[31]) / 255
 }
 

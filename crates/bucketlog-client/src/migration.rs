@@ -9,6 +9,7 @@ use bucketlog_proof::migration::{
 };
 use bucketlog_proof::{BucketRecord, Checkpoint, Operation, Primaries, ProviderId, Record, SigningKey};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::ledger::BucketEntry;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -20,9 +21,8 @@ use crate::{
 
 /// The most buckets of a batch whose ledger entries are read at a time.
 const MAX_CONCURRENT_BUCKETS: usize = 128;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// The interval doubles up to this. From then on, each poll also asks the new primaries for their progress.
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// From the longest interval on, each poll also asks the new primaries for their progress.
+const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_millis(400));
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a migration is requested again because its cutover timed out.
 const MAX_RETRY_COUNT: usize = 2;
@@ -193,13 +193,13 @@ impl Bucket {
         report_progress: &mut impl FnMut(CopyProgress),
     ) -> Result<BucketEntry, Error> {
         let stall_timeout = self.shared().config.migration_timeout;
-        let (mut deadline, mut interval) = (Instant::now() + stall_timeout, MIN_POLL_INTERVAL);
+        let (mut deadline, mut backoff) = (Instant::now() + stall_timeout, POLL_BACKOFF);
         let mut lags = CopyLags::default();
         loop {
             let state = match self.shared().fetch_bucket_entry(&self.state).await {
                 Ok(entry) => match entry.migration.target.filter(|target| target.epoch == epoch) {
                     None => return Ok(entry),
-                    Some(_) if interval < MAX_POLL_INTERVAL => MigrationStall::Copying(lags.0),
+                    Some(_) if !backoff.is_at_max() => MigrationStall::Copying(lags.0),
                     Some(target) => {
                         let copies = join_all(target.primaries.0.map(|provider| self.fetch_copied_counts(provider)));
                         // Without an answer, the known checkpoint is the best estimate of the total.
@@ -222,8 +222,7 @@ impl Bucket {
                 let (timeout, state) = (stall_timeout, Box::new(state));
                 return Err(UnavailableCause::MigrationStalled { epoch, timeout, state }.into());
             }
-            sleep(interval).await;
-            interval = MAX_POLL_INTERVAL.min(2 * interval);
+            sleep(backoff.take_delay()).await;
         }
     }
 

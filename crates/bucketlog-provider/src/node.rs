@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
 use bucketlog_store::{OpenError, Store};
 use tokio::time::{Instant, sleep};
@@ -18,7 +19,7 @@ use crate::session::run_session;
 use crate::{ProviderConfig, RunError, metadata};
 
 /// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
-const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
+const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), MAX_RESTART_DELAY);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -88,7 +89,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
 
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
 async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
-    let mut restart_delay = Duration::ZERO;
+    let (mut restart_delay, mut backoff) = (Duration::ZERO, RESTART_BACKOFF);
     loop {
         let store = current_store.insert(open_store(node).await?).clone();
         let start_time = Instant::now();
@@ -104,10 +105,10 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
         }
         close_store(current_store).await;
         if start_time.elapsed() > MAX_RESTART_DELAY {
-            restart_delay = Duration::ZERO;
+            (restart_delay, backoff) = (Duration::ZERO, RESTART_BACKOFF);
         }
         sleep(restart_delay).await;
-        restart_delay = (2 * restart_delay).clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
+        restart_delay = backoff.take_delay();
     }
 }
 

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use bucketlog_protocol::backoff::Backoff;
+
 use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Retries};
 use crate::connection::Wait;
@@ -118,6 +120,9 @@ impl ClientCore {
     }
 
     fn start_attempt(&mut self, operation: &mut PendingOperation, provider_index: usize) {
+        for late in &operation.attempts {
+            tracing::debug!(provider = ?self.providers[late.provider_index].id, phase = ?late.phase, wait = ?late.wait, "request is late");
+        }
         operation.retries.attempt_count += 1;
         self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
         let (request_id, now) = (operation.allocate_request_id(), self.now);
@@ -141,9 +146,9 @@ impl ClientCore {
     /// It does not grow with other retries, or a silent primary would delay those at the others by seconds each.
     pub(super) fn get_base_timeout(&self, operation: &PendingOperation, request_id: u64) -> Duration {
         let has_late_attempt = operation.attempts.iter().any(|attempt| attempt.request_id != request_id);
-        let factor = 2u32.saturating_pow(u32::from(has_late_attempt) + operation.retries.stall_count);
         let minimum = self.config.min_failover_timeout;
-        minimum.saturating_mul(factor).min(MAX_ATTEMPT_TIMEOUT).max(minimum)
+        let backoff = Backoff::new(minimum, MAX_ATTEMPT_TIMEOUT.max(minimum));
+        backoff.get_delay(u32::from(has_late_attempt) + operation.retries.stall_count)
     }
 
     /// Removes an attempt that has had its last response, or whose connection is closing.

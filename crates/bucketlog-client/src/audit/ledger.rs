@@ -9,14 +9,14 @@ use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::verdict::Fault;
 use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint};
+use bucketlog_protocol::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::{Bucket, Client, Error, InputError, UnavailableCause, VerificationCause};
 
 /// The longest wait for a verdict. A challenge takes longer behind others, or while its provider recovers.
 const VERDICT_TIMEOUT: Duration = Duration::from_millis(3 * CHALLENGE_DEADLINE_MS);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
 
 impl Client {
     /// Returns the verified evidence of `verdict`, which proves the ledger's record of a failed challenge.
@@ -76,7 +76,7 @@ impl Bucket {
 
     /// Returns `None` if the provider passes.
     async fn wait_for_verdict(&self, case: Digest, deadline: Instant) -> Result<Option<RecordProof>, Error> {
-        let mut interval = MIN_POLL_INTERVAL;
+        let mut backoff = POLL_BACKOFF;
         while Instant::now() < deadline {
             // The challenge outlasts an outage of the ledger.
             let proof = self.client.ledger().prove_case(case).await.ok().flatten();
@@ -86,9 +86,8 @@ impl Bucket {
                 Some(Record::Audit(AuditRecord::ChallengeCancelled { .. })) => {
                     return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
                 }
-                _ => sleep(interval).await,
+                _ => sleep(backoff.take_delay()).await,
             }
-            interval = (2 * interval).min(MAX_POLL_INTERVAL);
         }
         Err(UnavailableCause::ChallengeOpen { case, timeout: VERDICT_TIMEOUT }.into())
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
 use bucketlog_proof::file::EvidenceFile;
+use bucketlog_protocol::backoff::Backoff;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -20,8 +21,7 @@ use crate::{Client, Error, ErrorKind, KeptReceipt};
 const MAX_WATCHED_RECEIPTS: usize = 1 << 17;
 /// The most receipts that have a request in flight.
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 
 type EvidenceHandler = Arc<dyn Fn(EvidenceFile) + Send + Sync>;
 
@@ -107,19 +107,18 @@ pub(crate) fn watch_receipt(
 
 /// Repeats `request` for as long as it is worth retrying. Returns `None` after logging any other error.
 pub(super) async fn retry_request<T, F: Future<Output = Result<T, Error>>>(request: impl Fn() -> F) -> Option<T> {
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut backoff = RETRY_BACKOFF;
     loop {
         let error = match request().await {
             Ok(value) => return Some(value),
             Err(error) => error,
         };
         // A full queue or an empty account can change, and repeating a refused request costs nothing.
-        let may_change = matches!(error, Error::LedgerRejected(_)) && retry_delay < MAX_RETRY_DELAY;
+        let may_change = matches!(error, Error::LedgerRejected(_)) && !backoff.is_at_max();
         if error.kind() != ErrorKind::Unavailable && !may_change {
             tracing::warn!(%error, "cannot submit a dispute or an equivocation report");
             return None;
         }
-        sleep(retry_delay).await;
-        retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+        sleep(backoff.take_delay()).await;
     }
 }

@@ -7,6 +7,7 @@ use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRe
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::{AuditStatus, Outcome};
 use foldhash::HashMap;
@@ -31,29 +32,29 @@ const MAX_POLL_COUNT: usize = 60;
 /// How long the buckets of a peer's votes are audited after a failure that none of its co-signatures covers.
 const VOTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after a challenge that the peer passed. It doubles, because each one costs this provider its deposit.
-const MIN_BACKOFF: Duration = Duration::from_secs(5);
-const MAX_BACKOFF: Duration = Duration::from_secs(3600);
+const CHALLENGE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(3600));
 /// After this long without a challenge, the next pause is the shortest again.
 const BACKOFF_MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 /// Each peer's lock is held during an investigation, so a peer has one at a time.
 #[derive(Default)]
-pub(super) struct Escalations(Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<Backoff>>>>>);
+pub(super) struct Escalations(Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<Pause>>>>>);
 
 /// The latest pause, if the peer has failed no challenge since.
-struct Backoff {
+struct Pause {
     start_time: Instant,
-    duration: Duration,
+    backoff: Backoff,
 }
 
 pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Escalations, failure: AuditFailure) {
     let state = escalations.0.lock().entry(failure.peer).or_default().clone();
-    let Ok(mut backoff) = state.try_lock() else { return };
+    let Ok(mut pause) = state.try_lock() else { return };
     let Some(failure) = confirm_failure(session, failure).await else { return };
-    let previous = backoff.take().filter(|previous| previous.start_time.elapsed() < BACKOFF_MEMORY);
+    let previous = pause.take().filter(|previous| previous.start_time.elapsed() < BACKOFF_MEMORY);
     if challenge_peer(session, failure).await != Some(true) {
-        let duration = previous.map_or(MIN_BACKOFF, |previous| MAX_BACKOFF.min(2 * previous.duration));
-        *backoff = Some(Backoff { start_time: Instant::now(), duration });
+        let mut backoff = previous.map_or(CHALLENGE_BACKOFF, |previous| previous.backoff);
+        let duration = backoff.take_delay();
+        *pause = Some(Pause { start_time: Instant::now(), backoff });
         sleep(duration).await;
     }
 }

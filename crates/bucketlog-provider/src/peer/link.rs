@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, encode};
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::{Input, Message};
 use bucketlog_rpc::{FrameReader, FrameWriter, LinkStream};
 use futures::StreamExt;
@@ -27,7 +28,7 @@ const MAX_HELLO_BYTES: usize = 1024;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A link closes after this many intervals without a frame.
 const MAX_SILENT_TICKS: u32 = 5;
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
+const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_REDIAL_DELAY);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Link {
@@ -54,7 +55,7 @@ pub(super) async fn maintain_link(
     mut startup_check: Option<StartupCheck>,
 ) -> Result<(), SessionError> {
     let (mut link, mut address) = (peer.link.subscribe(), peer.address.subscribe());
-    let mut redial_delay = MIN_REDIAL_DELAY;
+    let mut backoff = REDIAL_BACKOFF;
     loop {
         let start_time = Instant::now();
         address.mark_unchanged();
@@ -67,13 +68,12 @@ pub(super) async fn maintain_link(
         let was_connected = peer.link.borrow().is_some();
         link.wait_for(|link| link.is_none()).await.ok();
         if was_connected && start_time.elapsed() > MAX_REDIAL_DELAY {
-            redial_delay = MIN_REDIAL_DELAY;
+            backoff = REDIAL_BACKOFF;
         }
         tokio::select! {
-            () = sleep(redial_delay) => {}
+            () = sleep(backoff.take_delay()) => {}
             _ = address.changed() => {}
         }
-        redial_delay = (2 * redial_delay).min(MAX_REDIAL_DELAY);
     }
 }
 
