@@ -16,7 +16,6 @@ import ssl
 import sys
 import time
 from collections.abc import Callable, Sequence
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,15 +26,12 @@ import provider_pb2
 import provider_pb2_grpc
 from blake3 import blake3
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec, ed25519
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, PublicFormat
+from cryptography.hazmat.primitives.asymmetric import ed25519
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from file_encoding import require
 from verify_file import Json, Verifier, compute_root, hash_bytes, hash_tagged, verify_signature
 
 IDENTITY_EXTENSION = x509.ObjectIdentifier("2.25.7094686100906863719")
-# The DER header of an OCTET STRING that holds a key and a signature.
-IDENTITY_PREFIX = bytes([0x04, 96])
 SERVER_NAME = "bucketlog"
 TIMEOUT_SECONDS = 10
 ATTEMPT_COUNT = 20
@@ -80,7 +76,7 @@ def read_statement_signature(stream: io.BytesIO) -> Json:
 
 
 class Client:
-    """One Ed25519 key, which is the bucket's owner, its payer and the TLS identity."""
+    """One Ed25519 key, which is the bucket's owner and its payer."""
 
     def __init__(self, genesis: Json) -> None:
         self.verifier = Verifier(genesis)
@@ -92,19 +88,6 @@ class Client:
     def sign_message(self, name: str, data: bytes) -> bytes:
         return self.key.sign(b"\x09bucketlog" + hash_tagged(name, self.network + data))
 
-    def create_certificate(self) -> tuple[bytes, bytes]:
-        """Returns a PEM key, and a self-signed certificate that binds it to this client's identity."""
-        key = ec.generate_private_key(ec.SECP256R1())
-        key_info = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-        identity = self.public_key + self.sign_message("tls-certificate", encode_u32(len(key_info)) + key_info)
-        name, now = x509.Name.from_rfc4514_string(f"CN={SERVER_NAME}"), datetime.now(UTC)
-        builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now + timedelta(days=1))
-        builder = builder.add_extension(
-            x509.UnrecognizedExtension(IDENTITY_EXTENSION, IDENTITY_PREFIX + identity), False
-        )
-        certificate = builder.sign(key, hashes.SHA256()).public_bytes(Encoding.PEM)
-        return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()), certificate
-
     def open_channel(self, node_key: str, address: str) -> grpc.Channel:
         """Fetches the node's certificate, checks that `node_key` signed it, and makes it the channel's only root."""
         host, _, port = address.rpartition(":")
@@ -114,7 +97,7 @@ class Client:
         key_info = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
         digest = hash_tagged("tls-certificate", self.network + encode_u32(len(key_info)) + key_info)
         verify_signature(node_key, digest, identity[-64:].hex())
-        credentials = grpc.ssl_channel_credentials(pem, *self.create_certificate())
+        credentials = grpc.ssl_channel_credentials(pem)
         options = [("grpc.ssl_target_name_override", SERVER_NAME), ("grpc.enable_http_proxy", 0)]
         return grpc.secure_channel(address, credentials, options)
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bucketlog_client::Client;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{ProviderRecord, ReadNonce, SignedEntry};
+use bucketlog_proof::{ProviderRecord, ReadNonce, SignedEntry, WriteId};
 use bucketlog_protocol::device::Request;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
@@ -21,6 +21,8 @@ const BATCH_LENGTH: usize = 64;
 const BLOB_LENGTH: usize = 256;
 /// The interval between the writes that busy subscribers follow.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
+/// Uploaders stand for ordinary users, and so wait after a refusal.
+const UPLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Args, Clone, Debug)]
@@ -36,7 +38,7 @@ pub struct InterferenceOptions {
     pub interference_transport: Transport,
 }
 
-/// Every kind other than `busy-subscribers` comes from one address.
+/// Every kind other than `busy-subscribers` and `uploads` comes from one address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum InterferenceKind {
     /// Appends with a wrong signature
@@ -54,6 +56,8 @@ pub enum InterferenceKind {
     PausedSubscribers,
     /// Subscribers of one bucket with up to 50 writes a second
     BusySubscribers,
+    /// Appends of 1 MiB, two at a time from each address
+    Uploads,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -129,7 +133,8 @@ impl Caller {
     }
 
     async fn run_connection(&self, index: u32) -> Result<()> {
-        let host_index = FIRST_HOST_INDEX + if self.kind == InterferenceKind::BusySubscribers { index } else { 0 };
+        let has_own_address = matches!(self.kind, InterferenceKind::BusySubscribers | InterferenceKind::Uploads);
+        let host_index = FIRST_HOST_INDEX + if has_own_address { index } else { 0 };
         let mut connection = RawConnection::open(&self.target, self.transport, host_index, None).await?;
         match self.kind {
             InterferenceKind::Connections => self.call_all(&mut connection, 1).await,
@@ -148,6 +153,9 @@ impl Caller {
                     self.counts.served_count.fetch_add(1, Ordering::Relaxed);
                 }
             }
+            InterferenceKind::Uploads => loop {
+                self.call_all(&mut connection, 2).await?;
+            },
             _ => loop {
                 self.call_all(&mut connection, BATCH_LENGTH).await?;
             },
@@ -155,11 +163,17 @@ impl Caller {
     }
 
     async fn call_all(&self, connection: &mut RawConnection, request_count: usize) -> Result<()> {
-        let record_result = |is_served| {
+        let mut is_any_refused = false;
+        let record_result = |is_served: bool| {
+            is_any_refused |= !is_served;
             let count = if is_served { &self.counts.served_count } else { &self.counts.refused_count };
             count.fetch_add(1, Ordering::Relaxed);
         };
-        connection.call_all((0..request_count).map(|_| self.build_request()).collect(), record_result).await
+        connection.call_all((0..request_count).map(|_| self.build_request()).collect(), record_result).await?;
+        if is_any_refused && self.kind == InterferenceKind::Uploads {
+            sleep(UPLOAD_RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     fn build_request(&self) -> Request {
@@ -176,6 +190,11 @@ impl Caller {
             }
             InterferenceKind::Valid | InterferenceKind::BusySubscribers => {
                 Request::Append(target.sign_blob(BLOB_LENGTH))
+            }
+            InterferenceKind::Uploads => {
+                let mut entry = self.saved_entry.entry.clone();
+                entry.header.write_id = WriteId(rand::random());
+                Request::Append(SignedEntry::sign_entries(vec![entry], &target.key, &target.network).remove(0))
             }
             InterferenceKind::Reads => Request::Read { query: target.build_query(0, 1), max_bytes },
             InterferenceKind::FreshReads => {

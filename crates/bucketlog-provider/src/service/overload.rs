@@ -21,9 +21,16 @@ const INITIAL_LIMIT: usize = 4096;
 const MAX_LIMIT: usize = 1 << 20;
 /// A stream with fewer pending appends than this may exceed the limit by half, so bulk writers cannot crowd it out.
 const LIGHT_STREAM_APPEND_COUNT: usize = 16;
+/// Longer blobs have a limit of their own, so uploads and small writes each keep a share.
+const MAX_SMALL_BLOB_BYTES: usize = 128 << 10;
+/// Such a blob counts as one append for each this many bytes.
+const BULK_UNIT_BYTES: usize = 32 << 10;
 
-#[derive(Clone)]
-pub(super) struct AppendLimiter(Arc<Mutex<State>>);
+#[derive(Default)]
+pub(super) struct AppendLimiter {
+    small: Arc<Mutex<State>>,
+    bulk: Arc<Mutex<State>>,
+}
 
 struct State {
     limit: usize,
@@ -45,22 +52,23 @@ struct Interval {
 
 /// One append's share of the limit, which is returned on drop.
 pub(super) struct AppendSlot {
-    limiter: AppendLimiter,
+    state: Arc<Mutex<State>>,
+    weight: usize,
     generation: usize,
     start_time: Instant,
     saved_latency: Option<Duration>,
 }
 
-impl Default for AppendLimiter {
+impl Default for State {
     fn default() -> Self {
         let now = Instant::now();
-        Self(Arc::new(Mutex::new(State {
+        Self {
             limit: INITIAL_LIMIT,
             pending_counts: [0; 2],
             generation: 0,
             generation_start_time: now,
             interval: Interval::new(now),
-        })))
+        }
     }
 }
 
@@ -68,25 +76,46 @@ impl AppendLimiter {
     /// Returns the reads that one step of the shards admits. An append stays for about three steps, so a saturated
     /// provider serves about one read for three appends.
     pub fn get_read_quota(&self) -> usize {
-        self.0.lock().limit / 8
+        self.small.lock().limit / 8
     }
 
     /// Returns a slot for a stream that has `stream_append_count` pending appends, unless the provider is overloaded.
-    pub fn admit_append(&self, stream_append_count: usize, now: Instant) -> Option<AppendSlot> {
-        let state = &mut *self.0.lock();
-        state.adjust_limit(now);
-        state.advance_generation(now);
-        let limit = if stream_append_count < LIGHT_STREAM_APPEND_COUNT { state.limit / 2 * 3 } else { state.limit };
-        if state.count_pending() >= limit {
-            state.interval.has_refused = true;
+    pub fn admit_append(&self, blob_length: usize, stream_append_count: usize, now: Instant) -> Option<AppendSlot> {
+        let (shared, weight) = if blob_length > MAX_SMALL_BLOB_BYTES {
+            (&self.bulk, blob_length / BULK_UNIT_BYTES)
+        } else {
+            (&self.small, 1)
+        };
+        let state = &mut *shared.lock();
+        if !state.check_capacity(stream_append_count < LIGHT_STREAM_APPEND_COUNT, now) {
             return None;
         }
-        state.pending_counts[0] += 1;
-        Some(AppendSlot { limiter: self.clone(), generation: state.generation, start_time: now, saved_latency: None })
+        state.pending_counts[0] += weight;
+        Some(AppendSlot {
+            state: shared.clone(),
+            weight,
+            generation: state.generation,
+            start_time: now,
+            saved_latency: None,
+        })
+    }
+
+    /// Returns false if an upload should be refused before it is received. It leaves a light stream's margin unused, so
+    /// that an accepted upload is rarely refused at its end.
+    pub fn check_upload(&self, length: usize, now: Instant) -> bool {
+        length <= MAX_SMALL_BLOB_BYTES || self.bulk.lock().check_capacity(false, now)
     }
 }
 
 impl State {
+    fn check_capacity(&mut self, is_light_stream: bool, now: Instant) -> bool {
+        self.adjust_limit(now);
+        self.advance_generation(now);
+        let has_capacity = self.count_pending() < if is_light_stream { self.limit / 2 * 3 } else { self.limit };
+        self.interval.has_refused |= !has_capacity;
+        has_capacity
+    }
+
     fn count_pending(&self) -> usize {
         self.pending_counts.iter().sum()
     }
@@ -130,14 +159,14 @@ impl AppendSlot {
 
 impl Drop for AppendSlot {
     fn drop(&mut self) {
-        let state = &mut *self.limiter.0.lock();
+        let state = &mut *self.state.lock();
         if let Some(count) = state.pending_counts.get_mut(state.generation - self.generation) {
-            *count -= 1;
+            *count -= self.weight;
         }
         if let Some(latency) = self.saved_latency {
-            state.interval.saved_count += 1;
-            state.interval.slow_counts[0] += usize::from(latency > TARGET_LATENCY / 2);
-            state.interval.slow_counts[1] += usize::from(latency > TARGET_LATENCY);
+            state.interval.saved_count += self.weight;
+            state.interval.slow_counts[0] += self.weight * usize::from(latency > TARGET_LATENCY / 2);
+            state.interval.slow_counts[1] += self.weight * usize::from(latency > TARGET_LATENCY);
         }
     }
 }
@@ -152,7 +181,7 @@ mod tests {
     fn run_overload(limiter: &AppendLimiter, now: &mut Instant, rate: usize) -> VecDeque<AppendSlot> {
         let mut queue = VecDeque::new();
         for _ in 0..2000 {
-            queue.extend(std::iter::from_fn(|| limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, *now)));
+            queue.extend(std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, *now)));
             *now += Duration::from_millis(10);
             queue.drain(..rate / 100).for_each(|slot| slot.record_saved(*now));
         }
@@ -171,9 +200,20 @@ mod tests {
     #[test]
     fn light_stream_is_admitted_while_a_bulk_writer_is_refused() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now)).collect();
+        let slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
         assert_eq!(slots.len(), INITIAL_LIMIT);
-        assert!(limiter.admit_append(0, now).is_some());
+        assert!(limiter.admit_append(0, 0, now).is_some());
+    }
+
+    #[test]
+    fn uploads_are_limited_by_their_bytes_and_apart_from_small_writes() {
+        let (limiter, now) = (AppendLimiter::default(), Instant::now());
+        let admit_upload =
+            || limiter.check_upload(1 << 20, now).then(|| limiter.admit_append(1 << 20, 0, now).unwrap());
+        let slots: Vec<_> = std::iter::from_fn(admit_upload).collect();
+        assert_eq!(slots.len(), 128);
+        assert!(limiter.admit_append(1 << 20, 0, now).is_some());
+        assert!(limiter.admit_append(MAX_SMALL_BLOB_BYTES, LIGHT_STREAM_APPEND_COUNT, now).is_some());
     }
 
     /// A quarter of 2,000 appends a second join a queue that saves 50 a second. The others are saved at once.
@@ -183,7 +223,7 @@ mod tests {
         let (mut waiting_slots, mut refused_count) = (VecDeque::new(), 0);
         for index in 0..120_000 {
             now += Duration::from_micros(500);
-            match limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now) {
+            match limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now) {
                 None => refused_count += 1,
                 Some(slot) if index % 4 == 0 => waiting_slots.push_back(slot),
                 Some(slot) => slot.record_saved(now),
@@ -200,7 +240,7 @@ mod tests {
     #[test]
     fn appends_that_never_finish_do_not_block_others() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let _slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now)).collect();
-        assert!(limiter.admit_append(LIGHT_STREAM_APPEND_COUNT, now + STALL_INTERVAL).is_some());
+        let _slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
+        assert!(limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now + STALL_INTERVAL).is_some());
     }
 }

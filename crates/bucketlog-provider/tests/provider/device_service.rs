@@ -12,7 +12,7 @@ use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
 use bucketlog_provider::ShardHook;
 
 use crate::bucket::Bucket;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, wait_until};
 use crate::device::{Device, list_blob_lengths};
 
 #[tokio::test]
@@ -194,4 +194,23 @@ async fn lying_or_silent_primary_cannot_spoil_a_fresh_read() {
         let (head, proof, _) = reader.read_fresh(&cluster, &bucket).await.unwrap();
         assert!(head.size == size && matches!(proof, FreshnessProof::Ledger(..)), "{head:?} {proof:?}");
     }
+}
+
+#[tokio::test]
+async fn cancelled_downloads_release_their_memory_and_a_small_response_overtakes_the_others() {
+    let cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    let mut device = Device::connect(&cluster, 0, 1).await;
+    device.append_entry(&bucket, &bucket.sign_blob(vec![7; MAX_BLOB_BYTES])).await;
+    let read = Request::Read { query: device.build_query(&bucket, &bucket.owner, 0), max_bytes: 1 };
+    let ids = [(); 3].map(|()| device.queue_request(&read));
+    device.send_frames(0).await;
+    cluster.wait_for_metric(0, "reads_total", 3).await;
+    ids[1..].iter().for_each(|id| _ = device.encoder.push_message(*id, &Request::Cancel));
+    let ping = device.send_request(Request::Ping).await;
+    let get_bytes = async || cluster.get_metric(0, "client_response_bytes").await.filter(|bytes| *bytes < 2 << 20);
+    wait_until("only one response is left", get_bytes).await;
+    assert_eq!(device.receive_response(ping).await, Some(Response::Pong));
+    assert_eq!(device.count_buffered_responses(ids[0]), 0);
+    assert_eq!(list_blob_lengths(&bucket, 0, device.receive_response(ids[0]).await.unwrap()), [MAX_BLOB_BYTES]);
 }

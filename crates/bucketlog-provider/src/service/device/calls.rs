@@ -52,6 +52,7 @@ impl Calls {
     ) -> io::Result<()> {
         match request {
             Request::Cancel => {
+                output.cancel_read(id);
                 self.calls.remove(&id).and_then(|call| call.abort_handle).iter().for_each(AbortHandle::abort)
             }
             Request::Credit(count) => {

@@ -8,9 +8,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bucketlog_protocol::Input;
-use bucketlog_protocol::api::AppendReply;
+use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::device::{
-    Decoded, FrameDecoder, IDLE_TIMEOUT_MS, MAX_REQUEST_BYTES, MAX_WHOLE_MESSAGE_BYTES, Request, Response,
+    Decoded, FrameDecoder, IDLE_TIMEOUT_MS, MAX_REQUEST_BYTES, MAX_WHOLE_MESSAGE_BYTES, OverloadCause, Request,
+    Response,
 };
 use bucketlog_rpc::provider::AppendRequest;
 use bucketlog_rpc::{ConnectionBudget, DeviceStream, Permit, SOCKET_BYTE_COST, SOCKET_READ_COST};
@@ -157,7 +158,7 @@ impl Connection {
         while let Some(decoded) = self.decoder.decode_next(&mut remaining).map_err(io::Error::other)? {
             match decoded {
                 Decoded::Message { id, message } => self.handle_request(id, message, now)?,
-                Decoded::Started { id, length } => self.start_upload(id, length),
+                Decoded::Started { id, length } => self.start_upload(id, length, now),
                 Decoded::Progress { .. } => continue,
                 Decoded::Aborted { id } => self.uploads.retain(|(upload_id, _)| *upload_id != id),
             }
@@ -173,13 +174,18 @@ impl Connection {
         Ok(())
     }
 
-    fn start_upload(&mut self, id: u64, length: usize) {
+    fn start_upload(&mut self, id: u64, length: usize, now: Instant) {
         self.add_pause(self.call.budget.charge_work(CONTROL_COST));
-        match self.call.budget.reserve_append(length) {
+        let ReadCall { session, budget, .. } = &self.call;
+        let result = match session.clients.append_limiter.check_upload(length, now) {
+            true => budget.reserve_append(length).map_err(RequestError::from),
+            false => Err(costs::record_refusal(session, budget, Refusal::Overloaded, OverloadCause::AppendQueue)),
+        };
+        match result {
             Ok(permit) => self.uploads.push((id, permit)),
-            Err(overload) => {
+            Err(error) => {
                 self.decoder.discard_message(id);
-                self.output.queue_response(id, &Response::Overloaded(overload));
+                self.output.queue_response(id, &error.into());
             }
         }
     }

@@ -72,6 +72,13 @@ impl OutputQueue {
         }
     }
 
+    /// Drops the unsent chunks of a response.
+    pub fn cancel_read(&mut self, id: u64) {
+        if self.chunked_permits.remove(&id).is_some() {
+            self.encoder.cancel_message(id);
+        }
+    }
+
     /// Writes until the queue is empty or the socket is full. Returns the IDs of the [`Self::queue_read`]s written.
     pub fn write_responses(&mut self, context: &mut Context<'_>, stream: &mut DeviceStream) -> io::Result<Vec<u64>> {
         let (mut sent_ids, mut write_bytes) = (Vec::new(), MIN_WRITE_BYTES);
