@@ -143,6 +143,22 @@ impl<R: LogReader> CollapseRules<'_, R> {
     }
 }
 
+/// Returns the runs of `collapse`, the entry at `sequence`, except those of which a copy already has a later version.
+pub(crate) fn select_current_runs(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    collapse: &Collapse,
+) -> Result<Collapse, StorageError> {
+    let mut runs = Vec::new();
+    for run in &collapse.runs {
+        if reader.list_runs(bucket, run.sequences.clone())?.iter().all(|stored| stored.collapsed_by <= sequence) {
+            runs.push(run.clone());
+        }
+    }
+    Ok(Collapse { runs })
+}
+
 /// Returns true if a log of `size` entries can still prove all that it omits after `collapse`.
 ///
 /// It is the part of [`CollapseRules::is_valid`] that a copy can check although it has skipped some delete entries.
@@ -152,7 +168,8 @@ pub(crate) fn keeps_proofs(
     size: u64,
     collapse: &Collapse,
 ) -> Result<bool, StorageError> {
-    let Some(removed) = list_removed_ranges(reader, bucket, size, collapse)? else { return Ok(false) };
+    let current = select_current_runs(reader, bucket, size, collapse)?;
+    let Some(removed) = list_removed_ranges(reader, bucket, size, &current)? else { return Ok(false) };
     if removed.iter().map(|range| range.end - range.start).sum::<u64>() > MAX_REMOVED_COUNT {
         return Ok(false);
     }

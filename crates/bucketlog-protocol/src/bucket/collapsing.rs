@@ -8,7 +8,7 @@ use bucketlog_proof::{
 use super::Bucket;
 use super::persistence::Change;
 use crate::api::Refusal;
-use crate::collapse::{CollapseRules, keeps_proofs, list_removed_ranges};
+use crate::collapse::{CollapseRules, keeps_proofs, list_removed_ranges, select_current_runs};
 use crate::context::Context;
 use crate::storage::NewEntries;
 use crate::{Storage, StorageError};
@@ -60,14 +60,15 @@ impl Bucket {
     ) -> Result<bool, StorageError> {
         let decode_entry = |entry: &Entry| Collapse::from_entry(entry).zip(Horizon::from_header(&entry.header));
         let Some((collapse, horizon)) = entries.iter().last().and_then(decode_entry) else { return Ok(false) };
-        for bounds in collapse.runs {
+        let sequence = end.frontier.size() - 1;
+        for bounds in select_current_runs(&context.storage, &self.id(), sequence, &collapse)?.runs {
             let get_node = |node| context.storage.get_node(&self.id(), node);
             let start = LogPosition {
                 frontier: Frontier::load(bounds.sequences.start, get_node)?,
                 byte_count: bounds.bytes.start,
             };
             let run = CollapsedRun::load(bounds, get_node)?;
-            context.storage.collapse_run(&self.id(), &start, &run, end.frontier.size() - 1)?;
+            context.storage.collapse_run(&self.id(), &start, &run, sequence)?;
         }
         self.info.horizon = horizon;
         Ok(true)
@@ -163,6 +164,7 @@ impl Bucket {
         if self.unproven_deletion_count == 0 {
             return Ok(true);
         }
+        let collapse = select_current_runs(storage, &bucket, size, &collapse)?;
         let mut awaited = Vec::new();
         for range in list_removed_ranges(storage, &bucket, size, &collapse)?.unwrap_or_default() {
             awaited.extend(storage.list_deleting_sequences(&bucket, range)?.into_iter().flatten());

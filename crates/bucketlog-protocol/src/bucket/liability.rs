@@ -84,7 +84,9 @@ impl Bucket {
                 let split = start.clamp(range.start, range.end);
                 let stored = context.storage.list_deleting_sequences(&self.id(), range.start..split)?;
                 let appended = (split..range.end).map(|sequence| deleted_by[(sequence - start) as usize]);
+                let runs = context.storage.list_runs(&self.id(), range.start..split)?;
                 let rows = range.zip(stored.into_iter().chain(appended));
+                let rows = rows.filter(|(sequence, _)| runs.iter().all(|run| !run.bounds.sequences.contains(sequence)));
                 proven.extend(
                     rows.filter(|(_, awaited)| *awaited >= Some(delete_sequence)).map(|(sequence, _)| sequence),
                 );

@@ -143,6 +143,8 @@ fn run_seed(seed: u64) -> usize {
         bucket = history.drain(durable_index..).rev().find(is_recovered).expect("a durable update is lost");
         if bucket.staged.is_some() {
             bucket.commit_with_runs(&mut store).unwrap();
+            // The next iteration takes its first state as durable.
+            store.sync_journal().unwrap();
         }
         bucket.verify_ranges(&store, random.random_range(10..200));
     }

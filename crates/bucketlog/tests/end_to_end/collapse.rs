@@ -1,15 +1,19 @@
 //! A bucket whose deleted entries its primaries have collapsed.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::{Archive, Bucket, Error, ImportOptions, LogEntry, generate_write_id};
-use bucketlog_proof::{EntryKind, SignedEntry};
+use bucketlog_proof::{EntryKind, SignedEntry, SigningKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_vault::Keys;
 use futures::TryStreamExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
-use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, block_on};
+use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, block_on, generate_bytes};
 use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
@@ -68,5 +72,60 @@ fn collapsed_bucket_is_read_audited_copied_moved_and_exported() {
         let entries: Vec<LogEntry> = imported.bucket.read_range(..).try_collect().await.unwrap();
         let blobs: Vec<_> = entries.iter().filter(|entry| entry.header.kind == EntryKind::Blob).collect();
         assert_eq!((blobs.len(), blobs[1].blob.len(), blobs[2].sequence), (3, 50_000, last_sequence));
+    });
+}
+
+/// Appends and deletes until `is_done`, and returns the live blobs by sequence number.
+async fn churn_bucket(bucket: &Bucket, seed: u64, is_done: &AtomicBool) -> BTreeMap<u64, Vec<u8>> {
+    let (mut random, mut live) = (StdRng::seed_from_u64(seed), BTreeMap::new());
+    while !is_done.load(Ordering::Relaxed) {
+        let blobs: Vec<_> =
+            (0..random.random_range(1..40)).map(|_| generate_bytes(random.random_range(0..8000))).collect();
+        let saved = bucket.append_batch(blobs.iter().cloned().map(Into::into).collect()).await.unwrap();
+        for (saved, blob) in saved.iter().zip(blobs) {
+            assert_eq!(live.insert(saved.sequence, blob), None);
+        }
+        let probability = (live.len() as f64 / 10_000.0).min(1.0);
+        let deleted: Vec<_> = live.extract_if(.., |_, _| random.random_bool(probability)).collect();
+        bucket.delete(deleted.iter().map(|(sequence, _)| *sequence..sequence + 1)).await.unwrap();
+    }
+    live
+}
+
+#[test]
+fn every_primary_keeps_exactly_the_live_blobs_through_kills_and_disk_losses() {
+    let mut options = ClusterOptions { ledger_node_count: 1, provider_count: 3, ..Default::default() };
+    options.provider_settings.insert("dispute_retention".into(), "1s".into());
+    let cluster = TestCluster::start_with(options);
+    block_on(async {
+        let (client, is_done) = (create_client(&cluster), AtomicBool::new(false));
+        let bucket = client.create_bucket(&SigningKey::generate(), 0, None).await.unwrap();
+        let primaries = bucket.record().primaries.0;
+        let inject_faults = async {
+            for (index, provider) in primaries.iter().cycle().take(6).enumerate() {
+                let name = provider.to_string();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                cluster.cluster.kill_node(&name).await.unwrap();
+                if index % 2 == 1 {
+                    std::fs::remove_dir_all(cluster.cluster.get_node(&name).unwrap().data_directory()).unwrap();
+                }
+                tokio::time::sleep(Duration::from_millis(700 * index as u64)).await;
+                cluster.cluster.start_node(&name).await.unwrap();
+                // The next fault waits until this primary has recovered and caught up.
+                let saved = bucket.append(vec![0]).await.unwrap();
+                bucket.pin_provider(*provider).unwrap().read(saved.sequence).await.unwrap();
+                bucket.delete(Some(saved.sequence..saved.sequence + 1)).await.unwrap();
+            }
+            is_done.store(true, Ordering::Relaxed);
+        };
+        let (expected, ()) = tokio::join!(churn_bucket(&bucket, 1, &is_done), inject_faults);
+        for provider in primaries {
+            let entries: Vec<LogEntry> =
+                bucket.pin_provider(provider).unwrap().read_range(..).try_collect().await.unwrap();
+            assert!(entries.iter().any(|entry| entry.collapsed_run.is_some()));
+            let live =
+                entries.iter().filter(|entry| entry.header.kind == EntryKind::Blob && entry.deleted_by.is_none());
+            assert!(live.map(|entry| (entry.sequence, entry.blob.to_vec())).collect::<BTreeMap<_, _>>() == expected);
+        }
     });
 }
