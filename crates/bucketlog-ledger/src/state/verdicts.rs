@@ -90,7 +90,7 @@ impl<S: Store> View<'_, S> {
         CASES.get(self.store, case)
     }
 
-    /// Returns the first [`MAX_LISTED_VERDICTS`] verdicts whose history index is at least `from_index`.
+    /// Returns the first 1,024 verdicts whose history index is at least `from_index`.
     pub fn list_verdicts(&self, from_index: u64) -> Result<Vec<FeedRecord>, StoreError> {
         self.load_verdicts(VERDICTS.list_values(
             self.store,

@@ -88,6 +88,7 @@ async fn measure_decisions() {
     let mut cluster = start_default_cluster().await;
     measure_failovers(&mut cluster).await;
     measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
+    measure_phase(&cluster, "30,000 lookups", look_up_buckets(&cluster, 30_000)).await;
     measure_phase(&cluster, "10,000 decisions/s", decide_rounds(&cluster, 1, 10_000, 4)).await;
     let sign_transactions = |provider_index| {
         let parties = cluster.parties.clone();
@@ -329,4 +330,14 @@ async fn measure_failovers(cluster: &mut Cluster) {
             start.elapsed() - failover_time
         );
     }
+}
+
+async fn look_up_buckets(cluster: &Cluster, lookup_count: usize) {
+    let clients = [0, 1, 2, 3, 4].map(|index| cluster.connect_to_node(index));
+    let look_up_bucket = async |index: usize| {
+        let bucket = cluster.parties.get_bucket_id(rand::random_range(0..KNOWN_BUCKET_COUNT));
+        let lookup = clients[index % clients.len()].lookup_bucket(bucket).await.unwrap().unwrap();
+        lookup.verify(&bucket, &cluster.genesis, &bucketlog_proof::DirectVerifier).unwrap();
+    };
+    stream::iter(0..lookup_count).for_each_concurrent(64, look_up_bucket).await;
 }
