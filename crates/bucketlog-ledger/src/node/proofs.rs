@@ -101,12 +101,12 @@ impl Node {
         let replica = self.get_current_replica()?;
         let min_size = indexes.into_iter().max().map_or(0, |index| index + 1);
         let SignedHead { head, signature } = replica.heads.wait_for_head(min_size).await?;
-        let node_index = self.index;
+        let (node_index, cache) = (self.index, replica.node_cache.clone());
         let prove = move |view: View<'_, TreeStore>| {
             let mut proofs = Vec::with_capacity(N);
             for index in indexes {
                 if let Some((FeedRecord { record, time_ms, .. }, path)) =
-                    view.prove_record_in_prefix(index, head.size)?
+                    view.prove_record_in_prefix(index, head.size, Some(&cache))?
                 {
                     proofs.push(RecordProof { record, time_ms, index, path, head, node_index, signature });
                 }

@@ -22,13 +22,15 @@ use crate::raft::rejoin::{NodeReport, PromiseBound};
 use crate::raft::snapshot::SnapshotReceiver;
 use crate::raft::types::{LogId, NodeIndex, StampedCommand, Vote};
 use crate::raft::{MAX_LOG_BYTES, Raft, build_raft_config};
-use crate::state::{Command, Outcome, Rejection};
+use crate::state::{Command, NodeCache, Outcome, Rejection};
 use crate::storage::log::Log;
 use crate::storage::{Monitor, Storage};
 
 /// A node serves feeds, and is healthy, while its state is at most this old, plus two round trips to its
 /// leader. That covers one election.
 const MAX_STALENESS: Duration = Duration::from_millis(1500);
+/// About 20 MB, which holds the paths of all providers' records and the upper levels of every other path.
+const CACHED_NODE_COUNT: usize = 1 << 18;
 
 pub struct Replica {
     pub raft: Raft,
@@ -38,6 +40,7 @@ pub struct Replica {
     pub snapshot_receiver: SnapshotReceiver,
     pub bound: PromiseBound,
     pub heads: ConfirmedHeads,
+    pub node_cache: Arc<NodeCache>,
     /// Signals that the state has new tables.
     pub compaction_trigger: Notify,
     /// When a node last accepted a part of a snapshot from this one.
@@ -101,6 +104,7 @@ impl Replica {
             publisher,
             monitor,
             bound,
+            node_cache: NodeCache::new(CACHED_NODE_COUNT).into(),
             heads: ConfirmedHeads::default(),
             peers: node.peers.clone(),
             transfer_time,

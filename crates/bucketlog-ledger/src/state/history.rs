@@ -18,6 +18,9 @@ const NODES: Table<(u8, OrderedIndex), Digest> = Table::new(TableId::HistoryNode
 /// The root of each largest subtree whose records are all pruned. Nothing below it is stored.
 const PRUNED_NODES: Table<(u8, OrderedIndex), Digest> = Table::new(TableId::PrunedNodes);
 
+/// Hashes of one history, by level and index. A complete subtree's hash never changes.
+pub type NodeCache = quick_cache::sync::Cache<(u8, u64), Digest>;
+
 /// A record that a command appended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AppendedRecord {
@@ -74,7 +77,7 @@ impl<S: Store> View<'_, S> {
 
     /// Returns record `index` and its path to [`super::Summary::get_head`], unless it is pruned or does not exist yet.
     pub fn prove_record(&self, index: u64) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
-        self.prove_record_in_prefix(index, self.summary.frontier.size())
+        self.prove_record_in_prefix(index, self.summary.frontier.size(), None)
     }
 
     /// Like [`Self::prove_record`], for the root of [`Self::compute_root`].
@@ -82,11 +85,16 @@ impl<S: Store> View<'_, S> {
         &self,
         index: u64,
         size: u64,
+        cache: Option<&NodeCache>,
     ) -> Result<Option<(FeedRecord, Vec<Digest>)>, StoreError> {
         let Some(record) = self.find_record(index)?.filter(|_| index < size && self.has_prefix(size)) else {
             return Ok(None);
         };
-        Ok(Some((record, prove_inclusion(index, size, |node| get_node(self.store, node))?)))
+        let get_cached_node = |node: NodeId| match cache {
+            Some(cache) => cache.get_or_insert_with(&(node.level, node.index), || get_node(self.store, node)),
+            None => get_node(self.store, node),
+        };
+        Ok(Some((record, prove_inclusion(index, size, get_cached_node)?)))
     }
 
     pub fn find_record(&self, index: u64) -> Result<Option<FeedRecord>, StoreError> {

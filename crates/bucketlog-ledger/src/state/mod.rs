@@ -40,7 +40,7 @@ use self::deadlines::DeadlineQueue;
 pub use self::disputes::{DisputeCommand, DisputeRejection, DisputeRequest, VerifiedAnswer};
 pub use self::faults::{AVOIDANCE_MS, MAX_RECENT_DOWNTIME_MS};
 pub use self::feeds::Audience;
-pub use self::history::AppendedRecord;
+pub use self::history::{AppendedRecord, NodeCache};
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply};
 use self::migration::CustodyTable;
