@@ -85,7 +85,7 @@ the executor. All 35 process tests passed before it first ran, and 73 of its fir
 | An import dropped only a `chmod` | The device lost its base, and reverted an edit. | A base also names the version that wrote its contents. |
 | A file was unreadable during a copy's first pass | It later counted as new. | It is marked for comparison. |
 | A pack that `gc` had closed counted as lost | Idle devices uploaded. | Only `put` replaces such a pack. |
-| Five ways in which modes did not converge | | Modes are merged like contents, with an intent. |
+| Modes were chosen or recorded apart from the change | They did not converge, or an idle device undid a `chmod`. | Modes are merged like contents, with an intent. |
 
 Three kinds of failure were errors of the simulation. A user's change ran on an unmounted disk. Conflict names repeat after the import of an older archive. Two
 devices can also create one file independently, by the same rename or by storing it again after such an import.

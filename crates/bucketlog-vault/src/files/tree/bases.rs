@@ -35,7 +35,10 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             _ if item.is_none() && !local.is_known_absent(path, false) => continue,
             Intent::Download { base, .. } if item.is_some_and(|item| has_content(item, base)) => Some(base.clone()),
             Intent::RemoveLocal { inode } if item.is_none_or(|item| item.fingerprint.inode != *inode) => None,
-            Intent::Download { .. } | Intent::RemoveLocal { .. } => state.base.clone(),
+            Intent::SetLocalMode(base) if item.is_some_and(|item| item.node.mode == base.local_mode) => {
+                Some(base.clone())
+            }
+            Intent::Download { .. } | Intent::RemoveLocal { .. } | Intent::SetLocalMode(_) => state.base.clone(),
         };
         bases.push((path.clone(), base));
     }

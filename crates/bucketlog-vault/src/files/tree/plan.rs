@@ -232,11 +232,11 @@ impl Planner<'_> {
             None => (true, !is_put),
         };
         if is_remote_mode_changed && !is_put {
-            // The contents need a base even if the pass ends before the modes are merged. In this one, both have changed.
+            // The contents need a base even if the pass ends before the modes are merged. No mode equals its own.
             if base.is_none() {
                 self.plan.bases.push((
                     path.clone(),
-                    Some(Base { local_mode: remote_mode, ..Base::for_copy(version, summary, item) }),
+                    Some(Base { local_mode: u32::MAX, remote_mode: u32::MAX, ..Base::new(version, summary, item) }),
                 ));
             }
             let mode = if is_local_mode_changed { intersect_modes(remote_mode, local_mode) } else { remote_mode };

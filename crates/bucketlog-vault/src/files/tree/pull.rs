@@ -50,8 +50,7 @@ impl Pass {
             trees.staging_directories.clear();
             trees.check_disks()?;
             trees.state.restore_modes()?;
-            trees.set_local_attributes(local_attributes);
-            Ok(())
+            trees.set_local_attributes(local_attributes)
         })
         .await
     }
@@ -332,7 +331,16 @@ impl Trees {
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.
-    fn set_local_attributes(&mut self, mut items: Vec<(Item, u32)>) {
+    fn set_local_attributes(&mut self, mut items: Vec<(Item, u32)>) -> Result<()> {
+        for (item, mode) in
+            items.iter().filter(|(item, mode)| *mode == item.node.mode && self.command != Command::GetVersion)
+        {
+            let is_changed = |local: &&LocalItem| local.node.mode != *mode && local.node.content == item.node.content;
+            let Some(local) = self.local.items.get(&item.path).filter(is_changed) else { continue };
+            let base = Base { local_mode: *mode, ..Base::new(item.version, item.node.to_summary(), local) };
+            self.state.tree.set_intent(&item.path, Some(Intent::SetLocalMode(base)));
+        }
+        self.state.save()?;
         let new_paths: BTreeSet<VaultPath> = self.report.downloaded.iter().cloned().collect();
         items.sort_by(|left, right| right.0.path.cmp(&left.0.path));
         for (item, mode) in items {
@@ -367,6 +375,7 @@ impl Trees {
                 Err(error) => self.fail_attributes(&item.path, error),
             }
         }
+        Ok(())
     }
 
     fn record_download(&mut self, path: &VaultPath, base: Base) {

@@ -71,6 +71,7 @@ pub(super) enum Intent {
     },
     /// The path is part of a copy, and was unreadable when the rest was compared with the history.
     Compare,
+    SetLocalMode(Base),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
