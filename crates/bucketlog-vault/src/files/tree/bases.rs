@@ -76,10 +76,9 @@ pub(super) fn find_content_version(remote: &Catalog, item: &Item) -> u64 {
 }
 
 pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> Option<VersionSummary> {
-    let is_base = |summary: &VersionSummary| {
-        summary.number == base.version && summary.node.is_some_and(|node| node.content_id == base.content_id)
-    };
-    remote.list_summaries(path).into_iter().rfind(is_base)
+    // One record can give a path two versions, of which devices see only the last.
+    let summary = remote.list_summaries(path).into_iter().rfind(|summary| summary.number == base.version);
+    summary.filter(|summary| summary.node.is_some_and(|node| node.content_id == base.content_id))
 }
 
 /// Handles the directories that are on another file system than their bases describe.
