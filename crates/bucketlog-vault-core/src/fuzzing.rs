@@ -2,11 +2,14 @@
 
 use std::path::{Component, Path};
 
-use bucketlog_proof::{Digest, decode, encode};
+use bucketlog_proof::{Digest, EntryKind, decode, encode};
 
 use crate::catalog::{Catalog, ChunkLocation, RecordOrigin};
+use crate::envelope::{BodyKind, compress_bytes};
+use crate::keyring::Keyring;
 use crate::record::{Operation, Record};
-use crate::{Content, EditId, Node, Timestamp, VaultPath};
+use crate::replica::{MetadataEntry, Replica, StoredEntry, decode_pack};
+use crate::{Content, EditId, Keys, Node, Timestamp, VaultPath};
 
 /// Returns a valid encoded record with one operation, which the bytes of `choices` select.
 pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
@@ -66,6 +69,30 @@ pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
         assert_eq!(catalog.list_summaries(path), compacted.list_summaries(path));
     }
     pages
+}
+
+/// Replays entries that a granted writer has encrypted correctly. Each has a choice of its type, and any link and body.
+pub fn replay_entries(items: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
+    let keys = Keys::derive(&("abandon ".repeat(23) + "art").parse().expect("the phrase is valid"));
+    let keyring = Keyring::new(&keys, &keys.derive_owner_access());
+    let mut replica = Replica::new(keyring.clone());
+    for (sequence, (choice, link, body)) in (0..).zip(items) {
+        let (body_kind, body) = match choice % 4 {
+            0 => (BodyKind::Keys, body),
+            _ => (BodyKind::Record { parts: Vec::new() }, compress_bytes(&body)),
+        };
+        let blob = keyring
+            .encrypt_entry(decode(&link).unwrap_or_default(), body_kind, &body)
+            .expect("the first key is shared");
+        let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob };
+        decode_pack(&keyring, &entry).ok();
+        replica
+            .apply_entries(&[MetadataEntry { entry, parts: Vec::new(), outline: None }], sequence + 1, 1)
+            .expect("the owner lacks no key");
+        (replica.is_snapshot_due() || choice >= 128).then(|| replica.start_snapshot());
+        assert!(replica.list_deletable_entries().is_empty(), "an unsigned record made an entry deletable");
+    }
+    list_valid_tree(&replica.catalog);
 }
 
 /// Panics if `bytes` decode as the pages of a snapshot that is not a tree of relative paths.

@@ -6,7 +6,7 @@ use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::catalog::{ChunkLocation, PackUsage};
+use super::catalog::{ChunkLocation, PackUsage, Summaries};
 use super::discovery::ReplayDepth;
 use super::envelope::BodyKind;
 use super::error::{FileError, Result, retry_after_collection};
@@ -92,7 +92,10 @@ impl Vault {
         for _ in 0..2 {
             let rewrite = allow_full_bucket(retry_after_collection(|| self.rewrite_packs()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
-            let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
+            let mut compaction = allow_full_bucket(retry_after_collection(|| self.compact_records(None)).await)?;
+            if compaction.is_none() {
+                compaction = allow_full_bucket(self.compact_full_bucket(options, &mut report).await)?;
+            }
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             report.rewritten_bytes += rewrite.unwrap_or(0);
             report.lacks_quota = rewrite.is_none() || compaction.is_none();
@@ -141,8 +144,26 @@ impl Vault {
         self.0.state.read().catalog.chunks.list_pack_usage().filter(is_selected).collect()
     }
 
-    async fn compact_records(&self) -> Result<()> {
+    /// Where the old records leave no room for their own summaries, it stores those only after deleting the records.
+    async fn compact_full_bucket(&self, options: &GarbageOptions, report: &mut GarbageReport) -> Result<()> {
+        let summaries = self.0.state.write().catalog.take_summaries();
+        let free_records = async {
+            self.store_compaction().await?;
+            self.delete_unused_entries(options, RangeSet::new()).await
+        };
+        let result = free_records.await;
+        self.0.state.write().catalog.restore_summaries(&summaries);
+        report.deleted_pack_count += result?;
+        retry_after_collection(|| self.compact_records(Some(&summaries))).await
+    }
+
+    async fn compact_records(&self, added_summaries: Option<&Summaries>) -> Result<()> {
         self.refresh_verified().await?;
+        if let Some(summaries) = added_summaries {
+            let mut state = self.0.state.write();
+            state.catalog.restore_summaries(summaries);
+            state.has_changes = true;
+        }
         if !self.0.state.read().has_changes {
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use futures::TryStreamExt;
+use futures::StreamExt;
 use rangemap::RangeSet;
 
 use super::Vault;
@@ -46,8 +46,9 @@ impl Vault {
         };
         let ((mut snapshot, pages), history_pages, reusable, records, mut obsolete) =
             self.run_blocking(encode_state).await;
-        snapshot.pages = self.store_pages(pages, &reusable).await?;
-        let history_pages = self.store_pages(history_pages, &reusable).await?;
+        let page_count = pages.len();
+        snapshot.pages = self.store_pages([pages, history_pages].concat(), &reusable).await?;
+        let history_pages = snapshot.pages.split_off(page_count);
         let used_pages = collect_ranges(snapshot.pages.iter().chain(&history_pages).map(|page| page.sequence));
         used_pages.into_iter().chain(records.clone()).for_each(|run| obsolete.remove(run));
         let [obsolete_records, obsolete_pages] = [records, obsolete].map(Vec::from_iter);
@@ -71,6 +72,14 @@ impl Vault {
                 Ok(PageReference { sequence, hash })
             }
         };
-        run_transfers(pages.into_iter().map(store_page)).try_collect().await
+        let results: Vec<Result<_>> = run_transfers(pages.into_iter().map(store_page)).collect().await;
+        // No record lists the new pages yet, and they would take the room for a smaller snapshot.
+        if results.iter().any(|result| result.as_ref().is_err_and(FileError::is_quota_exceeded)) && self.0.may_delete()
+        {
+            let new_pages = results.iter().flatten().filter(|page| !reusable.contains_key(&page.hash));
+            let ranges = Vec::from_iter(collect_ranges(new_pages.map(|page| page.sequence)));
+            self.0.log.delete_entries(ranges).await?;
+        }
+        results.into_iter().collect()
     }
 }

@@ -74,6 +74,25 @@ async fn collection_empties_a_bucket_that_is_full_of_old_versions() {
 }
 
 #[tokio::test]
+async fn full_bucket_without_room_for_summaries_is_emptied_and_keeps_them() {
+    let (bucket, path) = (TestBucket::new(), parse_path("note"));
+    let (device, mut base) = (bucket.open_device().await, None);
+    device.log.control.send_modify(|control| control.quota_bytes = Some(10 * MIB));
+    for index in 0.. {
+        let Ok(report) = device.vault.write_file(&path, format!("{index}"), base).await else { break };
+        base = Some(report.version);
+        if index == 5 {
+            device.get_path_as("/", "sync").await;
+        }
+    }
+    let contents = device.read_remote("note").await;
+    assert!(!device.vault.collect_garbage(&discard_all()).await.unwrap().lacks_quota);
+    assert!((5 * RESERVE_BYTES / 2..MIB / 2).contains(&bucket.count_stored_bytes()), "{}", bucket.count_stored_bytes());
+    assert_eq!(device.sync_root().await.uploaded, []);
+    assert_eq!(device.read_synced_files()["note"].as_bytes(), contents);
+}
+
+#[tokio::test]
 async fn deletion_leaves_no_entry_with_the_name_and_rewrites_few_pages() {
     let bucket = TestBucket::new();
     let (device, other) = (bucket.open_device().await, bucket.open_device().await);
