@@ -3,10 +3,16 @@
 #![no_main]
 
 use bucketlog_fuzz::{Edit, apply_edits};
-use bucketlog_vault::files::fuzzing::{decode_snapshot, encode_record, replay_records};
+use bucketlog_vault::files::fuzzing::{decode_snapshot, encode_record, replay_entries, replay_records};
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<([u8; 4], Vec<Edit>)>, Vec<Edit>, Vec<u8>)| {
-    let (records, page_edits, sync_state) = input;
+/// The choices of an operation, and the edits of its encoding.
+type EditedRecord = ([u8; 4], Vec<Edit>);
+/// The choice of a body kind, a link and a body.
+type RawEntry = (u8, Vec<u8>, Vec<u8>);
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<EditedRecord>, Vec<Edit>, Vec<u8>, Vec<RawEntry>)| {
+    let (records, page_edits, sync_state, entries) = input;
+    replay_entries(entries);
     bucketlog_vault::files::decode_sync_state(&sync_state);
     let mut pages = replay_records(records.into_iter().map(|(choices, edits)| {
         let mut bytes = encode_record(choices);
