@@ -10,8 +10,19 @@ At 678d78e an autosave was a pack and a record: 2 entries and 4 round trips. A n
 The record carries a file of up to 64 KiB. The device applies its own record from memory, so a reply with the next sequence number needs
 no read. That reply also proves that no policy entry came first, so the saved reply needs no policy hash, as the first design assumed.
 
-The cost is that contents are now metadata: loading the history downloads every inline version since the last compaction. Records are
-deleted by a compaction, so `gc` uploads the retained inline versions once more, as packs.
+The cost is that contents are now metadata. A compaction deletes records, so `gc` uploads the retained inline versions once more, as
+packs. Loading the history at first downloaded every inline version, and `sync` loads it on each start. So a snapshot now also has the
+outlines of the records since the previous one: under 150 bytes per version in the test, where a record has over 4 KiB.
+
+`bucketlog-bench autosave --versions 3000` counted 1.03 entries and 5,007 sent bytes per autosave of 4 KiB, snapshots included, before
+outlines were added. A new device received at most 293 KB until its first edit was saved.
+
+## Another device's upload
+
+No link covers packs that are still in flight, so each autosave beside a large upload downloaded megabytes to learn that they were not
+records. A read that omits large blobs would have changed the range proof. A mark in the write ID does not survive an import. The
+length does, and an inclusion proof already shows it, so its parity marks metadata. Asking for lengths first costs a round trip, so a
+device does that only after it has met a large pack.
 
 ## Options for snapshots
 
@@ -33,6 +44,10 @@ rows selected by their hash. In the test with 30,000 files, deleting one replace
 The first design kept nothing of a deleted path. `sync` cannot then tell the old copy of a deleted file from a new file when its own
 state is lost or outdated, and the file returns. So each version leaves a summary with truncated hashes of its path and contents.
 Whoever holds the file key can confirm a guess against them, but cannot list them. Only devices that load the history download them.
+
+Summaries take about 10 bytes each after compression, so a bucket that is full of short autosaves had no room for its own compaction.
+`gc` then compacts without them, deletes the records, and compacts again. A crash between the two loses the summaries. A directory whose
+copy is older than the current version can then upload it as an edit, which keeps the current version as a conflict copy.
 
 ## The offline queue
 
