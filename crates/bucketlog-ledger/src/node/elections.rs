@@ -6,6 +6,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use openraft::raft::TransferLeaderRequest;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Node;
@@ -18,23 +19,66 @@ const BASE_LEASE: Duration = Duration::from_millis(300);
 /// After the lease, and between elections, a voter waits for 1 to 2 times the sum of this and two round trips: one for
 /// the pre-vote and one for the vote.
 const BASE_ELECTION_TIMEOUT: Duration = Duration::from_millis(150);
+/// An election also needs two syncs, whose duration is unknown, so each term without a leader doubles that timeout.
+const MAX_DOUBLING_COUNT: u64 = 5;
+
+/// When a leader last sent entries, a heartbeat or a part of a snapshot.
+pub struct LeaderContact(Mutex<ContactState>);
+
+struct ContactState {
+    /// Initially the time of the start.
+    time: Instant,
+    active_request_count: usize,
+}
+
+/// Counts as contact until it is dropped, because the leader sends nothing while it waits for this node's disk.
+pub struct LeaderRequest<'a>(&'a LeaderContact);
+
+impl LeaderContact {
+    pub fn new() -> Self {
+        Self(Mutex::new(ContactState { time: Instant::now(), active_request_count: 0 }))
+    }
+
+    pub fn get_time(&self) -> Instant {
+        let state = self.0.lock();
+        if state.active_request_count > 0 { Instant::now() } else { state.time }
+    }
+
+    pub fn start_request(&self) -> LeaderRequest<'_> {
+        self.0.lock().active_request_count += 1;
+        LeaderRequest(self)
+    }
+}
+
+impl Drop for LeaderRequest<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        *state = ContactState { time: Instant::now(), active_request_count: state.active_request_count - 1 };
+    }
+}
 
 /// Runs until Raft stops.
 pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<Infallible> {
-    let get_activity = || (*replica.leader_contact_time.lock(), replica.log.get_bounds().0.vote);
+    let get_activity = || (replica.leader_contact.get_time(), replica.log.get_bounds().0.vote);
+    let (mut previous_term, mut doubling_count) = (get_activity().1.term, 0);
     loop {
         let activity @ (contact_time, vote) = get_activity();
         let lease_end = contact_time + BASE_LEASE + 2 * node.get_round_trip(vote.candidate);
         if let Some(remaining) = lease_end.checked_duration_since(Instant::now()) {
+            (previous_term, doubling_count) = (vote.term, 0);
             sleep(remaining).await;
             continue;
+        }
+        if std::mem::replace(&mut previous_term, vote.term) != vote.term {
+            doubling_count = MAX_DOUBLING_COUNT.min(doubling_count + 1);
         }
         if !replica.raft.is_leader() {
             // A transfer to no node only ends openraft's own lease. No read relies on a lease.
             let request = TransferLeaderRequest::new(vote.into(), NodeIndex::MAX, None);
             _ = replica.raft.handle_transfer_leader(request).await.map_err(io::Error::other)?;
         }
-        sleep((BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip()).mul_f64(rand::random_range(1.0..2.0))).await;
+        let timeout = (BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip()) * (1 << doubling_count);
+        sleep(timeout.mul_f64(rand::random_range(1.0..2.0))).await;
         if replica.is_voter() && !replica.raft.is_leader() && get_activity() == activity {
             replica.raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }

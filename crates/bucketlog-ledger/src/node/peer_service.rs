@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use bucketlog_proof::{PublicKey, decode};
 use bucketlog_rpc::{RaftService, Status, encode_bytes};
 use bytes::Bytes;
-use openraft::raft::{AppendError, VoteRequest};
+use openraft::raft::VoteRequest;
 use openraft::storage::Snapshot;
 
 use super::heads::compute_root;
@@ -71,7 +71,7 @@ impl Node {
         if own_vote > vote {
             return Ok(own_vote);
         }
-        replica.record_leader_contact();
+        let _request = replica.leader_contact.start_request();
         let Some(store) = replica.snapshot_receiver.receive_chunk(chunk).await? else { return Ok(own_vote) };
         let (id, store) = replica.monitor.run_blocking(move || Ok((store.get_applied_id()?, store))).await?;
         if let Some(index) = replica.log.find_conflicting_index(id) {
@@ -91,10 +91,8 @@ async fn handle_append(replica: &Replica, append: Append) -> io::Result<AppendRe
         return Err(io::Error::other(format!("the log exceeds the limit of {MAX_FOLLOWER_LOG_BYTES} bytes")));
     }
     let (vote, committed_id) = (append.vote, append.committed_id);
+    let _request = (vote >= replica.log.get_bounds().0.vote).then(|| replica.leader_contact.start_request());
     let result = replica.raft.append_entries(append.into()).await.map_err(io::Error::other)?;
-    if !matches!(result, Err(AppendError::HigherVote(_))) {
-        replica.record_leader_contact();
-    }
     if let (Ok(_), Some(committed_id)) = (&result, committed_id) {
         replica.record_commit(vote, committed_id);
     }

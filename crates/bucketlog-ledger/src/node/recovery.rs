@@ -102,7 +102,7 @@ async fn query_peer(peer: &Peer) -> Option<(NodeReport, Option<LogId>)> {
 pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<()> {
     let bound = replica.bound;
     while !bound.is_reached(replica.log.get_bounds().1) {
-        if replica.leader_contact_time.lock().elapsed() > LEADER_TIMEOUT {
+        if replica.leader_contact.get_time().elapsed() > LEADER_TIMEOUT {
             return Err(io::Error::other(format!("no leader has sent entry {:?}", bound.last_id)));
         }
         sleep(POLL_INTERVAL).await;

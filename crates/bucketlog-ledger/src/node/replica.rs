@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Node;
+use super::elections::LeaderContact;
 use super::heads::ConfirmedHeads;
 use super::publisher::Publisher;
 use super::read_barrier::ReadBarrier;
@@ -48,8 +49,7 @@ pub struct Replica {
     /// The index up to which the log is to be purged.
     pub purge_request_index: Arc<AtomicU64>,
     pub proposal_time: Mutex<Instant>,
-    /// When a leader last sent entries, a heartbeat or a part of a snapshot. It is initially the time of the start.
-    pub leader_contact_time: Mutex<Instant>,
+    pub leader_contact: LeaderContact,
     read_barrier: ReadBarrier,
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
@@ -95,7 +95,7 @@ impl Replica {
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
-            leader_contact_time: Mutex::new(Instant::now()),
+            leader_contact: LeaderContact::new(),
             clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
@@ -142,10 +142,6 @@ impl Replica {
 
     pub fn get_leader_index(&self) -> Option<NodeIndex> {
         self.raft.metrics().borrow_watched().current_leader
-    }
-
-    pub fn record_leader_contact(&self) {
-        *self.leader_contact_time.lock() = Instant::now();
     }
 
     /// Records that the leader with `vote` has just announced `committed_id`.

@@ -25,7 +25,8 @@ use super::snapshot::{SnapshotData, send_snapshot};
 use super::types::{NodeIndex, RaftTypes};
 use crate::storage::Monitor;
 
-const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a request that waits for the receiver's disk.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// A small request may take this long plus four round trips: its own, and those of a commit that waits for another.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The round trip is the lowest of this many measurements, which excludes handshakes and short stalls.
@@ -147,11 +148,12 @@ impl Connection {
         if first_entry.id.index <= self.network.purge_request_index.load(Ordering::Relaxed) {
             return Err(io::Error::other(format!("node {} lacks entries that are being purged", self.peer.index)));
         }
-        self.peer.send_data(&Request::Append(append), APPEND_TIMEOUT).await
+        self.peer.send_data(&Request::Append(append), SYNC_TIMEOUT).await
     }
 
     async fn send_vote(&self, request: Request) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        let reply: Option<VoteReply> = self.peer.send_control(&request).await.map_err(report_unreachable)?;
+        let reply: Option<VoteReply> =
+            self.peer.exchange(&self.peer.control_client, &request, SYNC_TIMEOUT).await.map_err(report_unreachable)?;
         let describe_abstention = || io::Error::other(format!("node {} abstains", self.peer.index));
         Ok(reply.ok_or_else(|| report_unreachable(describe_abstention()))?.into())
     }

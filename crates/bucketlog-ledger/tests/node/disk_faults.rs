@@ -12,6 +12,9 @@ pub const FAILING_SYNC: &str = "failing-sync";
 /// While a file of this name exists in the node's directory, every write fails with `ENOSPC`.
 pub const FULL_DISK: &str = "full-disk";
 
+/// While a file of this name exists in the node's directory, every sync takes a second.
+pub const SLOW_SYNC: &str = "slow-sync";
+
 /// The parent of the data directory. It is unset in the test process, and in nodes without fault injection.
 static NODE_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
@@ -63,6 +66,9 @@ fn inject_error(descriptor: c_int, fault: &str, error_number: c_int) -> bool {
 fn sync_file(descriptor: c_int, system_call: libc::c_long) -> c_int {
     if inject_error(descriptor, FAILING_SYNC, libc::EIO) {
         return -1;
+    }
+    if find_node_directory(descriptor).is_some_and(|directory| directory.join(SLOW_SYNC).exists()) {
+        std::thread::sleep(std::time::Duration::from_secs(1));
     }
     let path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
     if let Some(directory) = find_node_directory(descriptor).filter(|_| path.is_file()) {

@@ -10,7 +10,7 @@ use bucketlog_ledger::ResumeError;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, wait_until};
-use crate::disk_faults::{FAILING_SYNC, FULL_DISK, discard_unsynced_writes, list_files, make_unreadable};
+use crate::disk_faults::{FAILING_SYNC, FULL_DISK, SLOW_SYNC, discard_unsynced_writes, list_files, make_unreadable};
 use crate::workload::Workload;
 
 const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
@@ -319,6 +319,19 @@ async fn a_node_whose_history_diverges_stops_before_it_answers() {
     fs::remove_dir_all(data).unwrap();
     cluster.start_stopped_nodes().await;
     assert_eq!(client.prove_record(0).await.unwrap().unwrap().record, expected);
+}
+
+#[tokio::test]
+async fn the_ledger_commits_while_every_sync_takes_longer_than_an_election_timeout() {
+    let cluster = Cluster::start(5).await;
+    ALL_NODES
+        .into_iter()
+        .for_each(|index| drop(File::create(cluster.get_node_directory(index).join(SLOW_SYNC)).unwrap()));
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    let leader = cluster.find_leader().await;
+    cluster.signal_node(leader, libc::SIGSTOP);
+    workload.wait_for_progress().await;
 }
 
 #[tokio::test]
