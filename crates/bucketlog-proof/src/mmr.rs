@@ -107,68 +107,6 @@ impl InclusionPath {
     pub fn compute_root(&self, leaf_hash: Digest) -> Result<Digest, VerifyError> {
         compute_root(leaf_hash, self.index.into(), self.size.into(), &self.path)
     }
-
-    /// Lists the hashes from the leaf to the root, each computed on demand.
-    fn list_nodes(&self, leaf_hash: Digest) -> Result<impl Iterator<Item = Digest>, VerifyError> {
-        let (index, size) = (u64::from(self.index), u64::from(self.size));
-        if index >= size {
-            return Err(VerifyError::IndexOutOfRange { index, size });
-        }
-        if list_siblings(0, index, size).count() != self.path.len() {
-            return Err(VerifyError::PathLength { actual: self.path.len() });
-        }
-        let parents =
-            list_siblings(0, index, size).zip(self.path.iter()).scan(leaf_hash, move |node, (range, sibling)| {
-                *node = if range.start > index { hash_node(node, sibling) } else { hash_node(sibling, node) };
-                Some(*node)
-            });
-        Ok(std::iter::once(leaf_hash).chain(parents))
-    }
-}
-
-/// A path with the hashes along it, against which other paths of the same tree are checked with fewer hashes.
-#[derive(Clone, Debug)]
-pub struct HashedPath {
-    inclusion: InclusionPath,
-    /// `nodes[i]` is the sibling of `inclusion.path[i]`. The last one is the root.
-    nodes: Vec<Digest>,
-}
-
-impl HashedPath {
-    pub fn new(leaf_hash: Digest, inclusion: &InclusionPath) -> Result<Self, VerifyError> {
-        let mut nodes = Vec::with_capacity(inclusion.path.len() + 1);
-        nodes.extend(inclusion.list_nodes(leaf_hash)?);
-        Ok(Self { inclusion: inclusion.clone(), nodes })
-    }
-
-    pub fn root(&self) -> Digest {
-        self.nodes[self.nodes.len() - 1]
-    }
-
-    /// Returns true if `inclusion` leads from `leaf_hash` to this path's root and size, and then becomes that path.
-    ///
-    /// It hashes only up to the two leaves' lowest common ancestor, and compares the rest.
-    pub fn move_to(&mut self, leaf_hash: Digest, inclusion: &InclusionPath) -> bool {
-        let Ok(nodes) = inclusion.list_nodes(leaf_hash) else { return false };
-        if inclusion.size != self.inclusion.size {
-            return false;
-        }
-        let ancestor_level = u32::BITS - (inclusion.index ^ self.inclusion.index).leading_zeros();
-        let shared_count = list_siblings(ancestor_level, inclusion.index.into(), inclusion.size.into()).count();
-        let (new_count, old_count) = (inclusion.path.len() - shared_count, self.inclusion.path.len() - shared_count);
-        let old_length = self.nodes.len();
-        self.nodes.extend(nodes.take(new_count + 1));
-        let is_valid = self.nodes.pop() == Some(self.nodes[old_count])
-            && inclusion.path[new_count..] == self.inclusion.path[old_count..];
-        if is_valid {
-            self.nodes.drain(..old_count);
-            self.nodes.rotate_right(new_count);
-            self.inclusion = inclusion.clone();
-        } else {
-            self.nodes.truncate(old_length);
-        }
-        is_valid
-    }
 }
 
 /// Decodes a path with one allocation. A tree of at most `u32::MAX` leaves has no path of more than 32 hashes.

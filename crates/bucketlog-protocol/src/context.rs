@@ -1,6 +1,5 @@
 //! The state that all buckets of a shard share.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
 use bucketlog_proof::{
@@ -9,7 +8,6 @@ use bucketlog_proof::{
 
 use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
-use crate::batch_cache::BatchCache;
 use crate::bucket::Equivocations;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
@@ -58,7 +56,6 @@ pub(crate) struct Context<S> {
     pub identity: Identity,
     pub storage: S,
     pub verifier: Arc<CachingVerifier>,
-    batch_cache: RefCell<BatchCache>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
@@ -93,7 +90,6 @@ impl<S: Storage> Context<S> {
             identity,
             storage,
             verifier,
-            batch_cache: RefCell::default(),
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
@@ -164,7 +160,7 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
-        self.batch_cache.borrow_mut().verify_statement(statement, signature, &self.identity.network, &*self.verifier)
+        signature.verify(statement, &self.identity.network, &*self.verifier)
     }
 
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {

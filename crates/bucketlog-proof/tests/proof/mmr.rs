@@ -200,30 +200,3 @@ fn inclusion_path_of_more_than_32_hashes_does_not_decode() {
     }
     assert!(decode::<InclusionPath>(&encode(&build_path(33))).is_err());
 }
-
-#[test]
-fn hashed_path_accepts_exactly_the_paths_to_its_root() {
-    use bucketlog_proof::mmr::{HashedPath, InclusionPath, MerkleTree, hash_leaf};
-    for size in 1..=19 {
-        let leaves: Vec<_> = (0..size).map(|index| hash_leaf(&[index as u8])).collect();
-        let tree = MerkleTree::new(leaves.clone());
-        for (first, second) in (0..size * size).map(|index| (index / size, index % size)) {
-            let mut hashed = HashedPath::new(leaves[first], &tree.prove_inclusion(first)).unwrap();
-            let valid = tree.prove_inclusion(second);
-            let mut invalid = vec![
-                InclusionPath { index: valid.index + 1, ..valid.clone() },
-                InclusionPath { size: valid.size + 1, ..valid.clone() },
-                InclusionPath { path: [&valid.path[..], &[tree.root()]].concat().into(), ..valid.clone() },
-            ];
-            for level in 0..valid.path.len() {
-                let mut path = valid.path.to_vec();
-                path[level].0[0] ^= 1;
-                invalid.push(InclusionPath { path: path.into(), ..valid.clone() });
-            }
-            assert!(invalid.iter().all(|inclusion| !hashed.move_to(leaves[second], inclusion)));
-            assert!(!hashed.move_to(hash_leaf(b"other"), &valid));
-            assert!(hashed.move_to(leaves[second], &valid) && hashed.move_to(leaves[0], &tree.prove_inclusion(0)));
-            assert_eq!(hashed.root(), tree.root());
-        }
-    }
-}

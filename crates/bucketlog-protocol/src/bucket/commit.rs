@@ -40,9 +40,7 @@ impl Bucket {
         signed: SignedCheckpoint,
     ) -> Result<VerifiedCheckpoint, VerifyError> {
         check_field("epoch", self.get_source().epoch, signed.checkpoint.epoch)?;
-        signed.verify_with(&self.id(), &self.get_source().primaries, |statement, signature| {
-            context.verify_statement(statement, signature)
-        })
+        signed.verify(&context.identity.network, &self.id(), &self.get_source().primaries, &*context.verifier)
     }
 
     /// Returns the highest checkpoint that this primary knows.

@@ -20,13 +20,11 @@ impl Bucket {
             peer.record_timeout(sent_us);
             peer.set_probe(own.value.proposal, sent_us, &context.timeouts);
         }
-        // If neither follower has voted, the delay is probably this primary's own, and both votes are about to arrive.
-        let awaits_votes = round.proposal_sent_us.is_some() && round.decided_index.is_none() && round.retry_count == 0;
         if is_retry_due {
             self.mark_silent_peers(context, round);
         }
         let Some(round) = self.phase.round_mut() else { return };
-        round.needs_ledger |= late_peer.is_some() || (is_retry_due && !awaits_votes);
+        round.needs_ledger |= late_peer.is_some() || is_retry_due;
         if is_retry_due {
             round.is_submitted = false;
             round.attempt_us = context.now_us();
@@ -75,19 +73,12 @@ impl Bucket {
         let awaited = round.candidates.first().filter(|candidate| {
             round.retry_count == 0 && round.decided_index.is_none() && candidate.sender_index != self.own_index
         });
-        let timeout_us = match awaited {
+        // A follower steps in sooner if the round delays other work.
+        let timeout_us = match awaited.filter(|_| !self.queue.is_empty() || !self.read_waiters.is_empty()) {
+            Some(candidate) if !self.get_peer(context, candidate.sender_index).is_connected => 0,
+            Some(_) => self.get_takeover_timeout_us(context),
             // What was sent while a link was down is lost.
-            _ if connected_us > round.attempt_us && round.retry_count > 0 => 0,
-            // A follower completes the round of a proposer that is merely slow only if it delays other work.
-            Some(candidate) => {
-                let is_connected = self.get_peer(context, candidate.sender_index).is_connected;
-                match (!self.queue.is_empty() || !self.read_waiters.is_empty(), is_connected) {
-                    (true, false) => 0,
-                    (true, true) => self.get_takeover_timeout_us(context),
-                    (false, true) if !round.needs_ledger => context.timeouts.get_backoff_us(MAX_BACKOFF_FACTOR),
-                    (false, _) => context.get_retry_interval_us(),
-                }
-            }
+            None if connected_us > round.attempt_us && round.retry_count > 0 => 0,
             None => context.timeouts.get_backoff_us(u64::from(round.retry_count) + 1),
         };
         round.attempt_us + timeout_us

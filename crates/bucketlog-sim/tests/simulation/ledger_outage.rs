@@ -51,3 +51,18 @@ fn late_feed_does_not_stop_two_primaries_while_the_ledger_decides() {
     script.save_entry_at(A);
     assert!(script.get_decision().is_some());
 }
+
+#[test]
+fn stalled_round_is_repeated_when_a_link_returns_and_not_after_its_backoff() {
+    let retry_interval = std::time::Duration::from_secs(6);
+    let mut script =
+        Script::start_with_config(bucketlog_protocol::ShardConfig { retry_interval, ..Default::default() });
+    script.drop_packets(is_round_traffic);
+    let candidate = script.propose_at(A);
+    [X, B].into_iter().for_each(|provider| script.cut_power(provider));
+    script.heal_network();
+    script.run_for(7 * SECOND_US);
+    script.power_on(B);
+    script.run_for(SECOND_US);
+    assert_eq!(script.find_candidate(&candidate), Some(0));
+}
