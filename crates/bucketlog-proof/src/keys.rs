@@ -20,6 +20,8 @@ use crate::{Digest, PublicKey, Signature, VerifyError};
 
 /// A batch needs 10 KB of tables per signature, so a larger one evicts the CPU's cache and is no cheaper per signature.
 const MAX_BATCH_SIGNATURES: usize = 31;
+/// Verifying this many signatures takes over 1 ms, and starting a thread about 50 µs.
+const MIN_THREAD_SIGNATURES: usize = 4 * MAX_BATCH_SIGNATURES;
 const CACHE_SHARD_COUNT: usize = 8;
 /// A signed message starts with this text's length in one byte and the text, as the SIMD verifier requires.
 const NAMESPACE: &[u8] = b"bucketlog";
@@ -115,6 +117,7 @@ impl SignatureVerifier for DirectVerifier {
 #[derive(Debug)]
 pub struct CachingVerifier {
     valid: Cache<SignedDigest, ()>,
+    thread_count: usize,
 }
 
 impl CachingVerifier {
@@ -130,7 +133,15 @@ impl CachingVerifier {
             .ghost_allocation(0.0)
             .build()
             .expect("the capacity is set");
-        Self { valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()) }
+        Self {
+            valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()),
+            thread_count: 1,
+        }
+    }
+
+    /// Lets [`Self::preload_signatures`] divide a long list among up to `thread_count` threads.
+    pub fn with_threads(self, thread_count: usize) -> Self {
+        Self { thread_count, ..self }
     }
 
     /// Verifies `signatures` in batches, caches each batch that is entirely valid, and clears the list.
@@ -140,12 +151,25 @@ impl CachingVerifier {
         signatures.retain(|signed| !self.valid.contains_key(signed));
         signatures.sort_unstable();
         signatures.dedup();
+        let thread_count = self.thread_count.min(signatures.len() / MIN_THREAD_SIGNATURES);
+        if thread_count > 1 {
+            std::thread::scope(|scope| {
+                for part in signatures.chunks(signatures.len().div_ceil(thread_count)) {
+                    scope.spawn(|| self.cache_valid_batches(part));
+                }
+            });
+        } else {
+            self.cache_valid_batches(signatures);
+        }
+        signatures.clear();
+    }
+
+    fn cache_valid_batches(&self, signatures: &[SignedDigest]) {
         let batch_count = signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1);
         let batch_length = signatures.len().div_ceil(batch_count).max(1);
         for batch in signatures.chunks(batch_length).filter(|batch| is_batch_valid(batch)) {
             batch.iter().for_each(|signed| self.insert_valid(*signed));
         }
-        signatures.clear();
     }
 
     /// Caches a signature that this process created.
@@ -211,6 +235,16 @@ mod tests {
             verifier.preload_signatures(&mut batch.to_vec());
             assert_eq!(batch.iter().filter(|signed| verifier.valid.contains_key(*signed)).count(), batch.len());
         }
+    }
+
+    #[test]
+    fn threads_cache_every_batch_but_the_invalid_one() {
+        let verifier = CachingVerifier::new(4096).with_threads(3);
+        let mut signatures = sign_digests(3 * MIN_THREAD_SIGNATURES);
+        signatures[0].signature.0[40] ^= 1;
+        verifier.preload_signatures(&mut signatures.clone());
+        assert_eq!(verifier.valid.len(), signatures.len() - MAX_BATCH_SIGNATURES);
+        assert!(verifier.verify_signature(&signatures[0]).is_err());
     }
 
     #[test]

@@ -62,6 +62,8 @@ pub struct ShardConfig {
     pub max_queued_bytes: usize,
     /// No bucket starts to catch up in the background while this many fetch. Twice as many may for waiting work.
     pub max_catch_up_count: usize,
+    /// The most threads that verify the signatures of one large step, so that one busy bucket is not limited to one core.
+    pub verifier_thread_count: usize,
 }
 
 impl Default for ShardConfig {
@@ -75,6 +77,7 @@ impl Default for ShardConfig {
             max_queued_entries: 8192,
             max_queued_bytes: 64 << 20,
             max_catch_up_count: 1024,
+            verifier_thread_count: 1,
         }
     }
 }

@@ -123,6 +123,7 @@ impl ProviderConfig {
             window,
             collapse_delay: self.dispute_retention,
             vote_timeout: self.vote_timeout.unwrap_or(defaults.vote_timeout),
+            verifier_thread_count: self.threads,
             cached_bucket_count: self.cached_bucket_count.unwrap_or(defaults.cached_bucket_count),
             ..defaults
         }
