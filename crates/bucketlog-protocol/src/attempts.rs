@@ -5,6 +5,7 @@ const URGENT_FACTOR: usize = 2;
 /// For each attempt that may fetch, this many may exist. The others wait for a peer, which costs little, and would
 /// otherwise let a few silent peers take all of the capacity.
 const WAITING_FACTOR: usize = 4;
+const MIN_BULK_COUNT: usize = 16;
 
 /// Each class of attempts has its own limits, so that neither starves the other.
 #[derive(Clone, Copy)]
@@ -39,6 +40,11 @@ impl AttemptCounts {
 
     pub fn count_total(&self) -> usize {
         self.total.iter().sum()
+    }
+
+    /// Returns true if so many buckets lag that the provider has been away, and its peers have continued without it.
+    pub fn is_bulk(&self) -> bool {
+        self.count_total() >= MIN_BULK_COUNT
     }
 
     /// Returns true if another attempt of `class` may start, given [`crate::ShardConfig::max_catch_up_count`].

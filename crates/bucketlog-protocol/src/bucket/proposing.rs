@@ -60,6 +60,9 @@ impl Bucket {
         if self.is_proposing() {
             return Ok(());
         }
+        if context.usage.attempts.is_bulk() && self.is_lagging(context) {
+            self.yield_leadership(context);
+        }
         let leader_index = self.select_leader(context);
 
         let should_propose =
@@ -155,6 +158,22 @@ impl Bucket {
         self.write_ballot(context)?;
         self.sign_when_durable(context, Statement::Vote(value));
         Ok(())
+    }
+
+    /// Lets a peer save the queued entries and answer their clients, which would otherwise wait for this primary's fetch.
+    fn yield_leadership(&mut self, context: &mut Context<impl Storage>) {
+        let is_responsive = |index: &usize| self.get_peer(context, *index).is_responsive();
+        // Without both peers, the next round needs this primary in any case.
+        if !self.list_peer_indexes().iter().all(is_responsive) {
+            return;
+        }
+        if self.select_leader(context) == self.own_index {
+            self.leadership.record_winner(self.list_peer_indexes()[0], context.now_us());
+        }
+        for queued in self.queue.values_mut() {
+            queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::CatchingUp));
+            queued.is_delegated = false;
+        }
     }
 
     fn select_leader(&self, context: &Context<impl Storage>) -> usize {

@@ -1,7 +1,6 @@
 //! Tells the ledger what this provider lacks, so that its peers supply it and no challenge blames it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, RecoveryKind};
@@ -34,8 +33,8 @@ pub(super) struct RecoveryState {
     pub period_change: Notify,
     period: Mutex<Option<Recovery>>,
     refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
-    /// True if a peer has withheld entries since the last tick.
-    is_refused: AtomicBool,
+    /// Notified when a peer withholds entries.
+    refusal: Notify,
 }
 
 struct RefusedFetch {
@@ -61,7 +60,7 @@ pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, res
     if request.first_sequence >= signed.checkpoint.size {
         return;
     }
-    session.audits.recovery.is_refused.store(true, Ordering::Relaxed);
+    session.audits.recovery.refusal.notify_one();
     if let Some(refused) = refusals.get_mut(&request) {
         refused.checkpoint = (refused.first_time.elapsed() >= MAX_REFUSAL_DURATION).then(|| signed.clone());
     } else if refusals.len() < MAX_REFUSAL_COUNT {
@@ -87,8 +86,13 @@ pub(super) async fn follow_period(session: Arc<Session>) -> Result<(), SessionEr
 pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), SessionError> {
     let (mut ticker, mut lagging_ticks, mut current_ticks) = (create_ticker(), 0, 0);
     let (state, mut previous_index) = (&session.audits.recovery, None);
+    let mut is_refused = false;
     loop {
-        ticker.tick().await;
+        // At most every second iteration is early.
+        is_refused = tokio::select! {
+            _ = ticker.tick() => false,
+            () = state.refusal.notified(), if !is_refused && previous_index.is_none() => true,
+        };
         let period = *state.period.lock();
         let is_lagging = session.shards.list_statistics().iter().any(|shard| shard.lagging_bucket_count > 0);
         let is_same_period = previous_index == period.map(|period| period.record_index);
@@ -96,7 +100,6 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_current = !is_lagging && is_same_period && session.is_ready() && session.feed.is_current();
         lagging_ticks = if is_lagging { lagging_ticks + 1 } else { 0 };
         current_ticks = if is_current { current_ticks + 1 } else { 0 };
-        let is_refused = state.is_refused.swap(false, Ordering::Relaxed);
         let operation = match period {
             // The ledger ignores this during a period, and a period may have expired since the last query.
             _ if lagging_ticks % LAG_RENEWAL_TICK_COUNT == LAGGING_TICK_COUNT => Some(AuditOperation::DeclareLag),

@@ -5,7 +5,7 @@ use bucketlog_protocol::ShardConfig;
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::WriteOptions;
 use bucketlog_sim::cpu::CpuCosts;
-use bucketlog_sim::packet::Node;
+use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
 
@@ -144,4 +144,21 @@ fn writes_are_saved_within_5_s_after_the_power_of_a_site_returns() {
     run_load(&mut cluster, 50, 20);
     [0, 3].into_iter().for_each(|index| cluster.power_on(index));
     assert!(finish_requests(&mut cluster, 5 * SECOND_US));
+}
+
+#[test]
+fn write_does_not_wait_for_the_fetches_of_a_returning_provider() {
+    let mut cluster = start_cluster(ShardConfig::default());
+    cluster.cut_power(0);
+    run_load(&mut cluster, 200, 3);
+    assert!(finish_requests(&mut cluster, 5 * SECOND_US));
+    cluster.env.network.filter = Some(Box::new(|envelope| !matches!(envelope.packet, Packet::FetchReply { .. })));
+    cluster.power_on(0);
+    cluster.run_for(SECOND_US / 2);
+    for index in 0..BUCKET_COUNT {
+        let entry = cluster.create_entry(cluster.env.topology.buckets[index].id);
+        cluster.start_write(entry, WriteOptions { client: BUCKET_COUNT + index, ..WriteOptions::default() });
+    }
+    // This allows for one vote timeout, but not for a takeover or a client's failover timeout.
+    assert!(finish_requests(&mut cluster, 170_000));
 }

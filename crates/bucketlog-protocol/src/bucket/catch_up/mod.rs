@@ -14,9 +14,6 @@ use crate::message::Report;
 use crate::timing::{FETCH_INTERVAL_COUNT, FETCH_PENALTY_US, SIZE_PROOF_INTERVAL_US};
 use crate::{Message, Output, Storage, StorageError};
 
-/// With this many attempts, the provider has been away, and its peers have checkpoints for what it lacks.
-const MIN_BULK_ATTEMPT_COUNT: usize = 16;
-
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
 pub(super) struct CatchUp {
     class: AttemptClass,
@@ -86,7 +83,7 @@ impl Bucket {
             && self.is_recovering(context)
             && sources.iter().all(|peer| context.peers.get(peer).is_connected);
         let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
-        let is_bulk = context.usage.attempts.count_total() >= MIN_BULK_ATTEMPT_COUNT;
+        let is_bulk = context.usage.attempts.is_bulk();
         self.catch_up = Some(Box::new(CatchUp {
             class,
             deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
