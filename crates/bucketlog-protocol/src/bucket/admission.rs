@@ -52,7 +52,8 @@ impl Bucket {
                     context.statistics.invalid_message_count += 1;
                     break;
                 }
-                Admission::Duplicate { .. } | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_)) => {
+                Admission::Duplicate { .. }
+                | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }) => {
                     resolved_ids.push(id);
                 }
                 Admission::Queued | Admission::Refused(_) => {}

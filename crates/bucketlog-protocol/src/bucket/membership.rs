@@ -103,7 +103,10 @@ impl Bucket {
         let is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
         self.enter_epoch(context, record, Role::Active { successor: None, may_seal: false, is_confirmed });
         // The role and its target are one update, so that a restart never votes on the previous epoch's log.
-        self.phase = Phase::Behind(Box::new(first_checkpoint.clone()));
+        // The log is in the new epoch already if the activation is repeated because its journal record was damaged.
+        if first_checkpoint.checkpoint.epoch > self.checkpoint.epoch {
+            self.phase = Phase::Behind(Box::new(first_checkpoint.clone()));
+        }
         self.write_change(context, Change::INFO_AND_PENDING)?;
         self.apply_checkpoint(context, first_checkpoint)
     }

@@ -41,6 +41,12 @@ impl Bucket {
     pub fn restore(context: &mut Context<impl Storage>, state: BucketState) -> Result<Self, StorageError> {
         let own_index = state.info.record.primaries.get_index(&context.identity.key.public_key()).map_err(to_damage)?;
         let mut pending = state.pending.unwrap_or_default();
+        // If the journal record of an activation was damaged, the state is of a later epoch than the role. The feed
+        // then repeats the activation and the decisions, and the bucket recovers its ballot from its peers.
+        if !matches!(state.info.role, Role::Active { .. }) || state.checkpoint.epoch > state.info.record.epoch {
+            pending.staged.drain(..std::mem::take(&mut pending.candidates).len());
+            (pending.ballot, pending.decision) = (Ballot::Open, None);
+        }
         let mut bucket = Self {
             peer_keys: state.info.record.primaries.0.map(|primary| context.peers.get_key(primary)),
             is_released: pending.is_migrating && state.info.role == Role::Retired,

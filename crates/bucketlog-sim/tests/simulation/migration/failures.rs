@@ -271,3 +271,23 @@ fn no_seal_starts_while_the_ledger_is_late() {
     script.wait_for_members([C, D, E]);
     script.check_final_state();
 }
+
+#[test]
+fn primary_survives_the_loss_of_its_activation_record() {
+    for provider in [A, C] {
+        let mut script = Script::start_for_migration();
+        let bucket = script.bucket;
+        script.start_migration([A, B, C]);
+        script.run_until_sent(is_activation);
+        let before = script.providers[provider].disk.0.borrow().current.clone();
+        script.wait_for_members([A, B, C]);
+        script.save_entry_at(B);
+        script.drop_packets(|envelope| matches!(envelope.packet, Packet::Peer(Message::Support { .. })));
+        script.propose_at(B);
+        let mut image = script.providers[provider].create_backup();
+        image.buckets.get_mut(&bucket).unwrap().state.info = before.buckets[&bucket].state.info.clone();
+        image.feed_cursor = before.feed_cursor;
+        script.lose_disk(provider, image);
+        script.check_final_state();
+    }
+}
