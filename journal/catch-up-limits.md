@@ -41,3 +41,18 @@ With 2,000 buckets of about 490 entries under 14,000 writes/s, a provider recove
 
 With 12 providers, 75,000 buckets each, 8,000 writes/s and a second provider that withholds, counting only fetching attempts left
 15,000 buckets after 35 s instead of 47,000. About 13,600 of them have the withholder as a primary, and wait for its report.
+
+## Batched fetches
+
+Catching up after a 42 s partition still took 200 s at full size. A fetch for a log of unknown size reserved the memory of a full range, so only 32
+were in flight, and that is every fetch of a returning provider. Each also cost a call, two thread hand-offs at the source, two single
+signature checks, and a request for the decided proposal to both peers.
+
+Since `14b7c71`, up to 256 buckets share a call, whose response stops at 512 KiB. Their checkpoints are verified in batches, and 1,024 attempts run at
+once. The parts were not measured separately. With 60 providers, 1 million buckets and 40,000 writes/s on one 32-vCPU machine, a provider that was cut off
+for 40 s had up to 38,000 lagging buckets, and none after 15, 17 and 9 s (polled every 2 s).
+
+| What went wrong | Fix |
+|---|---|
+| The first version asked for a decided proposal only after a fetch had failed. In the simulator, a Byzantine source that never answered then kept a primary behind. | Ask at once unless 16 or more buckets lag, and try a source last for 30 s after it has timed out. |
+| In two of those runs, p99 of all writes was 2 to 3.6 s during the catch-up. The returning provider led buckets that it lagged in, and peers refused old entries until its next tick declared the lag. | It hands those buckets to a peer, and declares the lag at the first refusal. The hand-over was checked in the simulator; neither was timed. |

@@ -41,3 +41,21 @@ A write waits for five provider steps and three syncs in series. None of these w
 | Let the followers co-sign on three votes | A proposer could then never yield, so two proposals and a dead third primary would block the bucket. |
 | Send the proposal before the proposer's first sync | Safe only with a new signed statement and a yield rule that orders a proposer's restarts. It saves one sync, which is 1.7 of the 15.7 ms of a [paced step](step-pacing.md). |
 | Let a follower answer the client | Saves one step of five, but the client must send each request to two primaries. |
+
+## Data layout of the state machine
+
+A profile by caller put about a fifth of a provider's CPU in the protocol's own code and hashes, a fifth in the store, and up to a quarter in signatures.
+Three alternating 5 s runs of `9154d6e`, with 3 providers, 30,000 buckets and 4 KiB on an idle machine without AVX-512, and one change switched off in each:
+
+| Variant | Server CPU per write, µs | Outcome |
+|---|---|---|
+| All changes | 267, 278, 298 | |
+| Without [locked co-signatures](locked-cosignatures.md) | 271, 293, 319 | Kept |
+| Each statement's whole path is hashed, instead of only up to its common ancestor with the previous one | 273, 270, 305 | No gain, probably because batches are small. Removed; `e829c76` has it. |
+| 4,096 idle buckets in memory instead of 256 | 282, 266, 289 | No gain in CPU. 256 is kept for its memory. |
+
+`9da78eb` also keeps entry IDs and MMR nodes instead of recomputing them, finds peers by index, and skips the queue while its round is open. Those were not
+measured by themselves, since runs differ by 10%. Reading messages in place and a slab of rounds were not built: the profile puts about 4% on decoding
+and 3% on creating and freeing rounds.
+
+One bucket saved 23,000 to 25,000 writes/s, with its three shards busy two thirds of the time. `2d550f2` divides the signatures of a large step among the provider's threads.
