@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bucketlog_proof::lookup::ProgressQuery;
 use bucketlog_proof::{BatchPosition, ProviderId};
 use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
 use bucketlog_protocol::feed::{FeedStep, plan_steps};
@@ -45,6 +46,8 @@ pub struct Process {
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
     reads: ReadService,
+    /// By read ID. The answer to a call of an earlier process does not reach this one.
+    ledger_calls: BTreeMap<u64, ProgressQuery>,
     feed_cursor: u64,
     feed_steps: VecDeque<FeedStep>,
     /// The journal record of the latest `FeedStep::Save`.
@@ -88,6 +91,7 @@ impl Process {
             fetches: BTreeMap::new(),
             fetch_count: u64::from(boot_id) << 32,
             reads: ReadService::default(),
+            ledger_calls: BTreeMap::new(),
             feed_cursor: image.feed_cursor,
             feed_steps: VecDeque::new(),
             feed_sequence: 0,
@@ -259,6 +263,7 @@ impl Process {
             (sender, Packet::Ping { request_id }) => return Some((sender, Packet::Pong { request_id }, 0)),
             (_, Packet::Checkpoint(signed)) => Input::Checkpoint(signed),
             (_, Packet::ProgressReply { read_id, query, signed }) => {
+                self.ledger_calls.get(&read_id).filter(|expected| **expected == query)?;
                 Input::Relay(RelayInput::LedgerAnswer { read_id, bucket: query.bucket, answer: Some(signed) })
             }
             (_, Packet::LocateReply(record)) => Input::Located(record),
@@ -283,6 +288,7 @@ impl Process {
                 Some((get_client(token), self.reads.finish_read(token, result.map(Some), &self.disk)?, 0))
             }
             Output::Relay(RelayOutput::AskLedger { read_id, query }) => {
+                self.ledger_calls.insert(read_id, query);
                 Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
             Output::Send { peer, message, is_urgent } => {
