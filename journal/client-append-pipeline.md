@@ -1,5 +1,7 @@
 # The client's append pipeline
 
+[client-core.md](client-core.md) describes what replaced this design.
+
 ## Problem
 
 One process must drive 100,000 appends/s over 3 million buckets and verify every reply, at under 40 µs of CPU per append.

@@ -1,5 +1,7 @@
 # Following a migration in the SDK
 
+[client-core.md](client-core.md) describes what replaced this design.
+
 ## Problem
 
 A client stores its bucket's primaries and works without the ledger. After a migration it must reach the new set with no

@@ -1,5 +1,7 @@
 # When a client tries another primary
 
+[client-core.md](client-core.md) describes what replaced this design.
+
 ## Problem
 
 A paused leader should cost a write about 300 ms. A fixed timeout that short would send every write three times once the

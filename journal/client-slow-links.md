@@ -1,0 +1,38 @@
+# Uploads on slow links
+
+## Problem
+
+`put` failed at 2 Mbit/s, because a transfer was repeated after 180 ms. Timeouts on progress fix that. But the kernel accepts megabytes at once,
+which hides progress and makes a note wait behind a photo. `TCP_NOTSENT_LOWAT` is not available on Windows or on a WebSocket, so the provider
+acknowledges chunks, and the client limits the unacknowledged bytes to what the link delivers in a target delay.
+
+## Options
+
+`benchmarks/links/cli_links.py`, a `put` of 3 MB, a drop-tail queue of 200 ms. These are single runs of a debug build on a busy machine; the link
+limits them. Each cell has BBR, then CUBIC. Times are against plain TLS plus two round trips, and include three round trips of a quota check that
+now runs concurrently. `R` is the shortest acknowledgement delay. The last column is a separate `append` process during the upload, at 1 Mbit/s and 100 ms.
+
+| Target delay | 1 Mbit/s, 100 ms | 1 Mbit/s, 600 ms | 20 Mbit/s, 600 ms | `append`, p50 in s |
+|---|---|---|---|---|
+| 2.25 R, at least R + 150 ms (1671df2) | 1.18 | | 1.64 | 1.27 |
+| 1.25 R + 50 ms | 1.01, 1.05 | 1.79, 2.18 | 2.08, 1.89 | 0.83, 0.88 |
+| 3 R + 150 ms | 1.03, 1.04 | 1.19, 1.33 | 1.45, 2.10 | 1.1, 1.1 |
+| The same, at the highest recent rate (7d7bfb1) | 1.03, 1.06 | 1.23, 1.38 | 1.53, 2.18 | 1.03, 1.01 |
+| 3 R at the start and then 1.25 R, at that rate (1db4a37) | 1.06, 1.08 | 1.22, 1.31 | 1.55, 2.31 | 1.17, 0.89 |
+| **R times R / 100 ms, from 1.25 R to 6 R, + 50 ms** | 1.06, 1.04 | 1.15, 1.25 | 1.37, 2.06 | 0.74, 0.66 |
+
+The first design looked perfect on a link without congestion control, at 0.98. With real TCP, 11% of its bytes were dropped: `R` included the
+time to send 8 KiB, so the window exceeded the queue. The first part now has 1 KiB.
+
+A window on top of TCP is a second congestion controller. On a short path, a tight one costs nothing and leaves the queue to other traffic. On a
+long path, each loss delays the acknowledgements by round trips, and the window shrinks just when TCP has. Remembering the highest rate, as BBR
+does, did not help. So the window is tight on short paths, and out of TCP's way on long ones.
+
+**Letting a small request wait 1 s longer behind a transfer** (5a52e6b) saved up to two connections per transfer. But behind a proxy with a large
+buffer, a note during a download took 1,677 ms instead of 160 ms at the median, because a second connection avoids that buffer. It was removed.
+
+## What is left
+
+With CUBIC at 20 Mbit/s and 600 ms, `put` takes 1.6 to 1.8 times the baseline. The vault starts with two packs in flight, which is less than two
+round trips of that link. The connection idles until the first is saved, and the third pack then leaves as one burst, of which 40% is dropped.
+The vault should start a pack when the client's unsent bytes run low. A larger fixed number would send packs long after their key was confirmed.
