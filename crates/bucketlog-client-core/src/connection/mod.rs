@@ -165,8 +165,9 @@ impl Connection {
             }
             match decoded {
                 Decoded::Message { message: Response::Received { chunk_byte_count }, .. } => {
-                    let byte_count = self.window.record_acknowledgement(chunk_byte_count, now);
-                    self.progress.record_work(Lane::Upload, byte_count, now);
+                    if let byte_count @ 1.. = self.window.record_acknowledgement(chunk_byte_count, now) {
+                        self.progress.record_work(Lane::Upload, byte_count, now);
+                    }
                 }
                 Decoded::Message { id, message } => return Ok(Some((id, message))),
                 Decoded::Started { id, .. } if !self.request_ids.contains(&id) => self.decoder.discard_message(id),

@@ -222,7 +222,8 @@ impl ClientCore {
         }
         let provider = self.providers[provider_index].id;
         tracing::debug!(?provider, %failure, "request failed");
-        if matches!(failure, Failure::Invalid(_) | Failure::UnknownEpoch(_)) {
+        // Only a refusal ends the request at the provider too.
+        if !matches!(failure, Failure::Refused(_) | Failure::Overloaded(_)) {
             self.edit_connection(provider_index).cancel_request(request_id);
         }
         if matches!(failure, Failure::Invalid(_)) {

@@ -121,7 +121,7 @@ impl ClientCore {
         self.insert_operation(id, operation, Purpose::Application);
     }
 
-    /// Ends operation `id` without a further event. A cancelled append may still be saved.
+    /// Ends operation `id`. Its queued events are still returned. A cancelled append may still be saved.
     pub fn cancel_operation(&mut self, id: OperationId) {
         if let Some(mut operation) = self.operations.remove(&id) {
             self.release_operation(&mut operation);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bucketlog_protocol::device::Request;
 
-use super::operation::{PendingOperation, Phase, Purpose, Retries};
+use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries};
 use super::{ClientCore, Completion};
 use crate::health::Preference;
 use crate::verify::report_malformed;
@@ -48,7 +48,7 @@ impl ClientCore {
             }
             let subscription = operation.subscription.as_mut()?;
             subscription.unconsumed_count = subscription.unconsumed_count.checked_sub(1)?;
-            core.send_credit(operation);
+            operation.attempts.iter().for_each(|attempt| core.send_credit(attempt));
             None
         });
     }
@@ -142,7 +142,7 @@ impl ClientCore {
         if entries.is_empty() {
             let bucket = &operation.request.bucket;
             self.outputs.extend(update.map(|update| Output::Checkpoint { bucket: bucket.clone(), update }));
-            self.send_credit(operation);
+            self.send_credit(&operation.attempts[operation.find_request(request_id)?]);
             return None;
         }
         let Task::Subscribe { next_sequence } = &mut operation.request.task else { return None };
@@ -152,9 +152,9 @@ impl ClientCore {
         None
     }
 
-    fn send_credit(&mut self, operation: &PendingOperation) {
+    fn send_credit(&mut self, attempt: &Attempt) {
         let now = self.now;
-        for attempt in operation.attempts.iter().filter(|attempt| attempt.phase != Phase::Connecting) {
+        if attempt.phase != Phase::Connecting {
             self.edit_connection(attempt.provider_index).push_request(
                 attempt.request_id,
                 Request::Credit(1),

@@ -148,7 +148,9 @@ impl CoreTask {
                     let sender = sender.clone();
                     shared.store_update(state, update, None, move |stored| _ = sender.send(stored.map(|()| entries)));
                 }
-                (_, event) => unreachable!("{id:?} has no handler for {event:?}"),
+                // The operation was cancelled after the core had queued this event.
+                (None, _) => {}
+                (_, event) => unreachable!("the handler of {id:?} does not expect {event:?}"),
             };
         };
         match self.handlers.remove(&id) {
@@ -167,7 +169,6 @@ impl CoreTask {
             Some(Handler::Ping(sender)) => {
                 _ = sender.send(result.map_err(|error| convert_read_error(error, BucketId([0; _]), shared)));
             }
-            // A ping outlives its cancellation.
             None => {}
         }
     }
