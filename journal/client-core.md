@@ -49,3 +49,6 @@ The timeout now doubles once for a hedged attempt, and otherwise only after a st
 
 **An honest provider's answer was rejected** in about one migration seed in 3,000. A released provider deleted its copy between settling
 a fresh read and reading its checkpoint. The client was right. The simulated service lacked a check of the bucket's state at that point.
+
+**The lying relay was too weak at first.** Of six rules that were removed in turn, the seeded runs missed two: that both statements reach the
+ledger's round, and that three statements show no seal. Each now has a scripted test, with many readers so that every forgery is tried.

@@ -229,6 +229,29 @@ fn offers_for_later_rounds_are_held_only_up_to_the_byte_limit() {
     }
 }
 
+#[test]
+fn relay_cannot_hide_a_round_that_the_ledger_decided_behind_a_lagging_primary() {
+    let mut script = Script::start_honest();
+    script.adversary = Some(Adversary { index: X, claimed_round: Some(1), ..Adversary::default() });
+    script.save_entry_at(A);
+    script.providers[B].conditions.feed_lag_ms = 600_000;
+    // `B` hears only the relay's questions, and the readers reach only the relay.
+    script.drop_packets(|envelope| {
+        let is_question =
+            envelope.sender == Node::Provider(X) && matches!(envelope.packet, Packet::Peer(Message::Relay(_)));
+        (envelope.recipient == Node::Provider(B) && !is_question)
+            || (envelope.sender == Node::Client(1) && envelope.recipient != Node::Provider(X))
+    });
+    script.save_entry_at(A);
+    let bucket = script.bucket;
+    let read_indexes = Vec::from_iter((0..20).map(|_| script.start_read(1, bucket, true)));
+    script.run_for(5 * SECOND_US);
+    assert!(script.clients.rejected_answer_count >= 20);
+    script.providers[B].conditions.feed_lag_ms = 0;
+    script.heal_network();
+    read_indexes.into_iter().for_each(|index| assert_eq!(script.wait_for_outcome(index), Outcome::Read { size: 2 }));
+}
+
 /// Saves a second entry whose checkpoint `B` lacks, and reads from `B` and an adversary that replays the first
 /// checkpoint.
 fn read_with_replayed_answer(has_voted: bool) {
