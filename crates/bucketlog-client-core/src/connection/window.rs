@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, get_transfer_time};
 
-const MIN_WINDOW_BYTES: u64 = 8 << 10;
+/// It fits in a queue of 200 ms at 256 kbit/s.
+const MIN_WINDOW_BYTES: u64 = 2 * MIN_PART_BYTES;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The target delay in round trips is the round trip divided by this, within `DELAY_FACTORS`. On a short path that
@@ -21,7 +22,8 @@ const QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The window is written in this many parts, each of which is acknowledged separately.
 const PART_COUNT: u64 = 4;
 const FIRST_PART_BYTES: u64 = 1 << 10;
-const MIN_PART_BYTES: u64 = 4 << 10;
+/// Two TCP segments.
+const MIN_PART_BYTES: u64 = 2_800;
 const MAX_PART_BYTES: u64 = 256 << 10;
 
 #[derive(Debug)]
@@ -82,13 +84,15 @@ impl SendWindow {
 
     fn resize_window(&mut self, flight_bytes: u64, delay: Duration) {
         // At the minimum window, a delay that no slow link explains means that the path has changed.
-        let is_minimal = self.window_bytes.max(flight_bytes) <= MIN_WINDOW_BYTES;
+        let is_minimal = self.window_bytes.max(flight_bytes) < MIN_WINDOW_BYTES + MIN_PART_BYTES;
         let min_delay = if is_minimal {
             delay.saturating_sub(get_transfer_time(flight_bytes, SLOW_LINK_BYTES_PER_SECOND))
         } else {
             Duration::ZERO
         };
-        self.base_delay = self.base_delay.clamp(min_delay, delay);
+        // It rises in steps, because the recovery from a loss also delays a few acknowledgements.
+        self.base_delay = self.base_delay.min(delay);
+        self.base_delay = min_delay.clamp(self.base_delay, self.base_delay + QUEUE_DELAY / 2);
         let factor = self.base_delay.div_duration_f64(DELAY_FACTOR_UNIT).clamp(DELAY_FACTORS.0, DELAY_FACTORS.1);
         let target_delay = self.base_delay.mul_f64(factor) + QUEUE_DELAY;
         let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
