@@ -30,6 +30,8 @@ pub(crate) struct Fields {
     pub signed: Option<Box<SignedCheckpoint>>,
     /// The index of the provider that the bucket's requests go to while the leader has no connection.
     pub home_index: Option<usize>,
+    /// The same for reads of entries. They do not follow small requests that a download has driven elsewhere.
+    pub download_index: Option<usize>,
     /// The grant that was used last.
     grant: Option<Box<(ProviderId, ReadGrant)>>,
     pub subscriptions: Vec<OperationId>,
@@ -54,6 +56,7 @@ impl BucketState {
             known,
             signed: signed.map(Box::new),
             home_index: None,
+            download_index: None,
             grant: None,
             subscriptions: Vec::new(),
             consistency_check: None,

@@ -14,6 +14,8 @@ use crate::timing::{MIN_BYTES_PER_SECOND, get_transfer_time};
 const REQUEST_CREDIT: Duration = Duration::from_secs(1);
 /// The interval between answers that is assumed until one is measured: half of a full frame's time on a slow link.
 const INITIAL_ANSWER_INTERVAL: Duration = Duration::from_millis(128);
+/// The time for which a download shows no progress on a slow link, because a TLS record is incomplete.
+const MAX_RECORD_TIME: Duration = Duration::from_secs(1);
 /// Chunked messages share the link with shorter ones that are queued later, so they may wait for this many times the
 /// bytes before them.
 const SHARING_FACTOR: u64 = 4;
@@ -130,9 +132,12 @@ impl Progress {
         self.answer_interval.unwrap_or(INITIAL_ANSWER_INTERVAL).min(REQUEST_CREDIT / 2)
     }
 
-    /// Returns true if chunks have moved in either direction at or after `time`.
+    /// Returns true if chunks may have moved in either direction at or after `time`.
     pub fn has_transferred_since(&self, time: Duration) -> bool {
-        self.counters[Lane::Upload as usize..].iter().any(|counter| counter.completed > 0 && counter.updated_at >= time)
+        [(Lane::Upload, Duration::ZERO), (Lane::Download, MAX_RECORD_TIME)].into_iter().any(|(lane, delay)| {
+            let counter = &self.counters[lane as usize];
+            counter.completed > 0 && counter.pending > 0 && counter.updated_at + delay >= time
+        })
     }
 }
 

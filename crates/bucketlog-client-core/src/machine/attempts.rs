@@ -203,7 +203,10 @@ impl ClientCore {
             throttle.record_answer(now);
         }
         if operation.retries.attempt_count > 1 && operation.list_candidates().len() > 1 {
-            operation.request.bucket.lock().home_index = Some(winner.provider_index);
+            let bucket = &mut *operation.request.bucket.lock();
+            let is_download = operation.is_download() && winner.wait.is_transfer;
+            let index = if is_download { &mut bucket.download_index } else { &mut bucket.home_index };
+            *index = Some(winner.provider_index);
         }
         self.cancel_attempts(operation, |_, attempt| attempt.request_id != request_id);
     }

@@ -122,6 +122,10 @@ impl PendingOperation {
         if matches!(self.request.task, Task::Append { .. }) { RequestClass::Append } else { RequestClass::Read }
     }
 
+    pub fn is_download(&self) -> bool {
+        matches!(self.request.task, Task::Read(query) if query.max_count > 0)
+    }
+
     pub fn list_candidates(&self) -> &[usize] {
         self.candidates.as_ref().map_or(&[], |candidates| &candidates.indexes[..candidates.count])
     }

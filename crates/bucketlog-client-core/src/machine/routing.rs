@@ -64,8 +64,12 @@ impl ClientCore {
         let mut bucket = operation.request.bucket.lock();
         let home = bucket.home_index.filter(is_usable).unwrap_or(leader);
         let is_append = operation.get_class() == RequestClass::Append;
-        let selected = if is_append && self.providers[leader].is_connected() { leader } else { home };
+        let mut selected = if is_append && self.providers[leader].is_connected() { leader } else { home };
         bucket.home_index = Some(selected);
+        if operation.is_download() {
+            selected = bucket.download_index.filter(is_usable).unwrap_or(selected);
+            bucket.download_index = Some(selected);
+        }
         drop(bucket);
 
         let connection = self.providers[selected].connection.as_ref();
