@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_proof::limits::{MAX_COLLAPSE_RUNS, MAX_DELETION_SEQUENCES};
-use bucketlog_proof::{BucketId, Checkpoint, Collapse, Deletion, EntryKind, Horizon, RunBounds};
+use bucketlog_proof::{
+    BucketId, Checkpoint, Collapse, CollapsedRun, Deletion, EntryKind, Frontier, Horizon, LogPosition, RunBounds,
+};
 
 use crate::storage::StoredEntry;
 use crate::{LogReader, StorageError};
@@ -159,34 +161,47 @@ pub(crate) fn select_current_runs(
     Ok(Collapse { runs })
 }
 
-/// Returns true if a log of `size` entries can still prove all that it omits after `collapse`.
+/// Returns the number of deleted blobs and runs whose proofs `collapse` removes from a copy that ends at `end`, or `None`
+/// if it does not fit that copy.
 ///
-/// It is the part of [`CollapseRules::is_valid`] that a copy can check although it has skipped some delete entries.
-pub(crate) fn keeps_proofs(
+/// In a valid log, collapse entries that the copy has skipped have removed them, and later ones list them again.
+pub(crate) fn count_lost_proofs(
     reader: &impl LogReader,
     bucket: &BucketId,
-    size: u64,
+    end: &LogPosition,
     collapse: &Collapse,
-) -> Result<bool, StorageError> {
-    let current = select_current_runs(reader, bucket, size, collapse)?;
-    let Some(removed) = list_removed_ranges(reader, bucket, size, &current)? else { return Ok(false) };
-    if removed.iter().map(|range| range.end - range.start).sum::<u64>() > MAX_REMOVED_COUNT {
-        return Ok(false);
+) -> Result<Option<u64>, StorageError> {
+    let size = end.frontier.size();
+    let Some(removed) = list_removed_ranges(reader, bucket, size, collapse)? else { return Ok(None) };
+    let get_offset =
+        |sequence| if sequence < size { reader.get_byte_offset(bucket, sequence) } else { Ok(end.byte_count) };
+    let get_node = |node| reader.get_node(bucket, node);
+    for run in &collapse.runs {
+        // Nodes are missing only beside a run that the copy has joined in its middle, which `run` must then contain.
+        if run.bytes != (get_offset(run.sequences.start)?..get_offset(run.sequences.end)?)
+            || Frontier::load(run.sequences.start, get_node).and(CollapsedRun::load(run.clone(), get_node)).is_err()
+        {
+            return Ok(None);
+        }
     }
+    let mut lost_count = 0;
+    // The entry also removes the entries of all the collapse entries that the copy has skipped, so their number has no limit.
     for range in removed {
-        let entries = range.clone().zip(reader.list_deleting_sequences(bucket, range)?);
-        for (sequence, _) in entries.filter(|(_, deleted_by)| deleted_by.is_none()) {
+        let live_flags = reader.list_live_blobs(bucket, range.clone())?;
+        let entries = range.clone().zip(reader.list_deleting_sequences(bucket, range)?).zip(live_flags);
+        for ((sequence, _), _) in entries.filter(|((_, deleted_by), is_live)| deleted_by.is_none() && !is_live) {
             let stored = match reader.read_entries(bucket, sequence..sequence + 1, 0) {
                 // The peers have removed the entry, so it cannot be repaired.
                 Err(StorageError::DamagedEntry { .. }) => continue,
                 result => result?.swap_remove(0),
             };
-            if !list_dependents(reader, bucket, sequence, &stored)?.iter().all(|range| collapse.covers(range)) {
-                return Ok(false);
-            }
+            lost_count += list_dependents(reader, bucket, sequence, &stored)?
+                .iter()
+                .filter(|range| !collapse.covers(range))
+                .count() as u64;
         }
     }
-    Ok(true)
+    Ok(Some(lost_count))
 }
 
 /// Lists the entries of `collapse` that are in no earlier run. Returns `None` if it splits a run or exceeds `size`.

@@ -226,7 +226,8 @@ pub trait LogReader {
     /// `find_entry` would not find it. Its cost does not depend on the log's size.
     fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError>;
 
-    /// Returns an MMR node that lies within the log, and whose parent does not lie within a run.
+    /// Returns an MMR node that lies within the log, and whose parent does not lie within a run or which is a peak of
+    /// the latest checkpoint.
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError>;
 
     /// Returns the entries at `sequences`, which is not empty and lies within the log. Stops early, after at least

@@ -64,7 +64,11 @@ impl StoredBucket {
         if is_extension {
             (bounds.sequences.start, bounds.bytes.start) = (self.state.end.frontier.size(), self.state.end.byte_count);
         }
-        self.nodes.retain(|node, _| !bounds.sequences.contains(&(((node.index + 1) << node.level) - 1)));
+        let is_checkpoint_peak =
+            |node: &NodeId| node.index.is_multiple_of(2) && node.index + 1 == self.state.checkpoint.size >> node.level;
+        self.nodes.retain(|node, _| {
+            is_checkpoint_peak(node) || !bounds.sequences.contains(&(((node.index + 1) << node.level) - 1))
+        });
         end.append_run(run, |node, hash| _ = self.nodes.insert(node, hash))
             .expect("storage contract: the run follows start");
         if is_extension {
@@ -139,7 +143,9 @@ impl Image {
             let (sequence, byte_offset) = (stored.entries.len() as u64, state.end.byte_count);
             for range in Deletion::from_entry(entry).unwrap_or_default().list_ranges_below(sequence) {
                 let covered = stored.entries[range.start as usize..range.end as usize].iter_mut();
-                for released in covered.filter(|stored| stored.entry.header.kind == EntryKind::Blob) {
+                for released in covered.filter(|stored| {
+                    stored.entry.header.kind == EntryKind::Blob && stored.entry != Entry::for_collapsed(bucket)
+                }) {
                     released.deleted_by = Some(released.deleted_by.unwrap_or(sequence).min(sequence));
                     released.entry.blob.clear();
                 }

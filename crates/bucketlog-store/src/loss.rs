@@ -15,8 +15,8 @@ use crate::recovery::Recovery;
 
 /// A longer damaged record is not examined, and counts as a loss in every bucket.
 pub(crate) const MAX_EXAMINED_BYTES: u64 = 2 << 20;
-/// Bucket IDs are hashes, so two that agree in this many of their 32 bytes are copies of one ID.
-const MIN_EQUAL_ID_BYTES: usize = 16;
+/// Bucket IDs are hashes, so two that agree in this many distinct bytes are copies of one ID.
+const MIN_EQUAL_ID_BYTES: usize = 12;
 
 /// The state that a store has lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,12 +101,10 @@ impl Recovery<'_> {
         if record.is_body_intact || self.state.get_head_prefix(&self.tree, self.hasher.hash_bucket(&named))?.is_some() {
             return Ok(vec![named]);
         }
-        // Zeros or another filler are no ID, although they equal the bytes that follow them.
-        if named.0.iter().collect::<BTreeSet<_>>().len() < MIN_EQUAL_ID_BYTES {
-            return Ok(Vec::new());
-        }
+        // A filler such as zeros counts once, since it also equals the bytes that follow it.
         let is_copy = |other: &BucketId| {
-            named.0.iter().zip(&other.0).filter(|(left, right)| left == right).count() >= MIN_EQUAL_ID_BYTES
+            let equal_bytes = named.0.iter().zip(&other.0).filter(|(left, right)| left == right);
+            equal_bytes.collect::<BTreeSet<_>>().len() >= MIN_EQUAL_ID_BYTES
         };
         // The update that creates a bucket repeats the ID in its info. Either copy may be the damaged one.
         let repeated = rest.array_windows().map(|bytes| BucketId(*bytes)).find(is_copy);

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crate::index::{BucketKey, EntryRow, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
+use crate::progress::build_input_error;
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, decode_entry};
 use crate::state::State;
 use crate::store::Shared;
@@ -72,16 +73,18 @@ impl Shared {
         let unpacked_rows: Vec<_> = rows.iter().filter_map(IndexedEntry::as_row).collect();
         let mut unpacked_entries = self.read_intact_entries(&unpacked_rows)?.into_iter();
         let (mut entries, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
-        let mut last_run: Option<StoredRun> = None;
+        let runs = match rows.contains(&IndexedEntry::Absent) {
+            true => self.list_runs(self.get_log_key(bucket)?, first_sequence..first_sequence + rows.len() as u64)?,
+            false => Vec::new(),
+        };
         for (sequence, row) in (first_sequence..).zip(rows) {
             let stored = match row {
                 IndexedEntry::Row(_) => unpacked_entries.next(),
                 IndexedEntry::Absent => {
-                    let run = match last_run.take().filter(|run| run.bounds.sequences.contains(&sequence)) {
-                        Some(run) => run,
-                        None => self.get_run(self.get_log_key(bucket)?, sequence)?.run,
-                    };
-                    let StoredRun { bounds, collapsed_by } = last_run.insert(run);
+                    let run = runs.get(runs.partition_point(|row| row.record.get_sequences().end <= sequence));
+                    let run = run.map(|row| &row.record.run).filter(|run| run.bounds.sequences.contains(&sequence));
+                    let StoredRun { bounds, collapsed_by } =
+                        run.ok_or_else(|| build_input_error(format!("the log has no entry {sequence}")))?;
                     let entry = Entry::for_collapsed(*bucket);
                     Some(StoredEntry { byte_offset: bounds.bytes.start, entry, deleted_by: Some(*collapsed_by) })
                 }

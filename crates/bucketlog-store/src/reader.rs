@@ -285,7 +285,7 @@ impl Shared {
         let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
         let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
         let Some(entry) = self.get_row(log_key, &Key::for_entry(log_key, sequence))? else {
-            return self.get_run(log_key, sequence)?.find_node(node).ok_or_else(build_error);
+            return self.find_run_node(log_key, sequence, node)?.ok_or_else(build_error);
         };
         let row = self.resolve_row(bucket, sequence, entry)?;
         match usize::from(node.level).checked_sub(1) {

@@ -17,6 +17,10 @@ use crate::state::State;
 use crate::store::Shared;
 use crate::stripe::Stripe;
 
+/// The nodes of the runs that were listed last. A range needs each of them, and finding a run takes a scan of the index.
+pub(crate) type RunNodeCache = quick_cache::sync::Cache<(BucketKey, NodeId), Digest>;
+pub(crate) const CACHED_NODE_COUNT: usize = 16_384;
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunRecord {
     pub bucket: BucketId,
@@ -83,9 +87,13 @@ impl State {
         let keys = Key::for_run(log_key, sequences.start.saturating_add(1))..=Key::for_run(log_key, u64::MAX);
         // `None` is a deleted row.
         let mut rows: BTreeMap<Key, Option<RunRow>> = BTreeMap::new();
-        for (key, value) in self.get_stripe(log_key).read().memtables.list_rows(keys.start().get_table_index()) {
-            if keys.contains(&key) && !rows.contains_key(&key) {
-                rows.insert(key, (!value.is_empty()).then(|| decode_row(value)).transpose()?);
+        for unflushed_rows in self.get_stripe(log_key).read().memtables.list_run_rows(&keys) {
+            for (key, value) in unflushed_rows {
+                let row: Option<RunRow> = (!value.is_empty()).then(|| decode_row(value)).transpose()?;
+                if row.as_ref().is_some_and(|row| row.record.get_sequences().start >= sequences.end) {
+                    break;
+                }
+                rows.entry(key).or_insert(row);
             }
         }
         for flushed_row in tree.list_rows(&keys) {
@@ -141,7 +149,24 @@ impl State {
 
 impl Shared {
     pub fn list_runs(&self, log_key: BucketKey, sequences: Range<u64>) -> Result<Vec<RunRow>, StorageError> {
-        self.state.list_runs(&self.tree, log_key, sequences).map_err(|error| self.handle_index_error(error))
+        let rows =
+            self.state.list_runs(&self.tree, log_key, sequences).map_err(|error| self.handle_index_error(error))?;
+        for &(level, Varint(index), hash) in rows.iter().flat_map(|row| &row.record.nodes) {
+            self.run_nodes.insert((log_key, NodeId { level, index }), hash);
+        }
+        Ok(rows)
+    }
+
+    /// Returns `node`, whose last leaf is entry `sequence` of a run, if that run keeps it.
+    pub fn find_run_node(
+        &self,
+        log_key: BucketKey,
+        sequence: u64,
+        node: NodeId,
+    ) -> Result<Option<Digest>, StorageError> {
+        self.run_nodes
+            .get(&(log_key, node))
+            .map_or_else(|| Ok(self.get_run(log_key, sequence)?.find_node(node)), |hash| Ok(Some(hash)))
     }
 
     /// Returns the run of entry `sequence`, which has no row.
@@ -174,13 +199,16 @@ impl Store {
         result.map_err(|error| build_input_error(error.to_string()))?;
         if bounds.sequences.end > head.end.frontier.size() {
             (bounds.sequences.start, bounds.bytes.start) = (head.end.frontier.size(), head.end.byte_count);
-        } else if let Some(previous) = bounds.sequences.start.checked_sub(1)
-            // The earliest checkpoint of the preceding entries answers their disputes, so its peaks must stay.
-            && let Ok(Some(stored)) = self.find_checkpoint_in_log(bucket, log_key, previous)
-            && bounds.splits_at(stored.signed.checkpoint.size)
-            && let Ok(frontier) = Frontier::load(stored.signed.checkpoint.size, |node| shared.get_node(bucket, log_key, node))
-        {
-            nodes.extend(frontier.list_peaks());
+        } else {
+            // The earliest checkpoint of the preceding entries answers their disputes, and during a copy the latest one
+            // answers challenges. So their peaks stay.
+            let previous = bounds.sequences.start.checked_sub(1);
+            let earliest = previous.and_then(|sequence| self.find_checkpoint_in_log(bucket, log_key, sequence).ok()?);
+            let sizes = earliest.map(|stored| stored.signed.checkpoint.size).into_iter().chain([head.checkpoint.size]);
+            for size in sizes.filter(|size| bounds.splits_at(*size)) {
+                let frontier = Frontier::load(size, |node| shared.get_node(bucket, log_key, node));
+                nodes.extend(frontier.iter().flat_map(Frontier::list_peaks));
+            }
         }
         nodes.retain(|(node, _)| (node.index + 1) << node.level > bounds.sequences.start);
         let nodes = nodes.into_iter().map(|(node, hash)| (node.level, Varint(node.index), hash)).collect();

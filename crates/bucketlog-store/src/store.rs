@@ -28,6 +28,7 @@ use crate::pack::{PackCache, build_pack_cache};
 use crate::progress::{build_input_error, clone_error};
 use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
+use crate::runs::{CACHED_NODE_COUNT, RunNodeCache};
 use crate::state::State;
 use crate::stripe::StripeSummary;
 use crate::{Loss, OpenError, StoreConfig};
@@ -105,6 +106,7 @@ impl Store {
 
             state,
             pack_cache: build_pack_cache(),
+            run_nodes: RunNodeCache::new(CACHED_NODE_COUNT),
             flush_signal: Signal::default(),
             flush_percent: draw_flush_percent().into(),
             compaction_signals: Default::default(),
@@ -286,6 +288,7 @@ pub(crate) struct Shared {
     pub hasher: KeyHasher,
     pub state: State,
     pub pack_cache: PackCache,
+    pub run_nodes: RunNodeCache,
     pub flush_signal: Signal,
     pub flush_percent: AtomicU64,
     /// For the index's first tier, and for its later tiers.

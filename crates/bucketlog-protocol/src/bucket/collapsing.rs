@@ -1,14 +1,14 @@
 //! Checks collapse entries, applies them, and copies ranges that contain them or their runs.
 
 use bucketlog_proof::{
-    Collapse, CollapsedRun, Entry, EntryHeader, EntryKind, Frontier, Horizon, LogPosition, LogRange, RangePart,
+    Collapse, CollapsedRun, Entry, EntryHeader, EntryKind, Frontier, Horizon, LogPosition, LogRange, NodeId, RangePart,
     SignedCheckpoint,
 };
 
 use super::Bucket;
 use super::persistence::Change;
 use crate::api::Refusal;
-use crate::collapse::{CollapseRules, keeps_proofs, list_removed_ranges, select_current_runs};
+use crate::collapse::{CollapseRules, count_lost_proofs, list_removed_ranges, select_current_runs};
 use crate::context::Context;
 use crate::storage::NewEntries;
 use crate::{Storage, StorageError};
@@ -135,7 +135,15 @@ impl Bucket {
     ) -> Result<bool, StorageError> {
         let (bucket, size, storage) = (self.id(), start.frontier.size(), &context.storage);
         let is_split = storage.list_runs(&bucket, size..size + 1)?.iter().any(|stored| stored.bounds.splits_at(size));
+        // Colluding peers must not give the stored entries other hashes or offsets, which would make them unprovable.
+        let (mut end, mut is_forked) = (start.clone(), run.bounds.bytes.end < self.end.byte_count);
+        let compare_node = |node: NodeId, hash| {
+            is_forked |= (node.index + 1) << node.level <= self.end.frontier.size()
+                && storage.get_node(&bucket, node).ok() != Some(hash);
+        };
+        end.append_run(run, compare_node).expect("the range is verified");
         if is_split
+            || is_forked
             || !self.has_later_deletion(&self.checkpoint)
             || Frontier::load(size, |node| storage.get_node(&bucket, node))? != start.frontier
         {
@@ -143,14 +151,13 @@ impl Bucket {
         }
         // The count follows the run in the journal, so that a crash cannot leave it too high.
         context.storage.collapse_run(&bucket, start, run, collapsed_by)?;
-        self.end = start.clone();
-        self.end.append_run(run, |_, _| ()).expect("the range is verified");
+        self.end = end;
         self.unproven_deletion_count += 1;
         self.write_change(context, Change::PENDING_ONLY).map(|_| true)
     }
 
     /// Returns false if `entry`, which is next in the log, is a collapse entry that must not be stored. Otherwise counts
-    /// the omitted blobs and runs that it proves.
+    /// the omitted blobs and runs that gain or lose their proof by it.
     fn admit_copied_collapse(
         &mut self,
         context: &mut Context<impl Storage>,
@@ -158,13 +165,11 @@ impl Bucket {
     ) -> Result<bool, StorageError> {
         let Some(collapse) = Collapse::from_entry(entry) else { return Ok(true) };
         let (bucket, size, storage) = (self.id(), self.end.frontier.size(), &context.storage);
-        if !self.has_later_deletion(&self.checkpoint) || !keeps_proofs(storage, &bucket, size, &collapse)? {
-            return Ok(false);
-        }
-        if self.unproven_deletion_count == 0 {
-            return Ok(true);
-        }
         let collapse = select_current_runs(storage, &bucket, size, &collapse)?;
+        let lost_count = count_lost_proofs(storage, &bucket, &self.end, &collapse)?;
+        let Some(lost_count) = lost_count.filter(|_| self.has_later_deletion(&self.checkpoint)) else {
+            return Ok(false);
+        };
         let mut awaited = Vec::new();
         for range in list_removed_ranges(storage, &bucket, size, &collapse)?.unwrap_or_default() {
             awaited.extend(storage.list_deleting_sequences(&bucket, range)?.into_iter().flatten());
@@ -177,7 +182,9 @@ impl Bucket {
             let is_unproven = sequence >= size || !storage.list_runs(&bucket, sequence..sequence + 1)?.is_empty();
             self.unproven_deletion_count = self.unproven_deletion_count.saturating_sub(is_unproven.into());
         }
-        // The count precedes the runs in the journal, so that a crash cannot leave it too high.
-        self.write_change(context, Change::PENDING_ONLY).map(|_| true)
+        // The decrease precedes the runs in the journal, and the increase follows them, so a crash cannot leave it too high.
+        self.write_change(context, Change::PENDING_ONLY)?;
+        self.unproven_deletion_count += lost_count;
+        Ok(true)
     }
 }

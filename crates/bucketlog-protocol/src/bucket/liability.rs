@@ -46,8 +46,13 @@ impl Bucket {
             return Ok(None);
         }
         let unproven_count = self.count_unproven_deletions(context, entries, deleted_by)?;
+        // The entries before a run that the copy has joined in its middle have no proof until its collapse entry removes them.
+        let has_unproven_run = unproven_count > 0
+            && checkpoint.is_some()
+            && !context.storage.list_runs(&self.id(), self.checkpoint.size..end.frontier.size())?.is_empty();
         let has_checkpoint = checkpoint.is_some_and(|checkpoint| {
             end.is_end_of(checkpoint)
+                && !has_unproven_run
                 && self.is_plausible(checkpoint)
                 && (unproven_count == 0 || (!checkpoint.is_sealed && self.has_later_deletion(checkpoint)))
         });

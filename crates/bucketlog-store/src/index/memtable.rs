@@ -1,6 +1,6 @@
 //! Index rows that have not been flushed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::BuildHasherDefault;
 use std::mem;
 use std::ops::RangeInclusive;
@@ -34,6 +34,16 @@ impl Memtables {
         self.list_memtables().flat_map(move |memtable| memtable.list_rows(table_index))
     }
 
+    /// Lists the rows in `range`, which lies within [`Table::Runs`]: in order for each memtable, the newer one first.
+    pub fn list_run_rows(
+        &self,
+        range: &RangeInclusive<Key>,
+    ) -> impl Iterator<Item = impl Iterator<Item = (Key, &[u8])>> {
+        self.list_memtables().map(|memtable| {
+            memtable.run_keys.range(range.clone()).filter_map(|key| Some((*key, memtable.get_value(key)?)))
+        })
+    }
+
     /// Returns the row with the lowest key in `range`, which lies within one table of locations.
     pub fn find_first_location(&self, range: &RangeInclusive<Key>) -> Result<Option<(Key, Location)>, StorageError> {
         let rows =
@@ -59,6 +69,8 @@ impl Memtables {
 #[derive(Default)]
 pub(crate) struct Memtable {
     tables: [HashMap<Key, Span, BuildHasherDefault<IdentityHasher>>; Table::COUNT],
+    /// The keys of [`Table::Runs`], which is searched by range.
+    run_keys: BTreeSet<Key>,
     arena: Vec<u8>,
     /// The rows that delete or replace the row of an entry.
     pub obsolete_count: u64,
@@ -69,7 +81,7 @@ impl Memtable {
     fn build_successor(&self) -> Self {
         let build_table = |table: &HashMap<_, _, _>| HashMap::with_capacity_and_hasher(table.len(), Default::default());
         let arena = Vec::with_capacity(self.arena.len() * 9 / 8);
-        Self { tables: self.tables.each_ref().map(build_table), arena, obsolete_count: 0 }
+        Self { tables: self.tables.each_ref().map(build_table), run_keys: BTreeSet::new(), arena, obsolete_count: 0 }
     }
 
     /// Returns the encoded value.
@@ -77,6 +89,9 @@ impl Memtable {
         let offset = self.arena.len();
         value.serialize(&mut self.arena).expect("writing to memory cannot fail");
         self.tables[key.get_table_index()].insert(key, (offset as u32, (self.arena.len() - offset) as u32));
+        if key.get_table_index() == Table::Runs as usize {
+            self.run_keys.insert(key);
+        }
         &self.arena[offset..]
     }
 

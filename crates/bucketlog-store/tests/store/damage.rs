@@ -198,6 +198,26 @@ fn flipped_bit_in_any_part_of_an_update_loses_only_its_bucket() {
 }
 
 #[test]
+fn zeros_from_any_byte_of_an_update_on_never_leave_its_bucket_unreported() {
+    let disk = TestDisk::without_flushes();
+    let mut store = disk.open_store();
+    let mut bucket = fill_buckets(&mut store, 1, 1).remove(0);
+    let body_start = store.write_metadata(&[]).unwrap() as usize + 16;
+    bucket.commit(&mut store).unwrap();
+    store.close();
+    let backup = disk.back_up("");
+    for intact_count in 0..32 {
+        backup.restore();
+        let path = &disk.list_files("journal")[0];
+        let mut bytes = fs::read(path).unwrap();
+        bytes[body_start + intact_count..body_start + 400].fill(0);
+        fs::write(path, bytes).unwrap();
+        let loss = disk.open_store().get_loss();
+        assert!(!matches!(&loss, Loss::Buckets(lost) if !lost.contains(&bucket.id)), "{intact_count}: {loss:?}");
+    }
+}
+
+#[test]
 fn flipped_bit_in_the_last_batch_before_a_power_loss_is_lost_state() {
     let disk = TestDisk::without_flushes();
     let mut store = disk.open_store();

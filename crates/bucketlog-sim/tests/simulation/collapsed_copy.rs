@@ -1,0 +1,230 @@
+//! A primary copies a log that is being collapsed, from sources of different ages, and crashes at random.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, SignedVote};
+use bucketlog_proof::*;
+use bucketlog_protocol::api::{FetchRequest, read_range};
+use bucketlog_protocol::audit::{build_answer, build_exoneration};
+use bucketlog_protocol::collapse::CollapseRules;
+use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, NewEntries};
+use bucketlog_protocol::{Identity, Input, LogReader, Now, Shard, ShardConfig, Storage};
+use bucketlog_sim::disk::{Disk, SharedDisk};
+use bucketlog_sim::random::Random;
+use bucketlog_sim::topology::Topology;
+
+const SEED_COUNT: u64 = 40;
+const ROUND_COUNT: usize = 150;
+
+/// The log as the other two primaries hold it.
+struct Source {
+    topology: Topology,
+    record: BucketRecord,
+    verifier: Arc<CachingVerifier>,
+    disk: SharedDisk,
+    /// The disk after each round.
+    versions: Vec<SharedDisk>,
+}
+
+impl Source {
+    fn get_state(&self) -> BucketState {
+        let (info, checkpoint) = (BucketInfo::new(self.record, 1), Checkpoint::initial(self.record.bucket));
+        let initial = BucketState { info, end: LogPosition::default(), checkpoint, pending: None };
+        self.disk.load_bucket(&self.record.bucket).unwrap().unwrap_or(initial)
+    }
+
+    fn sign_statement(&self, index: usize, statement: Statement) -> StatementSignature {
+        let (key, network) = (&self.topology.provider_keys[index], &self.topology.network);
+        let position = BatchPosition { incarnation: 1, boot_id: 0, journal_sequence: 0 };
+        StatementSignature::sign_statements([statement].iter(), key, network, position).remove(0)
+    }
+
+    fn draw_entries(&self, state: &BucketState, random: &mut Random) -> Vec<Entry> {
+        let (BucketRecord { bucket, owner, .. }, size) = (self.record, state.checkpoint.size);
+        let horizon = Horizon { write_time_us: size, collapse_count: state.info.horizon.collapse_count + 1 };
+        let rules = CollapseRules { reader: &self.disk, checkpoint: &state.checkpoint, horizon };
+        if let Some((collapse, _)) = rules.plan_collapse(0, 0).unwrap() {
+            assert!(rules.is_valid(&collapse).unwrap());
+            return vec![collapse.to_entry(bucket, owner, horizon).unwrap()];
+        }
+        let create_entry = |sequence: u64| {
+            let start = sequence.saturating_sub(random.draw_below(200));
+            let (kind, blob) = match random.draw_bool(0.4) {
+                true => (EntryKind::Delete, Deletion::split_ranges(Some(start..start + 5))[0].to_blob()),
+                false => (EntryKind::Blob, vec![1; random.draw_index(50)].into()),
+            };
+            Entry::new(bucket, kind, WriteId::from_time(sequence + 1, [0; 5]), owner, blob).unwrap()
+        };
+        (size..size + 5).map(create_entry).collect()
+    }
+
+    fn save_round(&mut self, random: &mut Random) {
+        self.save_entries(self.draw_entries(&self.get_state(), random));
+    }
+
+    fn save_entries(&mut self, entries: Vec<Entry>) {
+        let (mut state, bucket) = (self.get_state(), self.record.bucket);
+        for bounds in Collapse::from_entry(&entries[0]).unwrap_or_default().runs {
+            let get_node = |node| self.disk.get_node(&bucket, node);
+            let frontier = Frontier::load(bounds.sequences.start, get_node).unwrap();
+            let start = LogPosition { frontier, byte_count: bounds.bytes.start };
+            let run = CollapsedRun::load(bounds, get_node).unwrap();
+            self.disk.collapse_run(&bucket, &start, &run, state.checkpoint.size).unwrap();
+            state.info.horizon = Horizon::from_header(&entries[0].header).unwrap();
+        }
+        let entries = NewEntries::Copied { entries: &entries, deleted_by: &vec![None; entries.len()], hashes: &[] };
+        self.disk.write_update(BucketUpdate { entries, is_info_changed: true, ..state.to_update() }).unwrap();
+
+        let state = self.get_state();
+        let (size, byte_count, root) = (state.end.frontier.size(), state.end.byte_count, state.end.frontier.root());
+        let (round, live_byte_count) =
+            (state.checkpoint.round + 1, self.disk.count_live_bytes(&bucket, 0..size).unwrap());
+        let checkpoint = Checkpoint { round, size, byte_count, live_byte_count, root, ..state.checkpoint };
+        let signatures = [1, 2].map(|index| self.sign_statement(index, Statement::Checkpoint(checkpoint)));
+        let signed = SignedCheckpoint { checkpoint, signatures, lock_key: None };
+        self.disk.write_update(BucketUpdate { checkpoint: Some(&signed), ..state.to_update() }).unwrap();
+        let mut version = Disk::default();
+        version.current = self.disk.0.borrow().current.clone();
+        self.versions.push(SharedDisk(Rc::new(RefCell::new(version))));
+    }
+
+    /// Checks that `disk` can answer a challenge on the checkpoint of `version`, or show that it need not.
+    fn check_defense(&self, disk: &SharedDisk, version: &SharedDisk, seed: Digest) {
+        let verifier = &*self.verifier;
+        let (bucket, network) = (self.record.bucket, &self.topology.network);
+        let checkpoint = version.get_checkpoint(&bucket).unwrap().unwrap();
+        let (provider, bytes) = (self.topology.get_provider_id(0), ByteRange::from_checkpoint(&checkpoint.checkpoint));
+        let round = disk.load_bucket(&bucket).unwrap().unwrap().checkpoint.round + 1;
+        let value = RoundValue { bucket, epoch: 0, round, proposal: seed };
+        let vote = Some(Box::new(SignedVote { value, signature: self.sign_statement(0, Statement::Vote(value)) }));
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 1, nonce: 0, vote };
+        let challenge = Challenge { request, primaries: self.record.primaries, seed };
+        let read_position = |_: &Checkpoint, position: u64| {
+            let entries = &disk.0.borrow().current.buckets[&bucket].entries;
+            let index = entries.partition_point(|entry| entry.byte_offset <= position) - 1;
+            Ok((index as u64, entries[index].clone()))
+        };
+        match build_answer(disk, &challenge, read_position) {
+            Ok(answer) => _ = answer.verify(&challenge, network, verifier).unwrap(),
+            Err(_) => build_exoneration(disk, &challenge, read_position)
+                .unwrap()
+                .verify(&challenge, network, verifier)
+                .unwrap(),
+        }
+    }
+}
+
+impl Source {
+    fn new() -> Self {
+        let topology = Topology::new(3, &[[0, 1, 2]], WindowConfig::default());
+        let (layout, owner) = (topology.buckets[0], topology.owner_key.public_key());
+        let record = BucketRecord { bucket: layout.id, owner, epoch: 0, primaries: layout.primaries };
+        let verifier = Arc::new(CachingVerifier::new(4096));
+        Self { topology, record, verifier, disk: SharedDisk::default(), versions: Vec::new() }
+    }
+
+    /// Passes the next range of `version` to a new shard on `disk`, so that all of its state comes from that disk.
+    fn copy_range(&self, version: &SharedDisk, disk: &SharedDisk, max_count: u64) {
+        let (bucket, peer) = (self.record.bucket, self.topology.get_provider_id(1));
+        let (key, network) = (self.topology.provider_keys[0].clone(), self.topology.network);
+        let identity = Identity { key, network, incarnation: 0, boot_id: 0, losses: Default::default() };
+        let first_sequence = disk.load_bucket(&bucket).unwrap().map_or(0, |state| state.end.frontier.size());
+        let response = Some(Box::new(read_range(version, &bucket, first_sequence, max_count).unwrap().convert_range()));
+        let fetched = Input::Fetched { peer, request: FetchRequest { bucket, first_sequence, max_count }, response };
+        let mut shard = Shard::with_verifier(ShardConfig::default(), identity, disk.clone(), self.verifier.clone());
+        shard.step(&mut vec![Input::Bucket(self.record), fetched], Now { monotonic_us: 0, unix_ms: 0 }).unwrap();
+    }
+
+    /// Copies until no range changes `disk`, and returns its state.
+    fn copy_log(&self, disk: &SharedDisk) -> BucketState {
+        loop {
+            let previous = disk.load_bucket(&self.record.bucket).unwrap();
+            self.copy_range(&self.disk, disk, 9);
+            if previous == disk.load_bucket(&self.record.bucket).unwrap() {
+                return previous.unwrap();
+            }
+        }
+    }
+
+    /// Returns a source with `count` deleted blobs, and a copy of it.
+    fn with_deleted_blobs(count: u64) -> (Self, SharedDisk) {
+        let (mut source, disk) = (Self::new(), SharedDisk::default());
+        let BucketRecord { bucket, owner, .. } = source.record;
+        let create_entry =
+            |kind, time_us, blob| Entry::new(bucket, kind, WriteId::from_time(time_us, [0; 5]), owner, blob).unwrap();
+        source.save_entries((1..=count).map(|time_us| create_entry(EntryKind::Blob, time_us, "blob".into())).collect());
+        source.save_entries(vec![create_entry(
+            EntryKind::Delete,
+            1,
+            Deletion::split_ranges(Some(0..count))[0].to_blob(),
+        )]);
+        source.copy_log(&disk);
+        (source, disk)
+    }
+}
+
+#[test]
+fn copy_that_misses_several_full_collapse_entries_catches_up() {
+    let (mut source, disk) = Source::with_deleted_blobs(3000);
+    let mut random = Random::from_seed(0);
+    (0..3).for_each(|_| source.save_round(&mut random));
+    assert_eq!(source.disk.list_runs(&source.record.bucket, 0..1).unwrap()[0].bounds.sequences, 0..3003);
+    assert_eq!(source.copy_log(&disk).checkpoint, source.get_state().checkpoint);
+}
+
+#[test]
+fn copy_refuses_a_collapse_entry_that_could_not_answer_a_challenge() {
+    let (mut source, disk) = Source::with_deleted_blobs(100);
+    let (expected, BucketRecord { bucket, owner, .. }) = (source.get_state().end, source.record);
+    let collapse = Collapse { runs: vec![RunBounds { sequences: 0..100, bytes: 0..0 }] };
+    source.save_entries(vec![
+        collapse.to_entry(bucket, owner, Horizon { write_time_us: 999, collapse_count: 1 }).unwrap(),
+    ]);
+    assert_eq!(source.copy_log(&disk).end, expected);
+    assert_eq!(disk.list_runs(&bucket, 0..100).unwrap(), []);
+}
+
+fn run_seed(seed: u64) {
+    let (mut source, disk, mut random) = (Source::new(), SharedDisk::default(), Random::from_seed(seed));
+    let copy_probability = [0.1, 0.3, 0.6][random.draw_index(3)];
+    for _ in 0..ROUND_COUNT {
+        source.save_round(&mut random);
+        while random.draw_bool(copy_probability) {
+            let age = if random.draw_bool(0.5) { 0 } else { random.draw_index(source.versions.len().min(40)) };
+            source.copy_range(&source.versions[source.versions.len() - 1 - age], &disk, 1 + random.draw_below(9));
+            let version = random.choose_item(&source.versions).unwrap();
+            source.check_defense(&disk, version, Digest(random.draw_bytes()));
+            let mut disk = disk.0.borrow_mut();
+            let lost_count = if random.draw_bool(0.2) { random.draw_below(4) } else { 0 };
+            let sequence = disk.current.sequence.saturating_sub(lost_count);
+            disk.complete_sync(sequence);
+            if lost_count > 0 {
+                let image = disk.durable.clone();
+                disk.load_image(image);
+            }
+        }
+    }
+    let expected = source.get_state().checkpoint;
+    let (actual, bucket) = (source.copy_log(&disk), source.record.bucket);
+    assert_eq!(
+        (actual.checkpoint, actual.info.horizon, actual.pending),
+        (expected, source.get_state().info.horizon, None)
+    );
+    assert!(actual.info.horizon.collapse_count > 5);
+    for sequence in 0..expected.size {
+        assert_eq!(
+            read_range(&disk, &bucket, sequence, 1).unwrap(),
+            read_range(&source.disk, &bucket, sequence, 1).unwrap()
+        );
+    }
+}
+
+#[test]
+fn copy_ends_equal_to_its_source_and_can_answer_challenges_throughout() {
+    for seed in 0..std::env::var("COPY_TEST_SEEDS").map_or(SEED_COUNT, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        run_seed(seed);
+    }
+}
