@@ -90,8 +90,9 @@ passes, and requires the same boot IDs in both.
 
 | Nodes | Further elections | Restarts | States | Result |
 |--:|--:|--:|--:|---|
-| 3 | 1 | 2 | 248,277 | Safe |
-| 3 | 2 | 1 | 172,438 | Safe |
+| 3 | 2 | 2 | 4,006,047 | Safe |
+| 3 | 1 | 3 | 3,217,250 | Safe |
+| 4 | 1 | 1 | 358,348 | Safe |
 | 5 | 1 | 1 | 14,467,002 | Safe |
 
 Each of five mutations loses a committed entry: omitting one node from a survey, ignoring boot IDs, reusing an old entry as the barrier,

@@ -320,7 +320,7 @@ fn no_schedule_loses_a_committed_entry() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes about a minute"]
 fn no_longer_schedule_loses_a_committed_entry() {
     [build_cluster(5, 1, 1), build_cluster(3, 2, 2), build_cluster(3, 1, 3)].into_iter().for_each(check_safety);
 }
