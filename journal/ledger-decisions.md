@@ -1,0 +1,30 @@
+# Ledger: the cost of a decision and of a lookup
+
+**Neither change below has been timed on an idle machine.** All figures are single runs of `measure_decisions` in `tests/node/load.rs` on a 32-vCPU machine with a load
+average of 45 to 145, so only the profiles' shares mean much. To time them, compare 5578b9c with itself after reverting that commit and a90f0f5; they affect different phases of the test.
+
+## Decisions
+
+The loss of one site of three sends about half of all rounds to the ledger, and it had decided about 10,000 a second under faults. A decision needs two SHA-256 hashes, one
+lookup and about 300 bytes of rows: an estimated 1 to 2 µs. A follower spent 38 µs. Its profile was the tree's: skip list searches and their comparisons took over a quarter, and filters and block decoding much of the rest.
+All inserts ran on the one thread that applies commands, and each command rewrote the summary, the applied ID and its sender's rows, and published a new state.
+
+| Option | Result |
+|---|---|
+| **Collect a group's writes, keep the last of each row, and insert them in key order on up to 4 threads; publish once per group** (a90f0f5) | Chosen. Those threads now have 52% of all samples, which includes the reads that were already parallel. |
+| A B-tree with inline keys in place of the memtable | Not built. It would need its own versions for readers, to save at most that quarter. |
+| All buckets' rounds in memory | Not built: about 190 MB and a scan at each start, to save the reads, an estimated 30%. It is the next step if the tree still leads the profile. |
+
+| Version | Buckets | A follower's CPU per decision | Decisions/s with 60 transactions of 250 in flight |
+|---|--:|--:|--:|
+| Before | 1,500,000 | 38 µs | 24,800 |
+| After, at a load average of 145 | 1,500,000 | 30 µs | 21,700 |
+| After, with three elections during the run | 800,000 | 31 to 45 µs | 42,100 |
+
+Replication still has one request in flight per follower, which adds up to one round trip to a decision on wide-area links.
+
+## Lookups
+
+At full size a device's lookup cost about 3.5 ms of ledger CPU. Its four Merkle paths read about 200 rows, by count, because the lowest levels are recomputed from records. A complete subtree's
+hash never changes, so a cache of 262,144 hashes (5578b9c) needs no invalidation, and leaves about 40 reads. Caching the providers' whole proofs was rejected: each would have its own head, and so cost
+the device three more signature checks. Afterwards, with 800,000 buckets, a lookup took 1.3 ms over all five nodes, and context switches led the profile.
