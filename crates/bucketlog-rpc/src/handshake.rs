@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_protocol::device::{FrameEncoder, Overload, OverloadCause, Response};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
 use tokio::io::AsyncWriteExt;
@@ -26,7 +27,7 @@ use crate::{ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream, Permi
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 /// The share of the threads for the handshakes of all devices, so that rounds continue when all reconnect at once.
 const DEVICE_HANDSHAKE_SHARE: f64 = 0.3;
-/// With an address's own delay, this leaves a handshake 2 s of [`HANDSHAKE_TIMEOUT`].
+/// A device that would wait longer is refused, well before it gives up by itself.
 const MAX_DEVICE_DELAY: Duration = Duration::from_secs(2);
 /// How much of a refused device's input is read, so that closing the socket does not discard the refusal.
 const MAX_DISCARDED_BYTES: u64 = 64 << 10;
@@ -36,8 +37,16 @@ type HandshakeResult = Result<Accepted, Box<dyn Error + Send + Sync>>;
 /// Each `permit` counts the connection.
 pub(crate) enum Accepted {
     Link(LinkStream),
-    Device { stream: DeviceStream, permit: Permit },
-    Http2 { stream: Box<TlsStream<Socket>>, caller: Option<PublicKey>, permit: Permit },
+    /// It needs [`Acceptor::finish_device`].
+    Device {
+        start: Box<StartHandshake<TcpStream>>,
+        permit: Permit,
+    },
+    Http2 {
+        stream: Box<TlsStream<Socket>>,
+        caller: Option<PublicKey>,
+        permit: Permit,
+    },
 }
 
 pub(crate) struct Acceptor<H> {
@@ -97,13 +106,14 @@ impl<H: ConnectionHandler> Acceptor<H> {
     }
 
     async fn accept_device(&self, start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
-        wait_unless_zero(self.schedule_device(budget)?).await;
         start.io.set_nodelay(true)?;
-        let mut stream = start.into_stream(self.device_config.clone()).await?;
         let overload = match budget.reserve_connection() {
-            Ok(permit) => return Ok(Accepted::Device { stream: DeviceStream::new(stream)?, permit }),
+            Ok(permit) => return Ok(Accepted::Device { start: Box::new(start), permit }),
             Err(overload) => overload,
         };
+        // Telling the device the cause takes a handshake, which must not delay those of admitted devices.
+        self.schedule_device(budget, Duration::ZERO).ok_or(overload)?;
+        let mut stream = start.into_stream(self.device_config.clone()).await?;
         let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
         encoder.push_message(0, &Response::Overloaded(overload));
         encoder.write_frames(&mut frame, 0);
@@ -114,15 +124,36 @@ impl<H: ConnectionHandler> Acceptor<H> {
         Err(overload.into())
     }
 
-    fn schedule_device(&self, budget: &ConnectionBudget) -> Result<Duration, Overload> {
-        let (mut pacer, admission, now) = (self.device_pacer.lock(), budget.admission(), Instant::now());
-        let delay = pacer.get_delay(now);
-        if delay > MAX_DEVICE_DELAY {
-            return Err(admission.record_refusal(OverloadCause::Connections, delay));
+    /// Completes the handshake of an [`Accepted::Device`] in its turn.
+    ///
+    /// The device waits as a connection. Among the unfinished handshakes, whose oldest is closed for a new one, a backlog
+    /// would always close the device that is next.
+    pub async fn finish_device(
+        &self,
+        start: Box<StartHandshake<TcpStream>>,
+        budget: &ConnectionBudget,
+    ) -> Result<DeviceStream, Box<dyn Error + Send + Sync>> {
+        let refuse = || budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
+        let delay = self.schedule_device(budget, MAX_DEVICE_DELAY).ok_or_else(refuse)?;
+        wait_unless_zero(delay).await;
+        if !delay.is_zero() && matches!(start.io.peek(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
+            self.device_pacer.lock().remove_work(HANDSHAKE_COST, get_device_share(budget));
+            return Err("the device closed the connection while it waited".into());
         }
-        pacer.add_work(HANDSHAKE_COST, DEVICE_HANDSHAKE_SHARE * admission.thread_count() as f64, now);
-        Ok(delay)
+        Ok(DeviceStream::new(timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??)?)
     }
+
+    /// Returns the delay of one more handshake, unless it exceeds `max_delay`.
+    fn schedule_device(&self, budget: &ConnectionBudget, max_delay: Duration) -> Option<Duration> {
+        let (mut pacer, now) = (self.device_pacer.lock(), Instant::now());
+        let delay = Some(pacer.get_delay(now)).filter(|delay| *delay <= max_delay)?;
+        pacer.add_work(HANDSHAKE_COST, get_device_share(budget), now);
+        Some(delay)
+    }
+}
+
+fn get_device_share(budget: &ConnectionBudget) -> f64 {
+    DEVICE_HANDSHAKE_SHARE * budget.admission().thread_count() as f64
 }
 
 /// A zero sleep would still wait for the timer's next tick.

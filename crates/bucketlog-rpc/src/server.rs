@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::sleep;
+use tokio_rustls::StartHandshake;
 use tokio_rustls::server::TlsStream;
 use tonic::Status;
 use tonic::service::Routes;
@@ -98,11 +99,12 @@ pub async fn serve_callers(
                     }
                     Some((address, result)) = handshakes.join_next() => match result {
                         Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
-                        Ok(Accepted::Device { stream, permit }) => {
-                            let connection = handler.clone().serve_device(stream, permit.budget().clone());
-                            connections.spawn(run_until_evicted(permit.budget().clone(), Box::pin(connection.map(|()| drop(permit)))));
-                        }
-                        Ok(Accepted::Http2 { stream, caller, permit }) => {
+                        Ok(Accepted::Device { start, permit }) => {
+                    let budget = permit.budget().clone();
+                    let connection = serve_device(start, permit, acceptor.clone(), handler.clone());
+                    connections.spawn(run_until_evicted(budget, Box::pin(connection)));
+                }
+                Ok(Accepted::Http2 { stream, caller, permit }) => {
                             let budget = permit.budget().clone();
         let connection = serve_calls(stream, caller, permit, routes.clone(), handler.clone());
         connections.spawn(run_until_evicted(budget, Box::pin(connection)));
@@ -111,6 +113,20 @@ pub async fn serve_callers(
                     },
                     Some(_) = connections.join_next() => {}
                 }
+    }
+}
+
+async fn serve_device<H: ConnectionHandler>(
+    start: Box<StartHandshake<TcpStream>>,
+    permit: Permit,
+    acceptor: Arc<Acceptor<H>>,
+    handler: Arc<H>,
+) {
+    // Boxed, so that the connection does not keep the handshake's memory.
+    let result = Box::pin(acceptor.finish_device(start, permit.budget())).await;
+    match result {
+        Ok(stream) => handler.serve_device(stream, permit.budget().clone()).await,
+        Err(error) => tracing::debug!(%error, "a device's handshake failed"),
     }
 }
 
@@ -226,5 +242,49 @@ async fn serve_calls(
         .await;
     if let Err(error) = result {
         tracing::debug!(?caller, %error, "a connection failed");
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use bucketlog_proof::NetworkId;
+    use futures::future::try_join_all;
+
+    use super::*;
+    use crate::DeviceConnector;
+
+    /// With 2,048 descriptors, 268 handshakes may be unfinished. Time stands still while 900 devices arrive, so 600
+    /// wait for their turn.
+    #[tokio::test(start_paused = true)]
+    async fn every_device_of_a_reconnection_burst_is_served() {
+        let (identity, listener) =
+            (TlsIdentity::generate(NetworkId([1; 32])), bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
+        let (address, provider, network) = (listener.local_addr().unwrap(), identity.public_key(), identity.network());
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+        rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+        let admission = Admission::with_descriptor_limit(&AdmissionConfig::default(), 1, 2048);
+        tokio::spawn(
+            async move { serve_callers(&listener, &identity, Routes::default(), admission, Arc::new(())).await },
+        );
+        // A paused clock advances only while no task is runnable.
+        let busy_task = tokio::spawn(async {
+            loop {
+                yield_now().await
+            }
+        });
+        let mut devices = Vec::new();
+        for index in 0..900u16 {
+            let (socket, [high, low]) = (TcpSocket::new_v4().unwrap(), index.to_be_bytes());
+            socket.bind(([127, 2, high, low], 0).into()).unwrap();
+            let stream = socket.connect(address).await.unwrap();
+            devices.push(tokio::spawn(
+                async move { DeviceConnector::new(network).connect(stream, provider).await.is_ok() },
+            ));
+        }
+        tokio::time::resume();
+        busy_task.abort();
+        let results = try_join_all(devices).await.unwrap();
+        assert_eq!(results.iter().filter(|is_served| !**is_served).count(), 0);
     }
 }

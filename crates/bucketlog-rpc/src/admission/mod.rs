@@ -108,7 +108,11 @@ impl Admission {
         Self::with_descriptor_limit(config, thread_count, get_descriptor_limit())
     }
 
-    fn with_descriptor_limit(config: &AdmissionConfig, thread_count: usize, descriptor_limit: usize) -> Arc<Self> {
+    pub(crate) fn with_descriptor_limit(
+        config: &AdmissionConfig,
+        thread_count: usize,
+        descriptor_limit: usize,
+    ) -> Arc<Self> {
         let reserved_count = MIN_RESERVED_DESCRIPTORS.max(descriptor_limit / 10).min(descriptor_limit / 4 * 3);
         let client_descriptors = descriptor_limit - reserved_count;
         let handshake_count = (client_descriptors / 5).min(4096);
