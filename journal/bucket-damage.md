@@ -15,7 +15,7 @@ once without their volumes. The copies were intact, but a recovering primary ref
 | **Read the bucket from the damaged record** | Chosen. It needs no format change. |
 
 A header has its own keyed checksum, so with a damaged body the kind and the length are still known. The body starts with a 256-bit bucket
-ID. If that is a known bucket, it is the right one; if not, the known ID that agrees in 16 of 32 bytes is. A damaged header is
+ID. If that is a known bucket, it is the right one; if not, the known ID that agrees in 12 bytes of distinct values is. A damaged header is
 recomputed from the body and confirmed by its other half. Damage that spans a header and a body, or hits the provider's metadata, still
 affects every bucket.
 

@@ -45,3 +45,13 @@ run records, which doubles a rebuild's reads.
 
 With runs alone, the store test's journal still grew from 0.84 to 2.45 MB over 40 turnovers of 0.8 MB, by one nearly empty compacted file of 28 KiB per
 compaction. Small neighbors are now merged, and anchors and old index snapshots are dropped. The test requires under 1.2 MB.
+
+Real providers with `dispute_retention="10s"` used 484 to 747 MB for about 350 MB of live data, and ended at 1.5 times after 82 turnovers.
+The peak is still above twice. That was one run on a loaded machine, and it checked no correctness: the benchmark's checker reports collapsed entries as violations.
+
+## What went wrong in copies
+
+A fault test and a review found that copies of a collapsed log could fail for good. A copy applied a voter's checks, but it receives old collapse entries
+after the runs have grown, and skips those that are themselves collapsed. An older entry split a newer run, and valid entries exceeded the limit on newly
+collapsed entries. A copy now counts the proofs that a run would lose, and stores no intermediate checkpoint while a run is unproven. A run also keeps the latest
+checkpoint's peaks, and voters check its byte bounds. `collapsed_copy` simulates these cases; the main simulation generates no collapse entries.

@@ -176,3 +176,17 @@ whole tree is now merged when an eighth of its rows are obsolete.
 A recovering provider at full size spent 58% of its CPU on 10 anchor proofs per second. The snapshot row, 1.6 MB with many
 pending votes, was the last key, so the scan for an anchor loaded it from every run, and it was too large for the cache. It is
 now the first key. With 12 runs and a row of that size, a proof takes 9 µs instead of 8.1 ms.
+
+## Four changes, one gain
+
+`write_path --directory /dev/shm --blob-bytes 64 --pipelined` on an idle 32-core EPYC. Each row includes those above it. Median and range of three runs.
+
+| Change | µs per write: 1 shard, 150,000 buckets | Thousand writes/s: 8 shards, 10,000 buckets | Thousand copied entries/s |
+|---|---|---|---|
+| None (0245691) | 9.2 (9.1 to 11.2) | 165 (122 to 187) | 881 (840 to 899) |
+| Cheaper key hashing and sorting | 9.4 (8.7 to 9.7) | 175 (151 to 182) | 937 (936 to 947) |
+| Bucket heads in a table | 8.7 (8.4 to 9.9) | 159 (148 to 170) | 895 (851 to 962) |
+| Records encoded outside the locks | 9.1 (8.6 to 9.3) | 264 (244 to 333) | 966 (920 to 970) |
+| Recent batches in memory (107dbdd) | 8.8 (8.7 to 9.7) | 312 (198 to 314) | 904 (890 to 982) |
+
+For writes, only encoding outside the locks exceeds the noise. Not tried: two journal records per replica, and index rows built in the background.
