@@ -173,16 +173,16 @@ async fn provider_without_witnesses_answers_no_read() {
     assert_eq!(bucket.try_append(&client, &bucket.sign_blob("alone")).await, Err(Refusal::NoQuorum.into()));
 }
 
-/// Counts the peers' messages that reach the shard.
+/// Counts the messages and submissions that the shard sends.
 struct MessageCounter(Arc<AtomicUsize>);
 
 impl ShardHook for MessageCounter {
-    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
-        let message_count = inputs.iter().filter(|input| matches!(input, Input::Message { .. })).count();
-        self.0.fetch_add(message_count, Ordering::Relaxed);
-    }
+    fn intercept_inputs(&mut self, _: &mut Vec<Input>, _: &dyn LogReader) {}
 
-    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        let is_sent = |output: &&Output| matches!(output, Output::Send { .. } | Output::Submit(_));
+        self.0.fetch_add(outputs.iter().filter(is_sent).count(), Ordering::Relaxed);
+    }
 }
 
 /// Tells the shard that the ledger is up, so that it proposes with one peer.
@@ -218,9 +218,11 @@ async fn restarted_provider_votes_only_once_both_peers_have_confirmed_its_disk()
     let count_frames = async || cluster.get_metric(0, "link_received_frames_total").await.filter(|count| *count >= 3);
     wait_until("the proposal has arrived three times", count_frames).await;
     assert_eq!(message_count.load(Ordering::Relaxed), 0);
+    assert_eq!(cluster.get_metric(0, "signed_batches_total").await, Some(0));
 
     cluster.start_provider(2).await;
     assert_eq!(write.await.unwrap(), 1);
+    assert!(message_count.load(Ordering::Relaxed) > 0);
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
 
-use crate::script::SECOND_US;
+use crate::script::{A, SECOND_US, Script, X};
 
 const PROVIDER_COUNT: usize = 6;
 const BUCKET_COUNT: usize = 600;
@@ -161,4 +161,17 @@ fn write_does_not_wait_for_the_fetches_of_a_returning_provider() {
     }
     // This allows for one vote timeout, but not for a takeover or a client's failover timeout.
     assert!(finish_requests(&mut cluster, 170_000));
+}
+
+#[test]
+fn only_distant_follower_is_awaited_again_although_the_ledger_is_nearer() {
+    let mut script = Script::start_honest();
+    script.env.network.link_delays_us.insert((Node::Provider(X), Node::Provider(A)), 60_000);
+    script.providers[X].is_paused = true;
+    script.save_entry_at(A);
+    script.providers[X].is_paused = false;
+    (0..2).for_each(|_| script.save_entry_at(A));
+    let decision = script.get_decision().expect("the ledger has decided a round during the pause");
+    script.save_entry_at(A);
+    assert_eq!(script.get_decision(), Some(decision));
 }
