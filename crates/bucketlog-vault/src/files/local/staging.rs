@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::num::NonZero;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use rustix::fs::Advice;
 
 use super::disk::{set_file_mode, to_timestamps};
 use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
@@ -18,6 +20,8 @@ use crate::files::{Content, Node};
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
 /// Staged items are spread over subdirectories, because the kernel serializes the creations in one directory.
 const ITEMS_PER_SUBDIRECTORY: usize = 128;
+/// The part of a staged file that stays in the page cache.
+const CACHED_BYTES: u64 = 128 << 20;
 /// An aligned block of this many zeros becomes a hole.
 const BLOCK_BYTES: usize = 4096;
 
@@ -105,12 +109,15 @@ impl StagedFile {
     /// Writes one chunk of `node`. Returns true if that completed the file.
     pub fn write_chunk(&self, node: &Node, offset: u64, bytes: &[u8]) -> io::Result<bool> {
         // The kernel serializes writes to one file with a spinning lock, so threads wait here instead.
-        let Some(written_bytes) = &mut *self.written_bytes.lock() else { return Ok(false) };
+        let mut guard = self.written_bytes.lock();
+        let Some(written_bytes) = &mut *guard else { return Ok(false) };
         check_fault()?;
         let file = File::options().write(true).create_new(*written_bytes == 0).mode(PRIVATE_MODE).open(&self.path)?;
         write_sparse(&file, offset, bytes, node.size())?;
         *written_bytes += bytes.len() as u64;
         if *written_bytes < node.size() {
+            drop(guard);
+            start_writeback(&file, offset, bytes.len());
             return Ok(false);
         }
         set_file_mode(&file, node.mode)?;
@@ -127,6 +134,15 @@ impl StagedFile {
 
     pub fn is_discarded(&self) -> bool {
         self.written_bytes.try_lock().is_some_and(|written_bytes| written_bytes.is_none())
+    }
+}
+
+/// Lets the disk write a chunk during the download, and not in the final flush. It also drops earlier chunks from
+/// the page cache, so that a large file reuses a few pages.
+fn start_writeback(file: &File, offset: u64, length: usize) {
+    rustix::fs::fadvise(file, offset, NonZero::new(length as u64), Advice::DontNeed).ok();
+    if let Some(prefix_bytes) = NonZero::new(offset.saturating_sub(CACHED_BYTES)) {
+        rustix::fs::fadvise(file, 0, Some(prefix_bytes), Advice::DontNeed).ok();
     }
 }
 
