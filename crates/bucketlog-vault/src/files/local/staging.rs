@@ -108,39 +108,16 @@ impl StagedFile {
 
     /// Writes one chunk of `node`. Returns true if that completed the file.
     pub fn write_chunk(&self, node: &Node, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-        static MODE: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("BUCKETLOG_WRITE_MODE").unwrap_or_default());
-        let mode = if node.size() > 16 << 20 { MODE.as_str() } else { "" };
-        let is_direct = mode.starts_with("direct") && bytes.len().is_multiple_of(BLOCK_BYTES);
-        if is_direct {
-            let flags = rustix::fs::OFlags::DIRECT.bits() as i32;
-            let file = File::options().write(true).create(true).truncate(false).custom_flags(flags).open(&self.path)?;
-            if file.metadata()?.len() < node.size() {
-                match mode {
-                    "direct" => file.set_len(node.size())?,
-                    _ => rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, node.size())?,
-                }
-            }
-            let mut buffer = Vec::<u8>::with_capacity(bytes.len() + BLOCK_BYTES);
-            let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-            buffer.resize(start, 0);
-            buffer.extend_from_slice(bytes);
-            file.write_all_at(&buffer[start..], offset)?;
-        }
         // The kernel serializes writes to one file with a spinning lock, so threads wait here instead.
         let mut guard = self.written_bytes.lock();
         let Some(written_bytes) = &mut *guard else { return Ok(false) };
         check_fault()?;
-        let file = File::options().write(true).create(true).truncate(false).mode(PRIVATE_MODE).open(&self.path)?;
-        if !is_direct && mode != "discard" {
-            write_sparse(&file, offset, bytes, node.size())?;
-        }
+        let file = File::options().write(true).create_new(*written_bytes == 0).mode(PRIVATE_MODE).open(&self.path)?;
+        write_sparse(&file, offset, bytes, node.size())?;
         *written_bytes += bytes.len() as u64;
         if *written_bytes < node.size() {
             drop(guard);
-            if mode == "writeback" || mode.is_empty() {
-                start_writeback(&file, offset, bytes.len());
-            }
+            start_writeback(&file, offset, bytes.len());
             return Ok(false);
         }
         set_file_mode(&file, node.mode)?;
