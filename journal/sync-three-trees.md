@@ -84,9 +84,10 @@ the executor. All 35 process tests passed before it first ran, and 73 of its fir
 | A removal that had timed out kept its intent | Another device's later removal counted as its own, and was undone. | A restored file gets a new version, which also outdates a late removal. |
 | An import dropped only a `chmod` | The device lost its base, and reverted an edit. | A base also names the version that wrote its contents. |
 | After an import, a base matched the first of two versions that one record gave a path | A removal took the second with it. First seen at seed 20,858. | Only the last version of a number is a base. |
+| Applying a mode also reset the time of a file that had just been edited | Without change times, as on FAT, the cache hid the edit. | Only an unchanged file gets a time. |
 | A file was unreadable during a copy's first pass | It later counted as new. | It is marked for comparison. |
 | A pack that `gc` had closed counted as lost | Idle devices uploaded. | Only `put` replaces such a pack. |
 | Modes were chosen or recorded apart from the change | They did not converge, or an idle device undid a `chmod`. | Modes are merged like contents, with an intent. |
 
-Three kinds of failure were errors of the simulation. A user's change ran on an unmounted disk. Conflict names repeat after the import of an older archive. Two
+Four kinds of failure were errors of the simulation. A mount deleted the files that it should have covered. A user's change ran on an unmounted disk. Conflict names repeat after the import of an older archive. Two
 devices can also create one file independently, by the same rename or by storing it again after such an import.

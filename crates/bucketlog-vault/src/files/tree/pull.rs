@@ -344,14 +344,19 @@ impl Trees {
         let new_paths: BTreeSet<VaultPath> = self.report.downloaded.iter().cloned().collect();
         items.sort_by(|left, right| right.0.path.cmp(&left.0.path));
         for (item, mode) in items {
-            if self.local.items.get(&item.path).is_none_or(|local| local.node.content != item.node.content) {
+            let Some(scanned) =
+                self.local.items.get(&item.path).filter(|local| local.node.content == item.node.content)
+            else {
                 continue;
-            }
+            };
             let local_path = self.local.mapping.to_local(&item.path);
-            let sets_time = self.command != Command::Sync || new_paths.contains(&item.path);
+            let sets_time = self.command != Command::Sync || item.node.is_directory() && new_paths.contains(&item.path);
             let set_attributes = || {
                 let local = read_local_item(&local_path, &item)?;
-                if sets_time && local.node.modified != item.node.modified {
+                // The old time would hide an edit since the scan.
+                let is_unchanged =
+                    item.node.is_directory() || local.fingerprint.modified == scanned.fingerprint.modified;
+                if sets_time && is_unchanged && local.node.modified != item.node.modified {
                     set_modified(&local_path, item.node.modified)?;
                 }
                 if local.node.mode != mode & MODE_MASK && !matches!(item.node.content, Content::Symlink { .. }) {

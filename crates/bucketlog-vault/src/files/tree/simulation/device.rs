@@ -12,6 +12,9 @@ use super::user::MOUNT_NAME;
 
 const UNMOUNTED_DISK_NAME: &str = "unmounted";
 
+/// Holds the files that the nested mount covers.
+const COVERED_DIRECTORY_NAME: &str = "covered";
+
 pub(super) struct Device {
     /// The running command, and [`Self::edit_count`] at its start unless a disk was absent since.
     pub process: Option<(Process, Option<usize>)>,
@@ -61,20 +64,23 @@ impl Device {
         (self.process, self.idle_process) = (None, None);
     }
 
-    /// Replaces the nested mount, or else the whole directory, with an empty directory.
+    /// Replaces the nested mount with the directory that it covers, or else the whole directory with an empty one.
     pub fn unmount_disk(&mut self, prefers_nested: bool) {
         self.machine.scheduled_action.take();
         let nested = self.machine.mount_point.borrow_mut().take_if(|_| prefers_nested);
         let path = nested.unwrap_or_else(|| self.get_directory());
         fs::rename(&path, self.home.join(UNMOUNTED_DISK_NAME)).unwrap();
-        fs::create_dir(&path).unwrap();
+        let covered = self.home.join(COVERED_DIRECTORY_NAME);
+        if path.ends_with(MOUNT_NAME) && covered.exists() { fs::rename(covered, &path) } else { fs::create_dir(&path) }
+            .unwrap();
         self.unmounted_path = Some(path.strip_prefix(&self.home).unwrap().to_owned());
     }
 
     pub fn mount_disk(&mut self) {
         let Some(path) = self.unmounted_path.take().map(|path| self.home.join(path)) else { return };
         self.process.iter_mut().for_each(|(_, start_edit_count)| *start_edit_count = None);
-        fs::remove_dir_all(&path).unwrap();
+        let covered = self.home.join(COVERED_DIRECTORY_NAME);
+        if path.ends_with(MOUNT_NAME) { fs::rename(&path, covered) } else { fs::remove_dir_all(&path) }.unwrap();
         fs::rename(self.home.join(UNMOUNTED_DISK_NAME), &path).unwrap();
         if path != self.get_directory() {
             self.machine.mount_point.replace(Some(path));
