@@ -161,15 +161,17 @@ pub(super) fn inherit_bases(
         let is_outdated = remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content);
         let downloaded =
             if let Some(Intent::Download { base, .. }) = state.intent.as_deref() { Some(base) } else { None };
-        let mut bases = downloaded
-            .into_iter()
-            .chain(&state.base)
-            .filter(|base| has_content(item, base) && (is_outdated || base.local_mode == item.node.mode));
-        if let Some(VersionSummary { number, node: Some(node), .. }) =
-            bases.find_map(|base| find_summary(remote, path, base))
-            && synced.get_base(path).is_none_or(|base| base.is_inferred || base.version < number)
-        {
-            synced.set_base(path, Some(Base::for_copy(number, node, item)));
+        let is_equal = |base: &&Base| has_content(item, base) && (is_outdated || base.local_mode == item.node.mode);
+        let Some(inherited) = downloaded.into_iter().chain(&state.base).find(is_equal) else { continue };
+        // An import may have dropped the base's own version.
+        let to_base = |summary: VersionSummary| {
+            let node = summary.node.filter(|node| node.content_id == inherited.content_id)?;
+            let base =
+                Base { content_version: inherited.content_version, ..Base::for_copy(summary.number, node, item) };
+            (summary.number >= inherited.content_version).then_some(base)
+        };
+        if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base) {
+            synced.set_base(path, Some(base));
         }
     }
 }
@@ -206,7 +208,8 @@ pub(super) fn infer_bases(
         };
         let is_in_copy = !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path));
         // Equal contents alone must not remove a new file, such as an empty one, or keep `put` from storing it.
-        let needs_time = (current.is_none() || command == Command::Put) && !inferred_parents.contains(path);
+        let needs_time = (current.is_none() && !item.node.is_directory() || command == Command::Put)
+            && !inferred_parents.contains(path);
         let to_base = |summary: VersionSummary| {
             let is_unsynced = summary.number >= first_unsynced_version;
             let node = summary.node.filter(|_| is_unsynced || is_in_copy)?;

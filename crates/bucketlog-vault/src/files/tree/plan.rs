@@ -257,6 +257,10 @@ impl Planner<'_> {
             Some(base) if is_remote_mode_changed => new_base.remote_mode = base.remote_mode,
             _ => {}
         }
+        new_base.content_version = match base {
+            Some(base) => base.content_version,
+            None => find_content_version(self.remote, &Item { path: path.clone(), version, node: node.clone() }),
+        };
         if row.base != Some(&new_base) {
             self.plan.bases.push((path.clone(), Some(new_base)));
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Command;
 use super::bases::{find_copy_removal, resolve_intents};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
@@ -17,7 +18,7 @@ use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
 use crate::files::local::Fingerprint;
 use crate::files::packs::Upload;
 use crate::files::vault::Shared;
-use crate::files::{Node, NodeSummary, Vault, VaultPath};
+use crate::files::{Conflict, Node, NodeSummary, Vault, VaultPath};
 
 /// The free space comes from the ledger, and an upload does not wait for a ledger outage.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -191,8 +192,18 @@ impl Trees {
     /// Lists the removals of the conflict copies that hold the bases of the edits in `commit`. Without them, two
     /// editors that save one file alternately would leave a copy per save.
     fn list_superseded_copies(&self, shared: &Shared, commit: &Commit) -> Vec<Change> {
-        let (remote, paths) = (&shared.state.read().catalog, commit.conflicts.iter().map(|conflict| &conflict.path));
-        paths.filter_map(|path| find_copy_removal(remote, path, self.state.tree.get_base(path)?)).collect()
+        let remote = &shared.state.read().catalog;
+        let to_removal = |Conflict { path, copy }: &Conflict| {
+            // A file that lost its name to a directory is renamed locally next, and then stored under that name.
+            if self.command == Command::Sync && remote.is_directory(path) {
+                let (current, node) = remote.get_current(copy)?;
+                if self.local.items.get(path)?.node.content == node.content {
+                    return Some(Change::Remove { path: copy.clone(), base: current.number });
+                }
+            }
+            find_copy_removal(remote, path, self.state.tree.get_base(path)?)
+        };
+        commit.conflicts.iter().filter_map(to_removal).collect()
     }
 
     fn apply_outcomes(
