@@ -68,8 +68,36 @@ same `put` on tmpfs. Filling the page cache with a sparse file before each run r
 | Reading that range, outside the lock | 6.8, 7.2, 7.8 s | 1.5 GiB: 1.4, 1.5 s |
 
 The 1.5 GiB runs are from the shared 32-vCPU VM. The last two options gain 25% with slow memory and lose 50% otherwise. They are in the commit "Try filling the page cache in parallel during a
-restore". Direct I/O for the restored file and for the providers' large reads would avoid the page cache, and was not tried. Why
+restore". Direct I/O for the restored file and for the providers' large reads would avoid the page cache. Why
 restic's restore suffers less from slow memory in `compare_restic.py` is not established.
+
+### A restore that is on disk when it returns
+
+`get` now records each file's base, so a file that a power loss had truncated would count as an edit. It therefore flushes its files, which restic does not.
+None of the changes below has been timed on an idle machine. The evidence is from profiles and counts.
+
+| Change | Evidence |
+|---|---|
+| `POSIX_FADV_DONTNEED` on each chunk starts its writeback during the download | Without it, the whole flush follows the last chunk. |
+| The same on everything 128 MiB earlier | 128.5 MiB of a 512 MiB file stay cached, so few new pages are touched. Dropping only one earlier chunk left 320 MiB, probably because large folios straddle its ends. |
+| One staging subdirectory per 128 files | With one directory, 34% of the samples of a restore of 30,000 files spun on its lock. |
+| One `syncfs` per batch in place of one `fsync` per file | The first download of 100,000 files by `sync` took 13 s of CPU against 49 s, together with the row above. |
+| A downloaded file's hash is cached | The next `sync` does not read it. |
+| Directories are scanned in parallel | Not measured. |
+
+The commit "Try direct I/O for large restores" selects `buffered`, `writeback`, `direct`, `direct-fallocate` or `discard` by `BUCKETLOG_WRITE_MODE`. Both direct
+variants restored an identical file. They need a fallback for some file systems, and preallocation loses holes, so they must win a measurement first.
+
+Single runs of `time_sync.py` on the loaded machine suggest a cost for small files. They compare the earlier release build with a development build of this code.
+
+| 100,000 files of 4 KiB | Seconds before | After | CPU seconds before | After | MiB before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| `sync`, no change | 0.8 | 1.4 | 0.7 | 1.3 | 140 | 238 |
+| `sync`, one upload | 1.0 | 2.4 | 0.8 | 1.6 | 144 | 235 |
+| `get` | 4.5 | 15.6 | 20.3 | 12.8 | 206 | 365 |
+
+The likely causes for `get` are that one thread renames all files, and that `syncfs` also waits for other programs' data. Building a new directory inside the staging
+directory and renaming it once would remove the first.
 
 ### What limits `put`
 

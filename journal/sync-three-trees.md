@@ -85,9 +85,31 @@ the executor. All 35 process tests passed before it first ran, and 73 of its fir
 | An import dropped only a `chmod` | The device lost its base, and reverted an edit. | A base also names the version that wrote its contents. |
 | After an import, a base matched the first of two versions that one record gave a path | A removal took the second with it. First seen at seed 20,858. | Only the last version of a number is a base. |
 | Applying a mode also reset the time of a file that had just been edited | Without change times, as on FAT, the cache hid the edit. | Only an unchanged file gets a time. |
+| A copy inherited no base whose version an import had dropped, and none for an empty directory | A reverted edit, or a returned directory | Any later version with those contents serves. |
 | A file was unreadable during a copy's first pass | It later counted as new. | It is marked for comparison. |
 | A pack that `gc` had closed counted as lost | Idle devices uploaded. | Only `put` replaces such a pack. |
 | Modes were chosen or recorded apart from the change | They did not converge, or an idle device undid a `chmod`. | Modes are merged like contents, with an intent. |
 
 Four kinds of failure were errors of the simulation. A mount deleted the files that it should have covered. A user's change ran on an unmounted disk. Conflict names repeat after the import of an older archive. Two
 devices can also create one file independently, by the same rename or by storing it again after such an import.
+
+### Mutations
+
+Each row removes one rule, and gives the failures among the 300 seeds that the tests run.
+
+| Mutation | Lost edit | Returned file | Upload without an edit | Sole editor changed | No convergence |
+|---|--:|--:|--:|--:|--:|
+| A new time counts as an edit | | 14 | 13 | | |
+| An upload names the current version as its base | 69 | | | | |
+| A removal wins over an edit | 67 | | | | |
+| A file that a directory replaces gets no copy | 130 | | | | |
+| Remote modes are not applied | | | | | 69 |
+| A file is not read again before it is replaced | 29 | | | | |
+| Recent files are cached | | | 1 | | 4 |
+| An upload's intent is not saved | | 1 | | 11 | |
+| Recovery ignores the staging directory | | 2 | | | |
+| Mounts are not checked before downloads | 2 | | 1 | | |
+| Mounts are not recorded | 3 | 1 | 14 | | |
+| Bases are not checked against the log | 15 | | | | |
+| A copy inherits no bases | | | 14 | | 6 |
+| The state belongs to the path | 12 | 19 | 60 | 17 | 5 |
