@@ -34,6 +34,39 @@ run, on a different machine or at a different time. The first two changes were m
 "Lapsed" includes writes whose caller timed out less than 30 s after the receipt. The retry window helps only a client with many
 pending appends, such as the generator. Millions of separate clients have only their backoff, which was not measured.
 
+## Reads, and a client's backlog
+
+With the device protocol, overload with 28% reads collapsed again, for two reasons.
+
+- **Reads were bounded only by memory.** All of them were served, and writes got what was left.
+- **The new client core had no retry window.** It repeated every refused operation about once a second, with its blob.
+
+A provider now admits a quota of reads for each step of its shards, and the client keeps no more attempts in flight at a provider than that
+provider last accepted. Six providers on 4 cores of an idle AMD EPYC without AVX-512, with shared connections and a timeout of 10 s. The capacity
+with `--concurrency 3000 --read-fraction 0.28` was 16,400 writes/s, and three times that mix was offered for 15 s. One run each, at b0d969a
+with parts switched off:
+
+| Variant | Saved, of capacity | Reads served | Retries | Violations |
+|---|--:|--:|--:|--:|
+| Both changes | 94% | 145,000 | 35,000 | 0 |
+| Without the read quota | 66% | 287,000, which is all | 32,000 | 0 |
+| Without the client's limit | 65% | 109,000 | 6,343,000 | 5,915 |
+| Both, with a target latency of 200 ms instead of 500 | 88% | 113,000 | 37,000 | 0 |
+
+The ledger decided under 0.05% of the rounds in each. The violations were not listed; those of a similar run were receipts just before the
+caller's timeout, as above.
+
+Two other signals for shedding reads were considered. *While appends are refused* was tried, and acts too late: the limit on appends starts
+at seconds of work. *A limit on reads in flight* can be filled by reads that wait for a round. A step's length shows a lack of CPU directly.
+
+Appends above 128 KiB have a second limit, counted in bytes, because 256 of them, the smallest limit, are a second of a disk's time. Its
+gain was not measured; `--interference uploads` is the load for it.
+
+Sixty providers on one such machine no longer collapse with `--rate 56000 --read-fraction 0.28`: nothing failed, there were 172 retries, and the
+ledger decided 0.1% of the rounds. But p50 and p99 were 116 and 286 ms for writes, and 104 and 404 ms for reads, in one run, against a target
+of 100 ms. Six cores were idle. The suspects are [step pacing](step-pacing.md), which a read passes up to five times, and disk reads that delay
+syncs. Neither was tested. Overload by separate devices, which have no backlog to limit, was not measured on real processes.
+
 ## Rejected without building
 
 - *Refuse while the vote latency is above a target.* The signal arrives a queue length late, so the queue would overshoot by
