@@ -30,3 +30,19 @@ raised the limit, and a term prepaid under a higher limit.
 A manager must not be able to delete. It could have, by moving a bucket to its own expensive providers and so draining the escrow. A manager's
 move may therefore at most double the cost, and does not bring the end of the grace period forward. An owner's deletion pays the providers for
 one more day, so that creating, filling and deleting buckets is not free.
+
+## Runs
+
+Each row is one run of `bucketlog-bench scenario manager` on a 32-vCPU AMD EPYC machine.
+
+| Buckets, providers, writes/s | Machine and build | Moves | Renewal of all | Violations |
+|---|---|---|---|---|
+| 150,000, 12, 2,000 | Shared; development | 1,500 in 8 s | 26 s | None |
+| 450,000, 16, 6,000 | Shared, at a load average of 70 to 100; development | 4,500 in 66 s | 139 s | None |
+| 3 million, 60, 40,000 | Idle, without AVX-512; release, f980c8b | 30,000 in 159 s | **Unfinished** when the run was stopped, 600 s after its start | Not checked |
+
+The full-size run is incomplete. Its load ended after 140 s at the disk limit of 72 GB, 39 s before the last move. During the moves the
+writes in flight rose three times, from 3,000 to 116,000, 145,000 and 41,000, and recovered within 22 s. The cause was not traced.
+
+An account's transactions have consecutive nonces, so a renewal waits for each commit. With the ledger's rate limit disabled, the first
+row's renewal took 21 s, so that limit is not the main cost. Larger or pipelined transactions were not tried.

@@ -46,3 +46,19 @@ A provider in a crash loop was slashed with its data intact, because it was onli
 A dispute was dismissed if the entry was in the log and a primary had lost its disk or been released, since the anchor that shows the time
 was then gone. So a migration erased the evidence of a late save. Providers now keep anchor proofs through the dispute window, and only a timely
 anchor dismisses. After a disk loss the verdict has the exemption `lost_proof`, and counts against nobody.
+
+## Runs
+
+Each row is one run of `scenario faulty-primary --behavior evasive`, which drops 1% of the blobs, with a development build on a shared
+machine at a load average of 50 to 140. The cheat kept its stake, and no other provider was blamed, avoided or replaced.
+
+| Buckets | Avoided after | Valid evidence files | Moved by the manager; repairs moved the rest | Violations |
+|---|---|---|---|---|
+| 5,000 | 148 s | 4 | 4,992 in 34 s | None |
+| 50,000 | 109 s | 6 | 49,981 in 283 s | **27 lapsed receipts** |
+
+In the second run the nodes got under 3 cores, and up to 28,000 writes were in flight. All 300,000 were saved, those 27 after 30 to 38 s.
+It was not repeated on an idle machine.
+
+The scenario's cheat does not claim a later deletion, and does not keep a recovery from a disk loss open. While one is open its peers supply
+every blob, so it would be found only after its allowance had ended.
