@@ -133,3 +133,40 @@ By the same model as the review above.
 `dead_destination_aborts_the_migration_while_writes_go_on` required the abort within 15 s. An owner's migration now
 [waits for a restart](repair-timeouts.md#a-destination-that-restarts), so it requires the abort within 50 s, with every write saved
 in each of those seconds. A new test requires that a destination which is offline for 20 s does not abort the migration.
+
+## Review of version 2
+
+A model that wrote none of the changes read the diffs of tests and checkers from 678d78e to 803821c, except those of the SDK's mock provider, the browser test
+and `MessageCounter`. Unit tests inside source files were compared by name only. It ran nothing. No released fixture was changed or deleted.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `fresh_read_skips_an_adversary_*`: 390 ms instead of 20 ms | **The limit was raised.** One connection per device makes a silent relay cost a failover. The new limit is exactly the two timeouts plus the old one. |
+| `first_seeds_with_deletions_pass` allows a seed without a round | **Changed after a failure.** It needs both an adversary and a disk loss, for which no progress is promised. The seeds are the same, and the total has a new lower bound. |
+| Six unit tests of the SDK's failover, timer and append stream | **Deleted with their code, without direct replacements.** The core still has rules for general overload, a stalled provider and one late append. |
+| `retired_primary_queues_no_entry_after_a_restart` | A script replaces the pinned seed. Nothing shows that it fails on the original fault. |
+| `revoked_device_cannot_decrypt_later_files` waits 2 s | The guarantee is weaker by design: autosave confirms its key at most that long before a write. |
+| Ledger `*_by_command`, `check_recovery` | Four restarted nodes need an operator, by design. Faults and checks for loss are unchanged. Nothing detects an old disk for which the operator vouches. |
+| `assert_unpenalized` | Allows counted verdicts, as the track record requires. It still forbids a slash, and now avoidance. |
+| `schedule_14_*_declares_a_challenged_loss_*` | The slash now needs the adversary's vote, by design. |
+| Vault `damaged_local_state_is_rebuilt` | One of its three passes damages only every third cache file. |
+
+### As strict or stricter
+
+| Change | Verdict |
+|---|---|
+| Simulator: receipts of former primaries, delete grants, successors | Stricter. An exemption is gone. |
+| Simulator: locked co-signatures | As strict. One enters the history as soon as the adversary could unlock it. |
+| Simulator: the real client core | Keeps the checks of saved writes, fresh reads and honest replies, and adds subscriptions. |
+| Replayed and empty answers to a read | Stricter: the adversary lies in every answer, for 5 s instead of 0.5 s. |
+| `follower_refuses_a_commit_*`, `three_disk_losses_*`, `fresh_read_refuses_a_continuing_*` | The same faults and properties, for the new messages. |
+| Store: damage | Stricter. Only a bucket that is reported as lost may be rolled back. |
+| Store: `collapsing_matches_the_model_*` syncs its recommit | Changed after a failure. The test was wrong: it took an unsynced state as durable. |
+| Store: deleted logs with no dispute retention; export waits for every primary | The same assertions. |
+| Fines and suspensions | Moved to rules version 1. A late save after a disk loss now yields evidence, which a new test requires. |
+| Market conservation | The same checks. The earlier kinds are 92% of the steps. |
+| `replaced_directory_*`, `put_keeps_versions_*` | They asserted a returning file and an overwritten version, which were faults. |
+| Load generator's checker | Stricter: head reads, deliveries and avoided providers are checked too. |
+| File simulation's oracle, corrected while new | Requires each surviving text, but not its path or mode. After the import of an older archive, it excuses the return of any file that only a device had. |
