@@ -165,6 +165,8 @@ impl Client {
             }
         }
         let bucket = self.create_bucket(owner, bucket_count, primaries).await?;
+        // A primary holds the entries that arrive before it learns of the bucket, and later ones can overtake them.
+        bucket.head().await?;
         Ok(Imported {
             bucket,
             bucket_index: bucket_count,
