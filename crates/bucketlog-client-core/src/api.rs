@@ -23,6 +23,9 @@ pub struct CoreConfig {
     pub min_failover_timeout: Duration,
     /// The time between the fresh reads with which a subscription checks its source.
     pub subscription_check_interval: Duration,
+    /// The longest random wait before a subscription reconnects, so that idle devices leave a provider's capacity for
+    /// handshakes to those that write. Any other operation connects at once, and ends the wait.
+    pub max_resubscribe_delay: Duration,
     /// Opens a connection to each new leader, instead of having the connected primary forward appends.
     pub is_following_leader: bool,
 }

@@ -17,6 +17,7 @@ const CONFIG: CoreConfig = CoreConfig {
     read_timeout: Duration::from_secs(10),
     min_failover_timeout: Duration::from_millis(180),
     subscription_check_interval: Duration::from_secs(60),
+    max_resubscribe_delay: Duration::from_secs(15),
     is_following_leader: false,
 };
 

@@ -25,6 +25,9 @@ pub struct ClientConfig {
     pub min_failover_timeout: Duration,
     /// The time between the fresh reads with which a subscription detects a primary that withholds entries.
     pub subscription_check_interval: Duration,
+    /// The longest random wait before a subscription reconnects, so that idle devices leave a provider's capacity for
+    /// handshakes to those that write. Any other operation connects at once, and ends the wait.
+    pub max_resubscribe_delay: Duration,
     /// Connects to each new leader, instead of having the connected primary forward appends.
     ///
     /// It saves the forwarding hop, and is off because it costs a handshake per leader window and up to three
@@ -58,6 +61,7 @@ impl Default for ClientConfig {
             migration_timeout: Duration::from_secs(60),
             min_failover_timeout: Duration::from_millis(180),
             subscription_check_interval: Duration::from_secs(60),
+            max_resubscribe_delay: Duration::from_secs(15),
             is_following_leader: false,
             tls_sessions: None,
             max_pending_appends: 65_536,
@@ -76,6 +80,7 @@ impl ClientConfig {
         let Self { append_timeout, read_timeout, min_failover_timeout, subscription_check_interval, .. } = *self;
         let is_following_leader = self.is_following_leader;
         CoreConfig {
+            max_resubscribe_delay: self.max_resubscribe_delay,
             append_timeout,
             read_timeout,
             min_failover_timeout,
@@ -91,6 +96,7 @@ impl ClientConfig {
         check_range("min_failover_timeout", self.min_failover_timeout, Duration::from_millis(1), MAX_TIMEOUT)?;
         let check_interval = self.subscription_check_interval;
         check_range("subscription_check_interval", check_interval, Duration::from_millis(1), IDLE_CONNECTION_TIMEOUT)?;
+        check_range("max_resubscribe_delay", self.max_resubscribe_delay, Duration::ZERO, MAX_TIMEOUT)?;
         check_range("max_pending_appends", self.max_pending_appends, 1, 1 << 24)?;
         check_range("max_pending_bytes", self.max_pending_bytes, MAX_BLOB_BYTES, u32::MAX as usize)?;
         check_range("signature_cache_capacity", self.signature_cache_capacity, 1, 1 << 24)?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_protocol::backoff::Backoff;
 
 use super::ClientCore;
-use super::operation::{Attempt, PendingOperation, Phase, Retries};
+use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries};
 use crate::connection::Wait;
 use crate::health::{Fault, RequestClass};
 use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
@@ -15,6 +15,8 @@ use crate::{Event, Failure, OperationError, Target, Task};
 
 /// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
 const MAX_POSTPONING_ATTEMPTS: u32 = 6;
+/// The most handshakes in progress for an operation that a caller waits for.
+const MAX_HANDSHAKES: usize = 2;
 
 impl ClientCore {
     /// Does whatever is due for `operation`, and returns the time at which it must be called again.
@@ -82,7 +84,7 @@ impl ClientCore {
         if operation.attempts.is_empty() {
             return operation.retries.retry_at;
         }
-        if matches!(operation.request.target, Target::Once(_)) {
+        if matches!(operation.request.target, Target::Once(_)) || self.is_at_handshake_limit(operation) {
             return Duration::MAX;
         }
         let has_free_candidate = operation.attempts.len() < operation.list_candidates().len();
@@ -90,6 +92,18 @@ impl ClientCore {
         let min_timeout = min_timeout.min(MAX_ATTEMPT_TIMEOUT);
         let get_late_time = |attempt: &Attempt| attempt.wait.progress_at + self.get_timeout(attempt).max(min_timeout);
         operation.attempts.iter().map(get_late_time).fold(operation.retries.retry_at, Duration::max)
+    }
+
+    /// Returns true if a further attempt would need a handshake, and must wait for one of those in progress to end.
+    ///
+    /// When many devices connect at once, every handshake is slow, and further ones would only make them slower.
+    fn is_at_handshake_limit(&self, operation: &PendingOperation) -> bool {
+        let is_background = operation.has_subscribed() || matches!(operation.purpose, Purpose::Lookup);
+        let handshake_count = operation.attempts.iter().filter(|attempt| attempt.phase == Phase::Connecting).count();
+        let is_ready =
+            |index: &usize| self.providers[*index].is_connected() && operation.find_attempt(*index).is_none();
+        handshake_count >= if is_background { 1 } else { MAX_HANDSHAKES }
+            && !operation.list_candidates().iter().any(is_ready)
     }
 
     /// Returns the time without progress after which `attempt` is late, given what is known of its link.

@@ -70,6 +70,7 @@ impl ClientCore {
                 None
             });
         }
+        self.resume_subscriptions(provider_index);
         rival_indexes.into_iter().for_each(|index| self.end_handshake_race(index, started_at));
     }
 
@@ -278,7 +279,11 @@ impl ClientCore {
         while let Some(&request_id) = self.get_connection(provider_index).request_ids.first() {
             let operation = self.operations.remove(&to_operation_id(request_id));
             let mut operation = operation.expect("a connection lists only the attempts of pending operations");
+            let was_subscribed = operation.attempts.iter().any(|attempt| attempt.phase == Phase::Subscribed);
             let result = self.fail_attempt(&mut operation, request_id, failure.clone());
+            if was_subscribed {
+                self.delay_resubscription(&mut operation, provider_index);
+            }
             failed.push((operation.id, result));
             self.operations.insert(operation.id, operation);
         }

@@ -108,7 +108,14 @@ impl ClientCore {
         if is_exempt || attempt_count < operation.list_candidates().len() {
             return Duration::MAX;
         }
-        let is_needed = !self.has_live_attempt(operation) && !self.has_serving_majority(operation);
+        // Slow handshakes suggest overload rather than a migration, until two primaries have failed.
+        let is_connecting = operation.attempts.iter().any(|attempt| attempt.phase == Phase::Connecting);
+        let has_failed =
+            |index: &&usize| operation.retries.failures.get_last_failure_time(&self.providers[**index].id).is_some();
+        let failed_count = operation.list_candidates().iter().filter(has_failed).count();
+        let is_needed = (!is_connecting || 2 * failed_count > operation.list_candidates().len())
+            && !self.has_live_attempt(operation)
+            && !self.has_serving_majority(operation);
         let mut bucket = operation.request.bucket.lock();
         if is_needed && self.now >= bucket.ledger_lookup_at && self.ledger_lookup_count < MAX_LEDGER_LOOKUPS {
             bucket.ledger_lookup_at = Duration::MAX;

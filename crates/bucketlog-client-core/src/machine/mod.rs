@@ -57,6 +57,8 @@ pub struct ClientCore {
     woken_operations: BTreeSet<OperationId>,
     /// The provider and class indexes of the throttles that may have capacity for a waiting operation.
     released_throttles: BTreeSet<(usize, usize)>,
+    /// The subscriptions that wait before they reconnect. Some may have ended.
+    delayed_subscriptions: BTreeSet<OperationId>,
     /// The indexes of the providers whose connections may have bytes to write.
     flush_queue: Vec<usize>,
     outputs: VecDeque<Output>,
@@ -107,6 +109,7 @@ impl ClientCore {
             responses: Vec::new(),
             woken_operations: BTreeSet::new(),
             released_throttles: BTreeSet::new(),
+            delayed_subscriptions: BTreeSet::new(),
             flush_queue: Vec::new(),
             outputs: VecDeque::new(),
             ledger_lookup_count: 0,

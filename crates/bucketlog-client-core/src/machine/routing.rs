@@ -64,7 +64,8 @@ impl ClientCore {
         let mut bucket = operation.request.bucket.lock();
         let home = bucket.home_index.filter(is_usable).unwrap_or(leader);
         let is_append = operation.get_class() == RequestClass::Append;
-        let mut selected = if is_append && self.providers[leader].is_connected() { leader } else { home };
+        let is_leader_ready = self.providers[leader].is_connected() && bucket.download_index != Some(leader);
+        let mut selected = if is_append && is_leader_ready { leader } else { home };
         bucket.home_index = Some(selected);
         if operation.is_download() {
             selected = bucket.download_index.filter(is_usable).unwrap_or(selected);

@@ -32,6 +32,11 @@ impl PendingOperation {
         self.subscription.as_ref().map_or(0, |subscription| MAX_CREDIT - subscription.unconsumed_count)
     }
 
+    /// Returns true for a subscription that has had a source.
+    pub fn has_subscribed(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|subscription| subscription.source_request_id.is_some())
+    }
+
     /// Returns true if a subscription waits for a response, so that timeouts apply to it.
     pub fn needs_entries(&self) -> bool {
         self.get_subscription_credit() > 0 && self.attempts.iter().all(|attempt| attempt.phase != Phase::Subscribed)
@@ -53,6 +58,33 @@ impl ClientCore {
         });
     }
 
+    /// Makes a subscription whose connection is lost wait for a random time, unless another primary is connected.
+    pub(super) fn delay_resubscription(&mut self, operation: &mut PendingOperation, lost_index: usize) {
+        let is_connected = |index: &usize| *index != lost_index && self.providers[*index].is_connected();
+        if !operation.list_candidates().iter().any(is_connected) {
+            let [low, high, ..] = (self.generate_nonce)().0;
+            let retry_at = self.now
+                + self.config.max_resubscribe_delay * (u32::from(u16::from_le_bytes([low, high])) + 1) / (1 << 16);
+            (operation.retries.retry_at, operation.progress_at) = (retry_at, retry_at);
+            self.delayed_subscriptions.insert(operation.id);
+        }
+    }
+
+    /// Ends the wait of the subscriptions that the new connection to `provider_index` can serve.
+    pub(super) fn resume_subscriptions(&mut self, provider_index: usize) {
+        self.delayed_subscriptions.retain(|id| {
+            let Some(operation) = self.operations.get_mut(id) else { return false };
+            let is_waiting = self.now < operation.retries.retry_at;
+            if is_waiting && operation.list_candidates().contains(&provider_index) {
+                (operation.retries, operation.progress_at) = (Retries::default(), self.now);
+                operation.request.bucket.lock().home_index = Some(provider_index);
+                self.woken_operations.insert(*id);
+                return false;
+            }
+            is_waiting
+        });
+    }
+
     /// Starts a check if one is due, and a timeout if the source owes entries. Returns the time of the next check.
     pub(super) fn advance_subscription(&mut self, operation: &mut PendingOperation) -> Duration {
         let next_check_at = self.now + self.config.subscription_check_interval;
@@ -68,6 +100,7 @@ impl ClientCore {
             (operation.progress_at, operation.retries.attempt_count) = (self.now, 1);
             self.start_wait(operation, 0);
         }
+        let is_disconnected = operation.attempts.iter().all(|attempt| attempt.phase == Phase::Connecting);
         let target = match (operation.request.target, source) {
             (Target::Primaries | Target::StartingAt(_), Some(source)) => Target::StartingAt(source),
             (target, _) => target,
@@ -77,7 +110,7 @@ impl ClientCore {
             return subscription.check_at;
         }
         subscription.check_at = next_check_at;
-        if subscription.check.is_none() {
+        if subscription.check.is_none() && !is_disconnected {
             let id = *subscription.check.insert(self.allocate_internal_id());
             let request = operation.derive_request(Task::FreshRead(Query::default()), target);
             self.insert_operation(id, request, Purpose::SourceCheck(operation.id));

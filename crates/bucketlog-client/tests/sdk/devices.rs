@@ -101,3 +101,26 @@ async fn own_write_exposes_a_source_that_withholds_entries() {
     let entry = tokio::time::timeout(LONG_TIMEOUT, entries.try_next()).await.unwrap();
     assert_eq!(entry.unwrap().unwrap().blob, build_blob(1));
 }
+
+#[tokio::test]
+async fn idle_subscriber_waits_before_it_reconnects_unless_it_writes() {
+    let world = World::start();
+    let max_resubscribe_delay = std::time::Duration::from_hours(24 * 365);
+    let (_, bucket) = world
+        .create_device(ClientConfig {
+            max_resubscribe_delay,
+            subscription_check_interval: 2 * LONG_TIMEOUT,
+            ..build_config_without_timeouts()
+        })
+        .await;
+    world.append_entries(1);
+    let mut entries = bucket.subscribe(0);
+    entries.try_next().await.unwrap();
+    world.set_behavior(0, Behavior::Down);
+    tokio::time::sleep(SHORT_TIMEOUT).await;
+    assert_eq!(*world.connection_indexes.lock(), [0]);
+    bucket.append(build_blob(1)).await.unwrap();
+    let entry = tokio::time::timeout(LONG_TIMEOUT, entries.try_next()).await.unwrap();
+    assert_eq!(entry.unwrap().unwrap().blob, build_blob(1));
+    assert_eq!(*world.connection_indexes.lock(), [0, 1]);
+}

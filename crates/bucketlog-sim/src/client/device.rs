@@ -23,6 +23,7 @@ const CONFIG: CoreConfig = CoreConfig {
     read_timeout: Duration::from_secs(10),
     min_failover_timeout: Duration::from_millis(180),
     subscription_check_interval: Duration::from_secs(4),
+    max_resubscribe_delay: Duration::from_secs(1),
     is_following_leader: false,
 };
 const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;

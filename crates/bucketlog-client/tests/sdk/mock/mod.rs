@@ -156,6 +156,7 @@ pub fn build_config(timeout: Duration) -> ClientConfig {
         append_timeout: timeout,
         read_timeout: timeout,
         subscription_check_interval,
+        max_resubscribe_delay: Duration::from_millis(100),
         ..ClientConfig::default()
     }
 }
