@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeBounds};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -152,7 +151,11 @@ struct FileCursor<'a> {
 
 impl Read for FileCursor<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(buffer, self.offset).inspect(|length| self.offset += *length as u64)
+        let result = cfg_select! {
+            windows => std::os::windows::fs::FileExt::seek_read(self.file, buffer, self.offset),
+            _ => std::os::unix::fs::FileExt::read_at(self.file, buffer, self.offset),
+        };
+        result.inspect(|length| self.offset += *length as u64)
     }
 }
 
