@@ -31,6 +31,27 @@ does, did not help. So the window is tight on short paths, and out of TCP's way 
 **Letting a small request wait 1 s longer behind a transfer** (5a52e6b) saved up to two connections per transfer. But behind a proxy with a large
 buffer, a note during a download took 1,677 ms instead of 160 ms at the median, because a second connection avoids that buffer. It was removed.
 
+**A minimum window of 8 KiB** overflowed the queue at 256 kbit/s and 50 ms, and the delay after a loss then counted as a longer path. With BBR, `put` sent 1.29
+times the bytes. With 5,600 bytes, and an `R` that rises in steps, it sends 1.01.
+
+**Downloads followed a note to its new primary.** Behind large buffers all three connections filled, and a note timed out. Downloads now stay.
+
+## Result
+
+`bucketlog-bench links`, single runs as above, without loss. Each cell has the time and the bytes against the baseline.
+
+| Link | Size | Upload | Download |
+|---|---|---|---|
+| 256 kbit/s, 50 ms | 24 MB | 1.01, 1.030 | 1.00, 1.003 |
+| 256 kbit/s, 600 ms | 24 MB | 1.00, 1.009 | 1.00, 1.003 |
+| 1 Mbit/s, 100 ms | 24 MB | 1.00, 1.010 | 1.00, 1.003 |
+| 20 Mbit/s, 50 ms | 3 MB | 1.12, 1.008 | 0.96, 1.002 |
+| 20 Mbit/s, 50 ms | 24 MB | 1.01, 1.009 | 0.99, 1.002 |
+| 20 Mbit/s, 600 ms | 3 MB | 1.03, 1.009 | 0.72, 1.004 |
+| 20 Mbit/s, 600 ms | 24 MB | 1.01, 1.008 | 0.91, 1.003 |
+
+At 1 Mbit/s and 100 ms, the slowest of 290 notes during the upload took 764 ms.
+
 ## What is left
 
 With CUBIC at 20 Mbit/s and 600 ms, `put` takes 1.6 to 1.8 times the baseline. The vault starts with two packs in flight, which is less than two
