@@ -48,7 +48,12 @@ impl Throttle {
         let Some(limit) = &mut self.limit else { return };
         let is_recovering = now >= limit.refused_at + RECOVERY_DELAY;
         limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { 1 };
-        self.limit.take_if(|_| is_recovering && self.waiting.is_empty());
+        self.end_unused_limit(now);
+    }
+
+    /// This needs no answer, since attempts that are lost or wait for a quorum can hold every slot.
+    fn end_unused_limit(&mut self, now: Duration) {
+        self.limit.take_if(|limit| now >= limit.refused_at + RECOVERY_DELAY && self.waiting.is_empty());
     }
 }
 
@@ -68,11 +73,12 @@ impl ClientCore {
     ///
     /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
     pub(super) fn reserve_attempt(&mut self, operation: &PendingOperation) -> Option<usize> {
-        let preferred = self.select_provider(operation);
+        let (preferred, now) = (self.select_provider(operation), self.now);
         let may_change = self.now >= operation.started_at + MAX_BACKOFF;
         let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
         for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
+            throttle.end_unused_limit(now);
             if throttle.has_capacity() && throttle.waiting.first().is_none_or(|first| *first >= operation.id) {
                 throttle.attempt_count += 1;
                 return Some(index);
