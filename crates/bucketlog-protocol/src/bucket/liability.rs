@@ -11,6 +11,8 @@ use crate::{Storage, StorageError};
 
 /// No bucket reaches this round, and counting on from it does not overflow.
 const MAX_ROUND: u64 = 1 << 63;
+/// The same for a log's size and byte count, which a forged collapsed run can raise at no cost.
+const MAX_LOG_COUNT: u64 = 1 << 62;
 
 impl Bucket {
     /// Returns false for a checkpoint that no round could have led to from the highest known one.
@@ -18,6 +20,7 @@ impl Bucket {
         let target = self.phase.target().map(|target| &target.checkpoint);
         let known = target.filter(|target| target.round < checkpoint.round).unwrap_or(&self.checkpoint);
         (known.round + 1..MAX_ROUND).contains(&checkpoint.round)
+            && checkpoint.size.max(checkpoint.byte_count) < MAX_LOG_COUNT
             && checkpoint.live_byte_count <= checkpoint.byte_count
             && checkpoint.count_dead_bytes() >= known.count_dead_bytes()
     }
