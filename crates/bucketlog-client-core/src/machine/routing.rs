@@ -6,8 +6,9 @@
 use bucketlog_protocol::leader::rank_primaries;
 
 use super::ClientCore;
-use super::operation::{Candidates, PendingOperation};
+use super::operation::{Candidates, PendingOperation, Phase};
 use crate::health::{Preference, RequestClass};
+use crate::timing::MAX_ATTEMPT_TIMEOUT;
 use crate::{Operation, OperationError, Target};
 
 /// With this many requests pending at a primary that is not the leader, forwarding costs more than a handshake.
@@ -42,12 +43,19 @@ impl ClientCore {
             }
             _ => {}
         }
-        // Prefers one that lacks the request, then one that failed least recently.
+        // Prefers one that lacks the request, then one that was tried least recently. A request without progress for
+        // `MAX_ATTEMPT_TIMEOUT` counts as lost, or a provider that keeps refusing would get every further attempt.
         let get_cost = |index: &usize| {
             let provider = &self.providers[*index];
-            let sent_at = operation.find_attempt(*index).map(|attempt| attempt.wait.started_at);
+            let attempt = operation.find_attempt(*index);
+            let is_lost = attempt.is_some_and(|attempt| {
+                matches!(attempt.phase, Phase::Sent | Phase::Acknowledged)
+                    && self.now >= attempt.wait.progress_at + MAX_ATTEMPT_TIMEOUT
+            });
+            let sent_at = attempt.map(|attempt| attempt.wait.started_at);
             let failed_at = operation.retries.failures.get_last_failure_time(&provider.id);
-            (sent_at, failed_at, provider.health.get_preference(self.now), !provider.is_connected())
+            let (pending_since, tried_at) = (sent_at.filter(|_| !is_lost), failed_at.max(sent_at));
+            (pending_since, tried_at, provider.health.get_preference(self.now), !provider.is_connected())
         };
         candidates.min_by_key(get_cost).expect("an operation has a candidate")
     }

@@ -1,0 +1,88 @@
+//! The core's choice among primaries on virtual time, against providers that refuse or drop appends and answer pings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_client_core::*;
+use bucketlog_proof::{
+    BucketId, BucketRecord, CachingVerifier, Checkpoint, Entry, EntryKind, Genesis, Primaries, PublicKey, ReadNonce,
+    SignedEntry, SigningKey, WriteId,
+};
+use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::device::{Decoded, FrameDecoder, FrameEncoder, MAX_REQUEST_BYTES, Request, Response};
+
+const CONFIG: CoreConfig = CoreConfig {
+    append_timeout: Duration::from_secs(15),
+    read_timeout: Duration::from_secs(10),
+    min_failover_timeout: Duration::from_millis(180),
+    subscription_check_interval: Duration::from_secs(60),
+    max_resubscribe_delay: Duration::from_secs(15),
+    is_following_leader: false,
+};
+
+/// Primary `index` drops its first `drop_counts[index]` appends, and refuses the later ones as unauthorized.
+fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, OperationError> {
+    let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+    let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
+    let (owner, primaries) = (key.public_key(), Primaries([0, 1, 2].map(|index| PublicKey([index; 32]))));
+    let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };
+    let bucket =
+        BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(record.bucket)), None, false).into();
+    let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([0; 16]), owner, vec![0].into()).unwrap();
+    let task =
+        Task::Append { entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0), predecessor: None };
+    let mut core = ClientCore::new(genesis.into(), CONFIG, Arc::new(CachingVerifier::new(16)), || ReadNonce([0; 16]));
+    let (mut now, mut connections) = (Now::default(), BTreeMap::new());
+    let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
+    core.start_operation(OperationId(1), operation, now);
+    loop {
+        assert!(now.elapsed < 4 * CONFIG.append_timeout, "the append has no result after {:?}", now.elapsed);
+        now.elapsed += Duration::from_millis(10);
+        core.handle_timeout(now);
+        while let Some(output) = core.poll_output() {
+            match output {
+                Output::Connect { connection, provider } => {
+                    connections.insert(connection, (usize::from(provider.0[0]), FrameDecoder::new(MAX_REQUEST_BYTES)));
+                    core.handle_opened(connection, now);
+                }
+                Output::Transmit { connection, bytes } => {
+                    let (index, decoder) = connections.get_mut(&connection).unwrap();
+                    let (mut input, mut encoder) = (bytes.as_slice(), FrameEncoder::default());
+                    while let Some(Decoded::Message { id, message }) = decoder.decode_next(&mut input).unwrap() {
+                        let response = match message {
+                            Request::Append(_) if drop_counts[*index] > 0 => {
+                                drop_counts[*index] -= 1;
+                                continue;
+                            }
+                            Request::Append(_) => Response::Refused(Refusal::Unauthorized),
+                            Request::Ping => Response::Pong,
+                            _ => continue,
+                        };
+                        encoder.push_message(id, &response);
+                    }
+                    let mut response_bytes = Vec::new();
+                    encoder.write_frames(&mut response_bytes, 0);
+                    core.handle_bytes(connection, &response_bytes, now);
+                }
+                Output::Event { event: Event::Finished(result), .. } => return result,
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn lost_request_is_repeated_while_another_primary_keeps_refusing() {
+    // One primary refuses at once and one never answers, so the refusal is final only if the third repeats it.
+    for mut drop_counts in [[0, 1, u32::MAX], [1, 0, u32::MAX]] {
+        for _ in 0..3 {
+            let result = run_unauthorized_append(drop_counts);
+            assert!(
+                matches!(result, Err(OperationError::Refused(Refusal::Unauthorized))),
+                "drop_counts {drop_counts:?}: {result:?}"
+            );
+            drop_counts.rotate_left(1);
+        }
+    }
+}
