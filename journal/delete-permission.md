@@ -25,8 +25,15 @@ The owner's `gc` deletes what the catalog tells it to, and guests write the cata
 | Calls an appended blob or a key entry a pack, page or reserve | Delete it | It reads the entry's type first. |
 | Omits records from a link, or files from a snapshot | Compact without them | It ignores both, at the cost of downloading guests' uploads once. |
 
-A key that once had the delete grant can still sign a compaction that names the policy of that time. It could have deleted everything
-then, so this was left open. Closing it takes a scan from that policy entry on.
+A writer that once had the delete grant could omit its revocation from a link, in two ways:
+
+| The former deleter | Now |
+|---|---|
+| Signs a compaction that names the old policy | A device reads the entry headers back to the policy entry that really precedes it. A fresh policy hash that still allows the key spares that scan. Requiring the current policy alone would lose a valid compaction at its signer's revocation, when the records are already deleted. |
+| Indexes records and its revocation as packs, which the scan of `gc` then skips | Unless it has provably seen every policy entry, the scan skips only packs that the owner has signed for. |
+
+A false link or snapshot still hides records from readers until the next `gc`. Scanning on every replay would make each new device of a
+shared bucket read every entry. Trusting only the owner's links needs a signature in each header, which is not built.
 
 ## Appended blobs
 

@@ -46,8 +46,10 @@ state is lost or outdated, and the file returns. So each version leaves a summar
 Whoever holds the file key can confirm a guess against them, but cannot list them. Only devices that load the history download them.
 
 Summaries take about 10 bytes each after compression, so a bucket that is full of short autosaves had no room for its own compaction.
-`gc` then compacts without them, deletes the records, and compacts again. A crash between the two loses the summaries. A directory whose
-copy is older than the current version can then upload it as an edit, which keeps the current version as a conflict copy.
+`gc` then compacts without them, deletes the records, and compacts again. A crash between the two lost the summaries, so the device
+now syncs them to its state directory first, and removes that file once a record points to a compaction that has them. Other devices lack them
+until then, and one with an outdated directory can upload it as an edit. Closing that interval needs a mark in the first compaction, and a
+rule for `sync` when the collecting device never returns. Neither is built.
 
 ## The offline queue
 

@@ -99,6 +99,10 @@ impl Keyring {
         self.current_key != self.first_key || self.keys.len() > 1
     }
 
+    pub fn is_owner(&self, key: &PublicKey) -> bool {
+        *key == self.access.owner
+    }
+
     pub fn may_delete(&self, key: &PublicKey) -> bool {
         self.policy.may_delete(&self.access.owner, key)
     }

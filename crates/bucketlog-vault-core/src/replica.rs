@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::deletion::Deletion;
-use bucketlog_proof::{Digest, EntryKind, Policy, decode, encode};
+use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
 
@@ -79,6 +79,11 @@ pub struct Replica {
     pub record_entries: RangeSet<u64>,
     /// The pages of the replayed snapshots.
     pub page_entries: RangeSet<u64>,
+    /// The packs that replayed records with the owner's signature index. No omitted policy entry affects this set.
+    pub owner_packs: RangeSet<u64>,
+    /// The granted key that signed the compaction which the catalog started from. That compaction names its own policy
+    /// entry, so the caller of [`Self::open_snapshot`] must check the key against the log.
+    pub granted_signer: Option<PublicKey>,
     /// True if a replayed record has changed a version or a location.
     pub has_changes: bool,
     /// The latest replayed delete entry.
@@ -112,6 +117,8 @@ impl Replica {
             compaction_pages: Vec::new(),
             record_entries: RangeSet::new(),
             page_entries: RangeSet::new(),
+            owner_packs: RangeSet::new(),
+            granted_signer: None,
             has_changes: false,
             lost_entries: Vec::new(),
             last_deletion: None,
@@ -135,6 +142,7 @@ impl Replica {
         let item = tail.iter().find(|item| item.entry.sequence == pointer.record);
         let record = item.and_then(|item| decode_record(&self.keyring, item).ok());
         let signer = record.as_ref().and_then(Record::verify_signer);
+        self.granted_signer = signer.filter(|signer| !self.keyring.is_owner(signer));
         let is_acceptable = |snapshot: &Snapshot| match snapshot.compaction {
             Some(_) => signer.is_some_and(|signer| self.keyring.may_delete(&signer)),
             None => !has_history,
@@ -331,10 +339,17 @@ impl Replica {
         }
         let mut record = decode_record(&self.keyring, item).ok()?;
         self.record_entries.extend(parts.into_iter().filter(|part| *part < sequence).map(|part| part..part + 1));
+        let signer = record.verify_signer();
+        if signer.is_some_and(|signer| self.keyring.is_owner(&signer)) {
+            self.owner_packs.extend(record.operations.iter().filter_map(|operation| match *operation {
+                Operation::IndexPack { sequence: pack, .. } if pack < sequence => Some(pack..pack + 1),
+                _ => None,
+            }));
+        }
         let is_privileged = match header.is_version_1 {
             // The record names no author, and an import makes the owner the writer of every entry.
             true => self.policy().writers.iter().all(|writer| self.keyring.may_delete(writer)),
-            false => record.verify_signer().is_some_and(|signer| self.keyring.may_delete(&signer)),
+            false => signer.is_some_and(|signer| self.keyring.may_delete(&signer)),
         };
         if let Some(Operation::Snapshot(snapshot)) = record.operations.first().filter(|_| !header.is_version_1) {
             self.apply_snapshot(sequence, snapshot, is_privileged);

@@ -49,6 +49,7 @@ impl Node {
 }
 
 /// The summaries of a catalog's discarded versions.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summaries(BTreeMap<PathHash, Vec<VersionSummary>>);
 
 impl Catalog {

@@ -146,7 +146,13 @@ impl Vault {
 
     /// Where the old records leave no room for their own summaries, it stores those only after deleting the records.
     async fn compact_full_bucket(&self, options: &GarbageOptions, report: &mut GarbageReport) -> Result<()> {
-        let summaries = self.0.state.write().catalog.take_summaries();
+        let take_summaries = |shared: &Shared| {
+            shared.restore_pending_summaries()?;
+            let summaries = shared.state.write().catalog.take_summaries();
+            let result = shared.store_pending_summaries(&summaries);
+            result.inspect_err(|_| shared.state.write().catalog.restore_summaries(&summaries)).map(|()| summaries)
+        };
+        let summaries = self.run_blocking(take_summaries).await?;
         let free_records = async {
             self.store_compaction().await?;
             self.delete_unused_entries(options, RangeSet::new()).await
@@ -159,6 +165,7 @@ impl Vault {
 
     async fn compact_records(&self, added_summaries: Option<&Summaries>) -> Result<()> {
         self.refresh_verified().await?;
+        let has_pending_summaries = self.run_blocking(Shared::restore_pending_summaries).await?;
         if let Some(summaries) = added_summaries {
             let mut state = self.0.state.write();
             state.catalog.restore_summaries(summaries);
@@ -170,7 +177,13 @@ impl Vault {
         match self.store_compaction().await {
             Err(error) if error.is_quota_exceeded() && self.delete_reserves().await? => self.store_compaction().await,
             result => result,
+        }?;
+        if has_pending_summaries {
+            // Readers load a compaction only once a later record points to it.
+            self.append_freeing_record(Vec::new()).await?;
+            self.run_blocking(Shared::remove_pending_summaries).await;
         }
+        Ok(())
     }
 
     /// Closes `unused`, the unused packs and the pages of old snapshots. Then it deletes each closed entry that no

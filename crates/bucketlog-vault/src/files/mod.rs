@@ -4,6 +4,7 @@
 //! order and so computes the same catalog, with the same conflicts. No clock affects the result.
 #![warn(missing_docs)]
 
+mod authority;
 mod blobs;
 mod cache;
 mod commit;
@@ -20,6 +21,7 @@ mod refresh;
 mod reserve;
 mod snapshots;
 mod source;
+mod summaries;
 mod tree;
 mod vault;
 mod window;

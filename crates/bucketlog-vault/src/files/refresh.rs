@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketlog_proof::EntryKind;
+
 use super::cache::{CacheIndex, Retention};
 use super::discovery::{ReplayDepth, Search, load_outlines};
 use super::envelope::{Link, SnapshotPointer};
@@ -10,7 +12,7 @@ use super::replica::{MetadataEntry, Replica};
 use super::source::{EntrySource, collect_ranges};
 use super::vault::Shared;
 use super::writer::KeyConfirmation;
-use super::{Vault, VaultPath};
+use super::{StoredEntry, Vault, VaultPath};
 
 /// The cache is searched for entries to evict each time that the log has grown by this many.
 const EVICTION_INTERVAL_ENTRIES: u64 = 1024;
@@ -32,7 +34,8 @@ impl Vault {
         // The latest snapshot comes first, because it leads to the outlines.
         let log_size = self.refresh().await?;
         self.0.raise_depth(ReplayDepth::History);
-        self.replay_log(log_size).await
+        let log_size = self.replay_log(log_size).await?;
+        self.run_blocking(Shared::restore_pending_summaries).await.map(|_| log_size)
     }
 
     /// Loads the state of the last replay, unless a part of it is missing from the cache.
@@ -128,6 +131,15 @@ impl Vault {
         let (mut replica, has_history) = (Replica::new(self.0.initial_keyring.clone()), depth > ReplayDepth::Current);
         let key_entries: Vec<_> = pointer.key_entries.iter().map(|sequence| source.entries[sequence].clone()).collect();
         let snapshot = replica.open_snapshot(pointer, &key_entries, tail, has_history)?;
+        // Without the history, a compaction has no more effect than the snapshot of any writer.
+        if let Some(signer) = replica.granted_signer.filter(|_| has_history) {
+            let is_policy = |entry: &&StoredEntry| entry.kind == EntryKind::Policy;
+            let known_policy = key_entries.iter().chain(tail.iter().map(|item| &item.entry)).rfind(is_policy);
+            if !self.verify_deleter(&signer, pointer.record, known_policy).await? {
+                let reason = format!("its signer {signer} may not delete");
+                return Err(FileError::Malformed { sequence: pointer.record, reason });
+            }
+        }
         source.load_entries(collect_ranges(snapshot.list_pages(has_history).map(|page| page.sequence))).await?;
         let pages: Vec<_> =
             snapshot.list_pages(has_history).map(|page| source.entries[&page.sequence].blob.clone()).collect();
@@ -186,6 +198,7 @@ impl Shared {
         has_reloaded: bool,
         rejected_pointers: &'a [SnapshotPointer],
     ) -> Option<Search<'a>> {
+        let policy_hash = self.key_confirmation.lock().and_then(|confirmation| confirmation.policy_hash);
         let (depth, state) = (*self.depth.lock(), self.state.read());
         let needs_reload = (depth >= ReplayDepth::History && !state.has_history)
             || (depth == ReplayDepth::Verified && !state.is_verified)
@@ -196,7 +209,10 @@ impl Shared {
         }
         let mut skipped_entries = self.own_entries.lock().data.clone();
         if depth == ReplayDepth::Verified {
-            let mut packs = state.catalog.chunks.authenticated.clone();
+            // If a link has omitted its revocation, a key can have indexed records and policy entries as packs.
+            let has_all_policies = state.is_verified || state.excludes_revocation(policy_hash);
+            let mut packs =
+                if has_all_policies { &state.catalog.chunks.authenticated } else { &state.owner_packs }.clone();
             // The others are records, which count until a later entry points to their compaction.
             state
                 .compaction

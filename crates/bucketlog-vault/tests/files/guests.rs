@@ -73,3 +73,73 @@ async fn collection_keeps_every_version_whatever_a_guest_appends() {
         }
     }
 }
+
+#[tokio::test]
+async fn collection_keeps_every_version_whatever_a_former_deleter_signs() {
+    let cases = ["compaction after the revocation", "compaction before the revocation", "false packs"];
+    for (case, reports_policy_hash) in itertools::iproduct!(cases, [false, true]) {
+        let (bucket, guest, path) = (TestBucket::new(), Keys::derive(&RecoveryPhrase::generate()), parse_path("file"));
+        let writers = vec![guest.signing_key().public_key()];
+        bucket.set_policy(&Policy { writers: writers.clone(), deleters: writers.clone(), ..Policy::default() });
+        let (owner, texts) = (bucket.open_device().await, [100_000, 100_001].map(generate_bytes));
+        let first = owner.vault.write_file(&path, texts[0].clone(), None).await.unwrap().version;
+        let second = owner.vault.write_file(&path, texts[1].clone(), Some(first)).await.unwrap().version;
+        let mut keyring = Keyring::new(&guest, &bucket.get_access());
+        bucket.entries.lock().iter().for_each(|entry| keyring.apply_entry(entry));
+        bucket.set_policy(&Policy { writers, ..Policy::default() });
+
+        let record = bucket.entries.lock().len() as u64;
+        let log_size = if case == "compaction before the revocation" { record - 1 } else { record };
+        let obsolete_records = Vec::from_iter(Some(first..second + 1));
+        let snapshot = Snapshot {
+            log_size,
+            key_entries: keyring.list_key_entries(),
+            pages: Vec::new(),
+            byte_count: 0,
+            previous_compaction: None,
+            outlines: Vec::new(),
+            earlier_records: Vec::new(),
+            compaction: Some(Compaction { history_pages: Vec::new(), obsolete_records, obsolete_pages: Vec::new() }),
+        };
+        // The link lists the grant, its key entry and the false record, and omits the revocation.
+        let mut link = Link { range: 0..record + 1, runs: vec![0..2, record..record + 1], ..Link::default() };
+        let operations = if case == "false packs" {
+            (2..record).map(|sequence| Operation::IndexPack { sequence, chunks: Vec::new() }).collect()
+        } else {
+            link.compaction = Some(snapshot.to_pointer(record));
+            vec![Operation::Snapshot(snapshot.into())]
+        };
+        for (operations, link) in [(operations, Link::default()), (Vec::new(), link)] {
+            let mut record = Record { device: 1, time: Timestamp::default(), operations };
+            record.sign_if_privileged(guest.signing_key());
+            let body = compress_bytes(&encode(&record));
+            let blob = keyring.encrypt_entry(link, BodyKind::Record { parts: Vec::new() }, &body).unwrap();
+            owner.log.append_blob(blob).await.unwrap();
+        }
+
+        let collector = bucket.open_device().await;
+        collector.log.control.send_modify(|control| control.reports_policy_hash = reports_policy_hash);
+        collector.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+        let device = bucket.open_device().await;
+        for (version, text) in [first, second].into_iter().zip(texts) {
+            assert!(device.vault.read_file(&path, Some(version)).await.is_ok_and(|actual| actual == text), "{case}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn compaction_stays_valid_after_its_signer_is_revoked() {
+    let (bucket, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
+    let writers = vec![Keys::derive(&phrase).signing_key().public_key()];
+    bucket.set_policy(&Policy { writers: writers.clone(), deleters: writers, ..Policy::default() });
+    let guest = bucket.open_device_with(&phrase, tempfile::tempdir().unwrap()).await;
+    let record = guest.vault.write_file(&parse_path("file"), "text", None).await.unwrap().version;
+    guest.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    assert!(bucket.entries.lock()[record as usize].blob.is_empty());
+    bucket.set_policy(&Policy::default());
+
+    let owner = bucket.open_device().await;
+    owner.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    assert_eq!(owner.vault.list_history(&parse_path("file")).await.unwrap().len(), 1);
+    assert_eq!(owner.read_remote("file").await, b"text");
+}

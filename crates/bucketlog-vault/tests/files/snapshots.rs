@@ -1,6 +1,7 @@
 //! Snapshots and compactions of the catalog.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 
 use bucketlog_vault::files::{FileError, GarbageOptions, VaultPath};
 use rand::rngs::StdRng;
@@ -157,4 +158,36 @@ async fn autosaves_survive_concurrent_and_interrupted_compactions() {
             assert!(device.vault.read_file(&path, None).await.unwrap() == contents, "seed {seed}");
         }
     }
+}
+
+#[tokio::test]
+async fn summaries_survive_a_crash_between_the_compactions_of_a_full_bucket() {
+    let (bucket, path) = (TestBucket::new(), parse_path("note"));
+    let (device, other, mut versions) = (bucket.open_device().await, bucket.open_device().await, Vec::new());
+    device.log.control.send_modify(|control| control.quota_bytes = Some(10 * MIB));
+    while let Ok(report) = device.vault.write_file(&path, versions.len().to_string(), versions.last().copied()).await {
+        versions.push(report.version);
+        if versions.len() == 5 {
+            device.get_path_as("/", "sync").await;
+            other.get_path_as("/", "sync").await;
+        }
+    }
+    let (contents, options) = (device.read_remote("note").await, discard_all());
+    // Cancels the collection at its first suspension after the deletion of the records.
+    let mut collection = Box::pin(device.vault.collect_garbage(&options));
+    std::future::poll_fn(|context| {
+        assert!(collection.as_mut().poll(context).is_pending());
+        if bucket.entries.lock()[versions[4] as usize].blob.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    drop(collection);
+    let summaries_path = bucket.get_cache_directory(&device).with_extension("summaries");
+    let had_pending_summaries = summaries_path.exists();
+
+    let device = bucket.reopen_device(device).await;
+    assert_eq!(device.sync_root().await.uploaded, []);
+    device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    assert_eq!(other.sync_root().await.uploaded, []);
+    assert_eq!(other.read_synced_files()["note"].as_bytes(), contents);
+    assert!(had_pending_summaries && !summaries_path.exists());
 }

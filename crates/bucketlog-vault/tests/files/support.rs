@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use bucketlog_client::{Error, Refusal, Source, UnavailableCause};
 use bucketlog_proof::deletion::Deletion;
+use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{BucketId, EntryKind, Policy, encode};
-use bucketlog_vault::files::{EntryLog, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{EntryLog, LogHead, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath};
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt};
@@ -49,6 +50,7 @@ pub struct Control {
     pub is_pausing: bool,
     pub has_paused_append: bool,
     pub quota_bytes: Option<usize>,
+    pub reports_policy_hash: bool,
 }
 
 pub struct Device {
@@ -156,6 +158,19 @@ impl MemoryLog {
 impl EntryLog for MemoryLog {
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
         future::ready(self.admit_request().map(|()| self.entries.lock().len() as u64)).boxed()
+    }
+
+    fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
+        let head = self.admit_request().map(|()| {
+            let (reports_policy_hash, entries) = ({ self.control.borrow().reports_policy_hash }, self.entries.lock());
+            let policy_hash = reports_policy_hash.then(|| {
+                let policies: Vec<_> = entries.iter().filter(|entry| entry.kind == EntryKind::Policy).collect();
+                let policy = policies.last().map(|entry| Policy::from_blob(&entry.blob).unwrap());
+                hash_policy(&policy.unwrap_or_default(), policies.len() as u64)
+            });
+            LogHead { size: entries.len() as u64, policy_hash }
+        });
+        future::ready(head).boxed()
     }
 
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
