@@ -74,6 +74,9 @@ impl Search<'_> {
                 let link_end = self.links.iter().map(|link| link.range.end).max().unwrap_or(0);
                 let start = end.saturating_sub(scan_length).max(min_start).max(link_end);
                 let start = self.skipped_entries.overlapping(start..end).next_back().map_or(start, |run| run.end);
+                // The device's own record is loaded. Doubling after it would make the first request download two packs.
+                let growth_factor =
+                    if (start..end).all(|sequence| source.entries.contains_key(&sequence)) { 1 } else { 2 };
                 let may_skip = self.follows_version_2 || self.snapshot.is_some();
                 let packs = if may_skip { source.find_large_packs(start..end).await } else { RangeSet::new() };
                 let headers = source.scan_entries(packs.gaps(&(start..end)).collect()).await?;
@@ -81,7 +84,7 @@ impl Search<'_> {
                     self.inspect_entry(source, entry);
                     found.extend(source.is_metadata(entry).then_some(entry.sequence));
                 }
-                (end, scan_length) = (start, (scan_length * 2).min(MAX_SCAN_LENGTH));
+                (end, scan_length) = (start, (scan_length * growth_factor).min(MAX_SCAN_LENGTH));
             }
         }
         let list_parts = |sequence: u64| match source

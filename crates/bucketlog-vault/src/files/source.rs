@@ -10,14 +10,14 @@ use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::envelope::{MAX_HEADER_BYTES, is_data_length};
+use super::envelope::{BodyKind, MAX_HEADER_BYTES, is_data_length};
 use super::error::{FileError, Result};
 use super::keyring::Keyring;
 use super::{StoredEntry, Vault};
 
 /// A pack of this length costs more than the round trip that asks for its length.
 const MIN_SKIPPED_BYTES: usize = 64 << 10;
-/// The scan steps that ask for lengths first, after one has found such a pack.
+/// The scan steps that ask for lengths first, after one has found a pack or another entry of that length.
 const LENGTH_REQUEST_CREDIT: i64 = 4;
 const READ_CONCURRENCY: usize = 64;
 
@@ -103,7 +103,11 @@ impl<'a> EntrySource<'a> {
             // The blob shares its buffer with the packs of the same response.
             let length =
                 if is_kept { entry.blob.len() } else { entry.blob.len().min(MAX_HEADER_BYTES + entry.blob.len() % 2) };
-            if !is_kept && entry.blob.len() >= MIN_SKIPPED_BYTES {
+            // The short last pack of an upload is often saved before its full ones.
+            let is_pack = || {
+                self.keyring.open_header(&entry.blob).is_some_and(|header| matches!(header.body_kind, BodyKind::Pack))
+            };
+            if !is_kept && (entry.blob.len() >= MIN_SKIPPED_BYTES || is_pack()) {
                 self.expect_packs();
             }
             entry.blob = Bytes::copy_from_slice(&entry.blob[..length]);
