@@ -30,3 +30,47 @@ subscribers, once each. Latencies are the median generator's, in ms.
 
 A session opened 5.1 connections. In the last run the providers were idle, and the generators' machines were saturated too. The
 first row has only 7 generators, because the other 9 timed out while all 16 created 3 million buckets at once.
+
+## The new client and providers
+
+The same numbers of machines, with 24 generators that each ran `--buckets 125000 --sessions 209 --subscribers 12500`. Each row is one run.
+
+| Commit | Generators' cores | Saved writes/s | Failures before a fault | p99, ms | Most steal time of a provider |
+|---|--:|--:|--:|--:|--:|
+| `a6c901c` | 96 | 40,000 | 0 | 130 to 1,020 in each second | 1.6 of 3 cores |
+| `25947f4`, after replacing that provider's machine | 192 | 40,031 | 0 | 267 | 1.5 of 3 cores |
+| `7d9b6d1` | 192 | 40,091 | 0 | 119 to 321 in each second | 1.1 of 3 cores |
+
+A provider used 0.9 cores, and its tunnels and virtual disk another 1.1. A provider holds 5% of the buckets, so the slowest machine sets the p99. In the
+first run, the p99 fell to between 129 and 160 ms for the three seconds in which the ledger decided 2,000 rounds a second, which is one provider's share. That suggests
+that proposers wait too long for a peer that is slow but within its own adaptive timeout. A fixed limit was not tried, because it would send the rounds of
+distant providers to the ledger. Fifteen providers with less steal time saved 14,000 writes/s from devices, 1.4 times the load per provider, with a p99 of 63 ms.
+
+### All devices reconnect at once
+
+At `a6c901c` this collapsed. For 70 s the cluster saved between 0 and 44,000 writes/s, 195,219 writes timed out, and 10,822 receipts lapsed as seen by their
+clients. The generators' machines were saturated too. The causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Idle subscribers reconnected at once, and each opened connections to all primaries. | 9 connections per session; the generators ran out of descriptors. | A random delay of up to 15 s, and one handshake at a time |
+| A slow connection sent a device with stored state to the ledger. | The ledger held 58,709 device connections. | No lookup while connections are merely slow |
+| A provider's full handshake pool closed its oldest entry, which was the next to be served. | 332 of 900 devices failed in a test. | A device waits in the connection pool. |
+
+At `7d9b6d1`, with these changes and twice the generators' cores, nothing failed. The slowest write took 2.2 s, and after 4 s the p99 was back within its earlier range.
+The changes were not measured separately. In the same run, a killed provider did not change the p99, and its return delayed a write by up to 1.4 s. While all ledger nodes
+were down for 8 s, the rate fell by the tenth of the devices that had no state. Those had all saved 12 s after the restart.
+
+### Many faults at once
+
+[docs/guarantees.md](../docs/guarantees.md#many-faults-at-once) has the command and the results. In seconds from the start: withholding 12 to 60, equivocation 14 to 60,
+dropped blobs 16 to 60, one provider without power 19 to 29, an empty ledger disk at 20, an empty provider disk at 25, the partition 34 to 54, the pause 40 to 50,
+all providers without power 69 to 72, and all ledger nodes 86 to 89. The checker was told that the emptied provider stayed faulty until the end.
+
+The run is weak evidence about receipts: every deadline that began after second 39 included the power loss on all providers, or that on the ledger while the
+emptied provider counted as faulty. Only one of the equivocating and the dropping provider was slashed. The schedule was not written independently of the load generator.
+
+### What went wrong in measuring
+
+Three full-size attempts were lost because the generators missed their common start time. The first two underestimated the preparation: a lookup for a new device cost the
+ledger 3.5 ms of CPU, which limited it to about 3,400 a second. The ledger now caches Merkle nodes, and `--start-file` lets generators wait for each other.
