@@ -202,7 +202,8 @@ pub(super) fn infer_bases(
         }
         let first_unsynced_version = match synced.get_base(path) {
             Some(base) if has_content(item, base) => continue,
-            Some(base) => base.version.saturating_add(1),
+            // An earlier version is the user's choice, as when a conflict copy is renamed over its original.
+            Some(base) => base.version.saturating_add(1).max(synced.first_unsynced_version()),
             None if *path == local.mapping.remote => continue,
             None => synced.first_unsynced_version(),
         };
