@@ -113,3 +113,9 @@ Each row removes one rule, and gives the failures among the 300 seeds that the t
 | Bases are not checked against the log | 15 | | | | |
 | A copy inherits no bases | | | 14 | | 6 |
 | The state belongs to the path | 12 | 19 | 60 | 17 | 5 |
+
+## A conflict copy that is renamed over its original
+
+Seeds 79817 and 99678 of the first 100,000 lost an edit. The renamed copy had the contents of a version after the path's base, so it counted as outdated, and `sync`
+replaced it. Contents now count as already stored only from the first version that the directory has not synchronized. Both seeds and seeds 0 to 3,999 pass with that
+rule. The other seeds were not repeated.
