@@ -62,7 +62,8 @@ impl Client {
         let identity = TlsIdentity::generate(network);
         let (appender, appender_tasks) = Appender::new(&config);
         let shared = Arc::new(Shared {
-            ledger: LedgerClient::new(&identity, &genesis).with_timeout(config.read_timeout),
+            ledger: LedgerClient::with_connector(config.connector.clone(), &identity, &genesis)
+                .with_timeout(config.read_timeout),
             signature_cache: CachingVerifier::new(config.signature_cache_capacity),
             persistence: Persistence::start(store, network),
             directory: Directory::default(),

@@ -1,8 +1,10 @@
 //! The client's timeouts and limits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_rpc::{Connector, DirectConnector};
 
 use crate::Error;
 
@@ -32,6 +34,8 @@ pub struct ClientConfig {
     pub uncached_verification_fraction: f64,
     /// The number of tasks that verify append replies. Fewer tasks form larger signature batches.
     pub verifier_task_count: usize,
+    /// Opens the TCP connections to providers and ledger nodes.
+    pub connector: Arc<dyn Connector>,
 }
 
 impl Default for ClientConfig {
@@ -47,6 +51,7 @@ impl Default for ClientConfig {
             uncached_verification_fraction: 0.0,
             verifier_task_count: tokio::runtime::Handle::try_current()
                 .map_or(1, |runtime| runtime.metrics().num_workers().div_ceil(2).min(4)),
+            connector: Arc::new(DirectConnector),
         }
     }
 }

@@ -54,6 +54,7 @@ pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported}
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_protocol::api::Refusal;
+pub use bucketlog_rpc::Connector;
 pub use client::{Client, ClientStatistics};
 pub use config::ClientConfig;
 pub use disputes::ReceiptOutcome;

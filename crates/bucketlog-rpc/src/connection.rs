@@ -19,6 +19,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::tls::{HTTP2_PROTOCOL, SERVER_NAME, TlsIdentity};
 use crate::wire::sanitize_text;
+use crate::{Connector, DirectConnector};
 
 /// The largest gRPC message. It holds a full round with its signatures.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -41,11 +42,21 @@ pub(crate) type Socket = BufReader<TcpStream>;
 /// The channel has one connection, which it opens on first use and again after a failure. Calls have no timeout of
 /// their own, but fail within 8 s once the server is silent. Requires a tokio runtime.
 pub fn connect(identity: &TlsIdentity, address: &str, server: PublicKey) -> Channel {
+    connect_through(Arc::new(DirectConnector), identity, address, server)
+}
+
+/// Like [`connect`], with the TCP connections of `connector`.
+pub fn connect_through(
+    connector: Arc<dyn Connector>,
+    identity: &TlsIdentity,
+    address: &str,
+    server: PublicKey,
+) -> Channel {
     let config = Arc::new(identity.build_client_config(server, HTTP2_PROTOCOL));
     let address: Arc<str> = address.into();
     let open_stream = move |_| {
-        let (config, address) = (config.clone(), address.clone());
-        async move { open_tls_stream(config, &address).await.map(TokioIo::new) }
+        let (connector, config, address) = (connector.clone(), config.clone(), address.clone());
+        async move { open_tls_stream(&*connector, config, &address).await.map(TokioIo::new) }
     };
     // The connector performs TLS, so tonic sees a plaintext endpoint.
     Endpoint::from_static("http://bucketlog")
@@ -57,9 +68,13 @@ pub fn connect(identity: &TlsIdentity, address: &str, server: PublicKey) -> Chan
         .connect_with_connector_lazy(tower::service_fn(open_stream))
 }
 
-pub(crate) async fn open_tls_stream(config: Arc<ClientConfig>, address: &str) -> io::Result<TlsStream<Socket>> {
+pub(crate) async fn open_tls_stream(
+    connector: &dyn Connector,
+    config: Arc<ClientConfig>,
+    address: &str,
+) -> io::Result<TlsStream<Socket>> {
     let handshake = async {
-        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        let socket = prepare_socket(connector.open_stream(address).await?)?;
         TlsConnector::from(config).connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, socket).await
     };
     let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));

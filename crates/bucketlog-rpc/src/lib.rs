@@ -6,6 +6,7 @@ mod budget;
 mod call;
 pub mod codec;
 mod connection;
+mod connector;
 pub mod ledger;
 mod link;
 mod monitoring;
@@ -22,7 +23,8 @@ pub mod proto {
 
 pub use budget::{ConnectionBudget, Permit, ResponsePermits};
 pub use call::{AppendBatches, take_append_batches};
-pub use connection::{MAX_MESSAGE_BYTES, connect, describe_status};
+pub use connection::{MAX_MESSAGE_BYTES, connect, connect_through, describe_status};
+pub use connector::{Connector, DirectConnector};
 pub use ledger::{LedgerClient, LedgerError, LedgerService};
 pub use link::{FrameReader, FrameWriter, LinkStream};
 pub use monitoring::{Metrics, Monitor, serve_monitoring, wait_for_termination};

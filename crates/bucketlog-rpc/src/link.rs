@@ -32,7 +32,7 @@ impl LinkStream {
     /// Opens a link to the provider at `address` (`host:port`), which must prove the identity `peer`.
     pub async fn connect(identity: &TlsIdentity, address: &str, peer: PublicKey) -> io::Result<Self> {
         let config = identity.build_client_config(peer, LINK_PROTOCOL);
-        Self::new(open_tls_stream(config.into(), address).await?.into(), peer)
+        Self::new(open_tls_stream(&crate::DirectConnector, config.into(), address).await?.into(), peer)
     }
 
     pub(crate) fn new(stream: TlsStream<Socket>, peer: PublicKey) -> io::Result<Self> {

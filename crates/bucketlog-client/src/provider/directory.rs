@@ -124,7 +124,7 @@ impl Directory {
     }
 
     fn apply_records(&self, shared: &Shared, records: &[ProviderRecord]) {
-        records.iter().for_each(|record| self.get_provider(&record.provider).apply_record(record, &shared.identity));
+        records.iter().for_each(|record| self.get_provider(&record.provider).apply_record(record, shared));
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_proof::{ProviderId, ProviderRecord};
-use bucketlog_rpc::{ProviderClient, TlsIdentity, connect};
+use bucketlog_rpc::{ProviderClient, connect_through};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -114,11 +114,13 @@ impl Provider {
         }
     }
 
-    fn apply_record(&self, record: &ProviderRecord, identity: &TlsIdentity) {
+    fn apply_record(&self, record: &ProviderRecord, shared: &Shared) {
         self.update_health(|health| health.is_offline = !record.status.is_serving());
         let mut connections = self.connections.lock();
         if connections.as_ref().is_none_or(|connections| *connections.address != record.address) {
-            let [append, read] = [(); 2].map(|()| ProviderClient::new(connect(identity, &record.address, self.id)));
+            let Shared { config, identity, .. } = shared;
+            let connect = |()| connect_through(config.connector.clone(), identity, &record.address, self.id);
+            let [append, read] = [(); 2].map(connect).map(ProviderClient::new);
             *connections = Some(Connections { address: record.address.as_str().into(), append, read });
         }
     }

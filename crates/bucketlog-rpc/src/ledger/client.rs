@@ -13,7 +13,7 @@ use tonic::{Response, Status, Streaming};
 
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
-use crate::{MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect, encode_bytes, proto};
+use crate::{Connector, DirectConnector, MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect_through, encode_bytes, proto};
 
 type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 
@@ -49,7 +49,15 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// Connects on first use. Requires a tokio runtime.
     pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
-        let channels = genesis.ledger_nodes.iter().map(|node| connect(identity, &node.address, node.key));
+        Self::with_connector(Arc::new(DirectConnector), identity, genesis)
+    }
+
+    /// Like [`Self::new`], with the TCP connections of `connector`.
+    pub fn with_connector(connector: Arc<dyn Connector>, identity: &TlsIdentity, genesis: &Genesis) -> Self {
+        let channels = genesis
+            .ledger_nodes
+            .iter()
+            .map(|node| connect_through(connector.clone(), identity, &node.address, node.key));
         let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
         // Clients read from different nodes.
         let preferred_indexes = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
