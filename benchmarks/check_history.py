@@ -48,7 +48,7 @@ def check_log(operations: list[Operation]) -> Violations:
             yield "failed_operation", item
         if item.size > 0 and roots.setdefault(item.size, item.root) != item.root:
             yield "two_roots", item
-        if item.result != "ok" or item.op in ("migrate", "audit"):
+        if item.result != "ok" or item.op in ("migrate", "audit", "read_head"):
             continue
         if not 0 <= item.sequence < item.size:
             yield "entry_outside_checkpoint", item
@@ -82,7 +82,7 @@ def check_order(operations: list[Operation]) -> Violations:
             yield "stale_read", item
         if item.op == "read_latest" and item.sequence + 1 < device_sizes[item.device]:
             yield "stale_latest_entry", item
-        if item.op in ("read_fresh", "audit") and item.size < saved_size:
+        if item.op in ("read_fresh", "read_head", "audit") and item.size < saved_size:
             yield "stale_fresh_read", item
 
 

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 
 use anyhow::Result;
+use bucketlog_proof::Checkpoint;
 use serde::Serialize;
 
 pub type Hash = [u8; 32];
@@ -18,6 +19,10 @@ pub enum OperationKind {
     ReadRandom,
     /// A read of the last entry, which reflects every write that any device has seen saved.
     ReadFresh,
+    /// The same for the checkpoint alone.
+    ReadHead,
+    /// The delivery of an entry by a subscription from entry 0. It starts and ends at the time of the delivery.
+    Receive,
     /// A move to other primaries. Its checkpoint is the first of their epoch.
     Migrate,
     /// An audit of the default number of samples at each primary, against a fresh checkpoint.
@@ -43,6 +48,13 @@ pub enum Outcome {
     Evidence,
 }
 
+/// What a real device had when its client started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeviceStart {
+    NoState,
+    StoredState,
+}
+
 /// One operation. Times are microseconds since the start of the load.
 #[derive(Clone, Copy, Debug)]
 pub struct Operation {
@@ -50,6 +62,8 @@ pub struct Operation {
     pub outcome: Outcome,
     pub bucket_index: u32,
     pub device: u32,
+    /// Set if a real device started its client for this operation.
+    pub device_start: Option<DeviceStart>,
     /// The scheduled time, from which latency counts. The client was called no earlier.
     pub start_us: u64,
     pub end_us: u64,
@@ -76,6 +90,7 @@ impl Operation {
             outcome: Outcome::Dropped,
             bucket_index,
             device,
+            device_start: None,
             start_us,
             end_us: start_us,
             submit_latency_us: 0,
@@ -90,6 +105,16 @@ impl Operation {
         }
     }
 
+    pub fn set_checkpoint(&mut self, outcome: Outcome, checkpoint: &Checkpoint) {
+        (self.outcome, self.epoch, self.size, self.root) =
+            (outcome, checkpoint.epoch, checkpoint.size, checkpoint.root.0);
+    }
+
+    /// Returns false for the operations of the warm-up, and those that prepared the run.
+    pub fn is_measured(&self, warm_up_us: u64) -> bool {
+        self.start_us >= warm_up_us && self.end_us > 0
+    }
+
     pub fn is_append(&self) -> bool {
         self.kind == OperationKind::Append
     }
@@ -100,7 +125,8 @@ impl Operation {
 
     /// Returns true if `sequence` and `blob_hash` are those of an entry in the log.
     pub fn has_entry(&self) -> bool {
-        self.outcome == Outcome::Ok && !matches!(self.kind, OperationKind::Migrate | OperationKind::Audit)
+        self.outcome == Outcome::Ok
+            && !matches!(self.kind, OperationKind::ReadHead | OperationKind::Migrate | OperationKind::Audit)
     }
 
     pub fn has_checkpoint(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod checker;
 mod cluster;
+mod devices;
 mod evidence;
 mod faults;
 mod findings;

@@ -10,6 +10,8 @@ use bucketlog::cluster::MAX_PROVIDERS;
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_LEDGER_NODES};
 use clap::{Args, value_parser};
 
+use crate::devices::options::DeviceOptions;
+
 pub const MAX_DURATION: Duration = Duration::from_secs(24 * 3600);
 pub const MAX_BUCKET_COUNT: u32 = 30_000_000;
 /// The most operations in flight. An open loop drops the arrivals beyond it.
@@ -141,6 +143,8 @@ pub struct RunOptions {
     #[arg(long, conflicts_with_all = ["network", "faults"])]
     pub random_faults: bool,
     #[command(flatten)]
+    pub real: DeviceOptions,
+    #[command(flatten)]
     pub common: CommonOptions,
 }
 
@@ -175,7 +179,7 @@ impl FromStr for CpuList {
 }
 
 /// Parses a duration such as `1m30s`. A plain number is in seconds.
-fn parse_duration(text: &str) -> Result<Duration> {
+pub fn parse_duration(text: &str) -> Result<Duration> {
     let duration = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
         Err(_) => humantime::parse_duration(text)?,
@@ -188,7 +192,7 @@ fn parse_positive_duration(text: &str) -> Result<Duration> {
     Some(parse_duration(text)?).filter(|duration| duration.as_millis() > 0).context("expected at least 1 ms")
 }
 
-fn parse_fraction(text: &str) -> Result<f64> {
+pub fn parse_fraction(text: &str) -> Result<f64> {
     parse_bounded(text, 1.0)
 }
 

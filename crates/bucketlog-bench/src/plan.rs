@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,6 +11,8 @@ use bucketlog_proof::{Genesis, WindowConfig};
 use rand_distr::Zipf;
 
 use crate::cluster::list_node_names;
+use crate::devices::DevicePlan;
+use crate::devices::sessions::{generate_sessions, select_returning_devices, split_by_device};
 use crate::evidence::abandoned::AbandonedPlan;
 use crate::faults::random::generate_schedule;
 use crate::faults::schedule::{Fault, read_schedule, sort_schedule};
@@ -21,6 +24,7 @@ use crate::options::{CommonOptions, MAX_BUCKET_COUNT, RunOptions};
 const DEFAULT_BUCKET_COUNT: u32 = 1000;
 const DEFAULT_RATE: u32 = 1000;
 const DEFAULT_DURATION: Duration = Duration::from_secs(10);
+const MAX_DEVICE_OPERATIONS: u64 = 100_000_000;
 
 pub enum Network {
     Existing { genesis: Genesis, faults_file: Option<PathBuf> },
@@ -53,6 +57,10 @@ impl Plan {
             Network::Existing { faults_file, .. } => faults_file.as_deref(),
             Network::New { .. } => None,
         }
+    }
+
+    pub fn get_device_plan(&self) -> Option<&DevicePlan> {
+        if let Workload::Devices(plan) = &self.workload { Some(plan) } else { None }
     }
 
     pub fn has_faults(&self) -> bool {
@@ -133,7 +141,12 @@ fn build_workload(options: &RunOptions, placement: &Placement, provider_limit: u
             bucket_index: numbers.partition_point(|other| *other < number) as u32,
             ..arrival
         };
-        let workload = Workload::Trace(rows.into_iter().map(assign_index).collect());
+        let arrivals: Vec<Arrival> = rows.into_iter().map(assign_index).collect();
+        let workload = if options.real.real_devices {
+            plan_devices(options, &arrivals, arrivals[arrivals.len() - 1].time_us)
+        } else {
+            Workload::Trace(arrivals.into())
+        };
         return Ok((numbers, workload));
     }
 
@@ -147,9 +160,40 @@ fn build_workload(options: &RunOptions, placement: &Placement, provider_limit: u
         blob_size: options.blob_size.clone(),
     };
     let duration_us = duration_us.unwrap_or((options.warm_up + DEFAULT_DURATION).as_micros() as u64);
-    let workload = match options.concurrency {
-        Some(concurrency) => Workload::ClosedLoop { concurrency, mix, duration_us },
-        None => Workload::OpenLoop { rate: options.rate.unwrap_or(DEFAULT_RATE), mix, duration_us },
+    let rate = options.rate.unwrap_or(DEFAULT_RATE);
+    let check_operation_count = |rate: u64| {
+        let count = rate * duration_us.div_ceil(1_000_000);
+        ensure!(
+            count <= MAX_DEVICE_OPERATIONS,
+            "{count} operations exceed the limit of {MAX_DEVICE_OPERATIONS} for real devices"
+        );
+        Ok(())
+    };
+    let workload = if let Some(concurrency) = options.concurrency {
+        Workload::ClosedLoop { concurrency, mix, duration_us }
+    } else if let Some(session_rate) = options.real.sessions {
+        let length = options.real.session_length;
+        check_operation_count(u64::from(session_rate) * u64::from(length))?;
+        plan_devices(options, &generate_sessions(&mix, session_rate, length, duration_us), duration_us)
+    } else if options.real.real_devices {
+        check_operation_count(rate.into())?;
+        let arrivals = mix.generate_arrivals(rate, 0, 1).take_while(|arrival| arrival.time_us < duration_us);
+        plan_devices(options, &arrivals.collect::<Vec<_>>(), duration_us)
+    } else {
+        Workload::OpenLoop { rate, mix, duration_us }
     };
     Ok((numbers, workload))
+}
+
+fn plan_devices(options: &RunOptions, arrivals: &[Arrival], duration_us: u64) -> Workload {
+    let schedules = split_by_device(arrivals);
+    Workload::Devices(Arc::new(DevicePlan {
+        returning: select_returning_devices(&schedules, options.real.new_device_fraction, options.common.seed),
+        schedules,
+        duration_us,
+        max_live_blob_count: options.max_live_blobs,
+        subscriber_count: options.real.subscribers.unwrap_or(0),
+        link: options.real.link,
+        reconnect_time: options.real.reconnect_at,
+    }))
 }

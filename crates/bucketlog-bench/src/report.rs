@@ -24,6 +24,8 @@ pub struct Report {
     #[serde(flatten)]
     pub details: RunDetails,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub devices: Option<crate::devices::report::DeviceReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub handoff: Option<crate::scenario::HandoffReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration: Option<crate::migration::MigrationReport>,
@@ -107,9 +109,9 @@ impl Latencies {
     pub fn from_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
         let [mut saved, mut submits, mut receipts, mut reads] = [const { Vec::new() }; 4];
         let (mut unsaved_count, mut failed_read_count, mut unbacked_periods) = (0, 0, Vec::new());
-        for operation in
-            operations.filter(|operation| !matches!(operation.kind, OperationKind::Migrate | OperationKind::Audit))
-        {
+        for operation in operations.filter(|operation| {
+            !matches!(operation.kind, OperationKind::Migrate | OperationKind::Audit | OperationKind::Receive)
+        }) {
             submits.extend(operation.is_append().then_some(u64::from(operation.submit_latency_us)));
             receipts.extend(operation.receipt_latency_us.map(u64::from));
             let receipt_us = operation.receipt_latency_us.map(|latency_us| operation.start_us + u64::from(latency_us));

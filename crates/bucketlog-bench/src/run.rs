@@ -11,9 +11,14 @@ use bucketlog_proof::{Genesis, ProviderRecord, ProviderStatus, WindowConfig};
 use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
+use tokio::time::sleep_until;
 
 use crate::checker::statements::SignedStatement;
 use crate::cluster::{TestCluster, get_fault_directory};
+use crate::devices::Devices;
+use crate::devices::link::break_connections;
+use crate::devices::report::DeviceReport;
+use crate::devices::subscribers::Subscribers;
 use crate::evidence::EvidenceCollector;
 use crate::faults::external::wait_for_external_faults;
 use crate::faults::injector::{InjectionResult, Injector};
@@ -96,16 +101,32 @@ async fn run_phases(
         Some(preload) => preload.fill_bucket(&buckets).await?,
         None => Vec::new(),
     };
+    let device_plan = plan.get_device_plan();
+    let devices = Devices::new(buckets.clone(), device_plan.and_then(|plan| plan.link), plan.common.timeout);
+    operations.extend(devices.prepare_stores(device_plan.map_or(&[], |plan| &plan.returning)).await?);
+    let (subscriber_count, bucket_count) =
+        (device_plan.map_or(0, |plan| plan.subscriber_count), plan.bucket_numbers.len());
+    let subscribers = Subscribers::connect(&devices, subscriber_count, bucket_count as u32, plan.common.seed).await?;
 
     let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
-    let generator = Generator::new(buckets.clone(), plan.workload.clone(), plan.migrations.clone(), start);
+    let generator =
+        Generator::new(buckets.clone(), devices.clone(), plan.workload.clone(), plan.migrations.clone(), start);
     let repair = first_provider.zip(plan.migrations.destruction_us).map(|(provider, destruction_us)| {
         tokio::spawn(watch_repair(client.clone(), generator.clone(), provider, destruction_us))
     });
-    let (measurement, mut injection) = run_load(&plan, cluster, &client, &generator, &collector).await?;
+    let get_initial_bytes = async {
+        sleep_until(start.into()).await;
+        Ok(subscribers.get_traffic_bytes())
+    };
+    let ((measurement, mut injection), initial_bytes) =
+        tokio::try_join!(run_load(&plan, cluster, &client, &generator, &collector), get_initial_bytes)?;
+    let subscriber_bytes = subscribers.get_traffic_bytes() - initial_bytes;
     let repair = OptionFuture::from(repair).await.transpose()?.transpose()?;
-    let statistics = client.get_statistics();
+    let statistics = if device_plan.is_some() { devices.get_statistics() } else { client.get_statistics() };
     generator.recorder.take_operations(&mut operations);
+    operations.extend(subscribers.collect_deliveries(&operations, start, 2 * plan.common.timeout).await);
+    // The sort is stable, so a subscriber's deliveries stay in their order.
+    operations.sort_by_cached_key(|operation| (operation.bucket_index, operation.start_us));
     let operations = Arc::new(operations);
     if let Some(file) = history_file {
         write_history(file, &operations, &plan.bucket_numbers).context("cannot write the history")?;
@@ -136,7 +157,7 @@ async fn run_phases(
             .context("cannot write the findings")?;
     }
 
-    let measured = || operations.iter().filter(|operation| operation.start_us >= plan.warm_up_us);
+    let measured = || operations.iter().filter(|operation| operation.is_measured(plan.warm_up_us));
     let migration_times = MigrationTimes::from_operations(&operations);
     let is_affected = |operation: &&Operation| {
         migration_times.is_affected(operation)
@@ -156,7 +177,7 @@ async fn run_phases(
         evidence,
         checks,
         details: RunDetails {
-            bucket_count: plan.bucket_numbers.len(),
+            bucket_count,
             bucket_creation_seconds,
             retry_count: statistics.retry_count,
             invalid_reply_count: statistics.invalid_reply_count,
@@ -165,6 +186,7 @@ async fn run_phases(
             max_restart_ms: injection.max_restart_ms.load(std::sync::atomic::Ordering::Relaxed),
             is_disk_limit_reached: measurement.is_disk_limit_reached,
         },
+        devices: device_plan.map(|_| DeviceReport::new(&devices, &operations, plan.warm_up_us, subscriber_bytes)),
         handoff: None,
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,
@@ -202,7 +224,13 @@ async fn run_load(
         let Some(injector) = &mut injector else { return Ok(()) };
         injector.run_schedule(&plan.faults).await
     };
-    tokio::try_join!(inject_faults, collector.run_abandoned_writes(generator.recorder.start))?;
+    let force_reconnection = async {
+        let Some(time) = plan.get_device_plan().and_then(|plan| plan.reconnect_time) else { return Ok(()) };
+        sleep_until((generator.recorder.start + time).into()).await;
+        report_progress!("broke {} connections", break_connections()?);
+        Ok(())
+    };
+    tokio::try_join!(inject_faults, force_reconnection, collector.run_abandoned_writes(generator.recorder.start))?;
     load.await??;
     let measurement = measurement.await?;
     if let Some(injector) = &mut injector {

@@ -24,7 +24,7 @@ use crate::checker::{
 use crate::faults::outages::Outages;
 use crate::history::{Operation, OperationKind, Outcome};
 use crate::load::buckets::BucketTable;
-use crate::load::generator::describe_blob;
+use crate::load::operations::describe_blob;
 use crate::migration::{fetch_epochs, wait_until_settled};
 use crate::node::tap::truncate_hash;
 use crate::progress::report_progress;

@@ -8,7 +8,7 @@ use crate::history::{Operation, OperationKind, Outcome};
 /// Checks each read of one bucket against the deletion of the entry that it returned.
 pub(super) fn check_deleted_reads(operations: &[Operation], violations: &mut Violations) {
     let deletions = list_deletions(operations);
-    for read in operations.iter().filter(|operation| !operation.is_append() && operation.outcome == Outcome::Ok) {
+    for read in operations.iter().filter(|operation| !operation.is_append() && operation.has_entry()) {
         let (Operation { kind, sequence, start_us, .. }, deletion) = (read, deletions.get(&read.sequence));
         let is_known = |deletion: &&Operation| {
             let is_visible = deletion.device == read.device || *kind == OperationKind::ReadFresh;

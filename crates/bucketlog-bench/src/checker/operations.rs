@@ -13,6 +13,7 @@ pub fn check_operations(operations: &[Operation], violations: &mut Violations) {
     check_sequences(operations, violations);
     check_roots(operations, violations);
     check_read_order(operations, violations);
+    check_deliveries(operations, violations);
     check_deleted_reads(operations, violations);
 }
 
@@ -30,7 +31,8 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
             Outcome::Ok => {
                 sequence < size
                     && saved_hashes.get(sequence).is_none_or(|hash| **hash == operation.blob_hash)
-                    && (matches!(kind, OperationKind::Append | OperationKind::ReadRandom) || sequence + 1 == *size)
+                    && (matches!(kind, OperationKind::Append | OperationKind::ReadRandom | OperationKind::Receive)
+                        || sequence + 1 == *size)
             }
             Outcome::Empty => *size == 0,
             Outcome::Failed => false,
@@ -87,7 +89,10 @@ fn check_read_order(operations: &[Operation], violations: &mut Violations) {
             OperationKind::Append => (ViolationKind::Fork, sequence, bucket_size),
             // A request that is already fulfilled returns the start of an earlier epoch.
             OperationKind::Migrate => continue,
-            OperationKind::ReadFresh | OperationKind::Audit => (ViolationKind::StaleRead, size, bucket_size),
+            OperationKind::Receive => continue,
+            OperationKind::ReadFresh | OperationKind::ReadHead | OperationKind::Audit => {
+                (ViolationKind::StaleRead, size, bucket_size)
+            }
             OperationKind::ReadLatest | OperationKind::ReadRandom => {
                 (ViolationKind::StaleRead, size, *device_sizes.get(&device).unwrap_or(&0))
             }
@@ -98,6 +103,21 @@ fn check_read_order(operations: &[Operation], violations: &mut Violations) {
                  but size {minimum} was verified before"
             );
             violations.add(violation, description);
+        }
+    }
+}
+
+/// Checks that each subscription delivered each entry once and in order. `operations` has them in that order.
+fn check_deliveries(operations: &[Operation], violations: &mut Violations) {
+    let mut next_sequences = BTreeMap::new();
+    for delivery in
+        operations.iter().filter(|operation| operation.kind == OperationKind::Receive && operation.has_entry())
+    {
+        let Operation { device, sequence, .. } = *delivery;
+        let expected = next_sequences.insert(device, sequence + 1).unwrap_or(0);
+        if sequence != expected {
+            let description = format!("subscriber {device} received entry {sequence}, expected {expected}");
+            violations.add(ViolationKind::WrongAnswer, description);
         }
     }
 }

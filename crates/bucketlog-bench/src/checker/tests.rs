@@ -278,3 +278,38 @@ fn frequent_kind_does_not_displace_the_examples_of_a_rare_one() {
     assert_eq!(report["examples"]["lapsed_receipt"].as_array().unwrap().len(), 20);
     assert_eq!(violations.descriptions[&LapsedReceipt].len(), 1000);
 }
+
+#[test]
+fn subscription_must_deliver_each_entry_once_and_in_order() {
+    let list_delivery_violations = |sequences: &[usize]| {
+        list_violations(|history| {
+            for sequence in sequences {
+                let write = history.operations[*sequence];
+                let (kind, receipt_latency_us) = (OperationKind::Receive, None);
+                history.operations.push(Operation {
+                    kind,
+                    device: 9,
+                    start_us: 50,
+                    end_us: 50,
+                    receipt_latency_us,
+                    ..write
+                });
+            }
+        })
+    };
+    assert_eq!(list_delivery_violations(&[0, 1, 2]), []);
+    for sequences in [&[1, 2][..], &[0, 2], &[0, 1, 1], &[0, 2, 1]] {
+        assert_eq!(list_delivery_violations(sequences), [WrongAnswer], "{sequences:?}");
+    }
+}
+
+#[test]
+fn fresh_head_must_include_the_writes_of_other_devices() {
+    let read_head = |history: &mut History| history.operations[READ_FRESH].kind = OperationKind::ReadHead;
+    assert_eq!(list_violations(read_head), []);
+    let read_stale_head = |history: &mut History| {
+        read_head(history);
+        history.set_checkpoint(READ_FRESH, 0, 2);
+    };
+    assert_eq!(list_violations(read_stale_head), [StaleRead]);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucketlog_client::{Bucket, Client};
+use bucketlog_client::{Bucket, Client, Error};
 use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Primaries, ProviderRecord, SigningKey};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -66,6 +66,11 @@ impl BucketTable {
         let primaries = self.get_primaries(index as usize);
         let record = BucketRecord { bucket: self.get_bucket_id(index), owner, epoch: 0, primaries };
         self.client.attach_bucket(record, key, known)
+    }
+
+    /// Opens a bucket with the stored state of `client`.
+    pub async fn open_bucket(&self, client: &Client, index: u32) -> Result<Bucket, Error> {
+        client.open_bucket(self.get_bucket_id(index), &self.keys[index as usize]).await
     }
 
     pub fn get_bucket_id(&self, index: u32) -> BucketId {

@@ -5,19 +5,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{AuditOutcome, AuditScope, Bucket, Error, LogEntry, generate_write_id};
-use bucketlog_proof::{Checkpoint, Deletion};
 use futures::future::try_join_all;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, RngExt, SeedableRng};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::buckets::BucketTable;
-use super::recorder::{PendingOperation, Recorder};
+use super::operations::run_operation;
+use super::recorder::Recorder;
 use super::workload::{Arrival, OperationMix, Workload};
-use crate::history::{Hash, Operation, OperationKind, Outcome};
-use crate::migration::{MigrationPlan, run_migration};
+use crate::devices::Devices;
+use crate::history::{Operation, OperationKind};
+use crate::migration::MigrationPlan;
 use crate::options::MAX_IN_FLIGHT_COUNT;
 
 /// An open loop wakes at multiples of this interval, which bounds its wake-ups. The wait counts as latency.
@@ -28,6 +28,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Generator {
     pub recorder: Arc<Recorder>,
     buckets: Arc<BucketTable>,
+    devices: Arc<Devices>,
     workload: Workload,
     migrations: MigrationPlan,
     /// No operation starts after this time.
@@ -36,9 +37,22 @@ pub struct Generator {
 
 impl Generator {
     /// `start` is time 0 of the workload, and may be in the future.
-    pub fn new(buckets: Arc<BucketTable>, workload: Workload, migrations: MigrationPlan, start: Instant) -> Arc<Self> {
+    pub fn new(
+        buckets: Arc<BucketTable>,
+        devices: Arc<Devices>,
+        workload: Workload,
+        migrations: MigrationPlan,
+        start: Instant,
+    ) -> Arc<Self> {
         let recorder = Arc::new(Recorder::new(start, &workload));
-        Arc::new(Self { recorder, buckets, end_us: AtomicU64::new(workload.get_duration_us()), workload, migrations })
+        Arc::new(Self {
+            recorder,
+            buckets,
+            devices,
+            end_us: AtomicU64::new(workload.get_duration_us()),
+            workload,
+            migrations,
+        })
     }
 
     pub fn get_end_us(&self) -> u64 {
@@ -62,6 +76,11 @@ impl Generator {
                     spawn_blocking(move || generator.run_open_loop(mix.generate_arrivals(rate, index, thread_count)))
                 };
                 (0..thread_count).map(spawn_stream).collect()
+            }
+            Workload::Devices(plan) => {
+                let generator = self.clone();
+                let get_end_us = move || generator.get_end_us();
+                vec![tokio::spawn(self.devices.clone().run_schedules(plan.clone(), self.recorder.clone(), get_end_us))]
             }
             Workload::Trace(arrivals) => {
                 // One thread replays all of a bucket's rows, so they are submitted in order.
@@ -130,9 +149,8 @@ impl Generator {
         random: &mut SmallRng,
         completion: Option<oneshot::Sender<()>>,
     ) -> bool {
-        let Arrival { time_us, kind, bucket_index, device, blob_length, destination } = arrival;
-        let mut pending =
-            self.recorder.begin_operation(Operation::new(kind, bucket_index, device, time_us), completion);
+        let Arrival { time_us, kind, bucket_index, device, .. } = arrival;
+        let pending = self.recorder.begin_operation(Operation::new(kind, bucket_index, device, time_us), completion);
         if self.recorder.counters.in_flight_count.load(Ordering::Relaxed) > MAX_IN_FLIGHT_COUNT.into() {
             return false;
         }
@@ -144,87 +162,6 @@ impl Generator {
             Some(record) => self.buckets.attach_record(bucket_index, record, known),
             None => self.buckets.attach_bucket(bucket_index, known),
         });
-        if kind == OperationKind::Migrate {
-            match self.buckets.select_destination(destination, &bucket.record().primaries, random) {
-                Ok(primaries) => drop(tokio::spawn(run_migration(bucket, primaries, pending))),
-                Err(error) => pending.set_error(&Error::InvalidInput(error.to_string())),
-            }
-            return true;
-        }
-        if kind == OperationKind::Audit {
-            tokio::spawn(run_audit(bucket, pending));
-            return true;
-        }
-        if kind != OperationKind::Append {
-            tokio::spawn(run_read(bucket, pending, random.random()));
-            return true;
-        }
-        pending.operation.deleted_sequence = self.recorder.take_live_sequence(bucket_index, random);
-        let entry = if let Some(sequence) = pending.operation.deleted_sequence {
-            let deletions = Deletion::split_ranges(std::iter::once(sequence..sequence + 1));
-            bucket.sign_deletion(generate_write_id(), &deletions[0])
-        } else {
-            let mut blob = vec![0; blob_length as usize];
-            random.fill_bytes(&mut blob);
-            bucket.sign_blob(generate_write_id(), blob.into())
-        };
-        let entry = entry.expect("the plan validates blob lengths");
-        let header = &entry.entry.header;
-        (pending.operation.blob_length, pending.operation.blob_hash) = (header.blob_length, header.blob_hash.0);
-        pending.operation.submit_latency_us = pending.get_latency_us();
-        bucket.try_submit(entry, pending).is_ok()
+        run_operation(bucket, arrival, pending, &self.buckets, random)
     }
-}
-
-async fn run_audit(bucket: Bucket, mut pending: PendingOperation) {
-    let report = match bucket.audit(AuditScope::default()).await {
-        Ok(report) => report,
-        Err(error) => return pending.set_error(&error),
-    };
-    let mut outcome = Outcome::Ok;
-    for audit in report.providers {
-        match audit.outcome {
-            AuditOutcome::Passed => {}
-            AuditOutcome::Failed { .. } => outcome = Outcome::Evidence,
-            AuditOutcome::Inconclusive { reason } => return pending.set_error(&Error::Unavailable { reason }),
-        }
-    }
-    pending.set_success(outcome, report.checkpoint);
-}
-
-async fn run_read(bucket: Bucket, mut pending: PendingOperation, random_value: u64) {
-    match read_entry(&bucket, pending.operation.kind, random_value).await {
-        Ok(Some(entry)) => {
-            let operation = &mut pending.operation;
-            (operation.sequence, operation.deleted_sequence) =
-                (entry.sequence, entry.deleted_by.map(|_| entry.sequence));
-            (operation.blob_length, operation.blob_hash) = describe_blob(&entry);
-            pending.set_success(Outcome::Ok, entry.checkpoint);
-        }
-        Ok(None) => pending.set_success(Outcome::Empty, Checkpoint::initial(bucket.id())),
-        Err(error) => pending.set_error(&error),
-    }
-}
-
-/// Returns the length and hash of the bytes that a read returned or, for a deleted entry, those in its header.
-pub fn describe_blob(entry: &LogEntry) -> (u32, Hash) {
-    match entry.deleted_by {
-        Some(_) => (entry.header.blob_length, entry.header.blob_hash.0),
-        None => (entry.blob.len() as u32, blake3::hash(&entry.blob).into()),
-    }
-}
-
-async fn read_entry(bucket: &Bucket, kind: OperationKind, random_value: u64) -> Result<Option<LogEntry>, Error> {
-    if kind == OperationKind::ReadFresh {
-        let checkpoint = bucket.head().await?.checkpoint;
-        let Some(sequence) = checkpoint.size.checked_sub(1) else { return Ok(None) };
-        return Ok(Some(LogEntry { checkpoint, ..bucket.read(sequence).await? }));
-    }
-    if kind == OperationKind::ReadLatest || bucket.get_known_checkpoint().size == 0 {
-        let latest = bucket.read_latest().await?;
-        if kind == OperationKind::ReadLatest || latest.is_none() {
-            return Ok(latest);
-        }
-    }
-    bucket.read(random_value % bucket.get_known_checkpoint().size.max(1)).await.map(Some)
 }

@@ -53,7 +53,7 @@ struct Shard {
 pub struct PendingOperation {
     pub operation: Operation,
     checkpoint: Option<Checkpoint>,
-    recorder: Arc<Recorder>,
+    pub recorder: Arc<Recorder>,
     /// Closes when the operation has been recorded.
     _completion: Option<oneshot::Sender<()>>,
 }
@@ -98,14 +98,12 @@ impl Recorder {
         PendingOperation { operation, checkpoint: None, recorder: self.clone(), _completion: completion }
     }
 
-    /// Moves the recorded operations to `operations`. Those of one bucket are adjacent, and bucket 0 comes first.
+    /// Moves the recorded operations to `operations`.
     pub fn take_operations(&self, operations: &mut Vec<Operation>) {
         let count_operations = |shard: &Mutex<Shard>| shard.lock().chunks.iter().map(Vec::len).sum::<usize>();
         operations.reserve_exact(self.shards.iter().map(count_operations).sum());
         for shard in &self.shards {
-            let start = operations.len();
             operations.extend(std::mem::take(&mut *shard.lock()).chunks.into_iter().flatten());
-            operations[start..].sort_unstable_by_key(|operation| (operation.bucket_index, operation.start_us));
         }
     }
 }
@@ -118,8 +116,7 @@ impl PendingOperation {
 
     pub fn set_success(&mut self, outcome: Outcome, checkpoint: Checkpoint) {
         let operation = &mut self.operation;
-        (operation.outcome, operation.epoch) = (outcome, checkpoint.epoch);
-        (operation.size, operation.root) = (checkpoint.size, checkpoint.root.0);
+        operation.set_checkpoint(outcome, &checkpoint);
         if checkpoint.epoch > 0 {
             self.recorder.moved_buckets.insert_bucket(operation.bucket_index);
         }

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
+use crate::devices::DevicePlan;
 use crate::history::OperationKind;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,7 @@ pub enum Workload {
     },
     /// Arrivals in order of time.
     Trace(Arc<[Arrival]>),
+    Devices(Arc<DevicePlan>),
 }
 
 /// The distribution of generated operations.
@@ -109,6 +111,7 @@ impl Workload {
         match self {
             Self::OpenLoop { duration_us, .. } | Self::ClosedLoop { duration_us, .. } => *duration_us,
             Self::Trace(arrivals) => arrivals.last().map_or(0, |arrival| arrival.time_us),
+            Self::Devices(plan) => plan.duration_us,
         }
     }
 
@@ -116,13 +119,16 @@ impl Workload {
         match self {
             Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.max_live_blob_count,
             Self::Trace(_) => None,
+            Self::Devices(plan) => plan.max_live_blob_count,
         }
     }
 
+    /// Returns true if the workload has reads on shared connections.
     pub fn has_reads(&self) -> bool {
         match self {
             Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.read_fraction > 0.0,
             Self::Trace(arrivals) => arrivals.iter().any(|arrival| arrival.kind != OperationKind::Append),
+            Self::Devices(_) => false,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 mod devices;
 mod epochs;
-mod preload;
+pub mod preload;
 mod repair;
 mod report;
 mod scenario;

@@ -32,7 +32,7 @@ impl Preload {
         let batch_length = (MAX_BATCH_BYTES / u64::from(*self.blob_size.end()).max(1)).min(MAX_BATCH_ENTRIES);
         let spawn_batch = |start: u64| {
             let count = batch_length.min(self.entry_count - start);
-            tokio::spawn(append_batch(table.attach_bucket(0, None), count, self.blob_size.clone()))
+            tokio::spawn(append_random_blobs(table.attach_bucket(0, None), count, self.blob_size.clone()))
         };
         let starts = (0..self.entry_count).step_by(batch_length as usize);
         let mut batches = stream::iter(starts).map(spawn_batch).buffer_unordered(MAX_CONCURRENT_BATCHES);
@@ -45,7 +45,8 @@ impl Preload {
     }
 }
 
-async fn append_batch(bucket: Bucket, count: u64, blob_size: RangeInclusive<u32>) -> Result<Vec<Operation>> {
+/// Returns the writes as operations on bucket 0 that ended at time 0.
+pub async fn append_random_blobs(bucket: Bucket, count: u64, blob_size: RangeInclusive<u32>) -> Result<Vec<Operation>> {
     let mut random = SmallRng::from_rng(&mut rand::rng());
     let generate_blob = |_| {
         let mut blob = vec![0; sample_blob_length(&mut random, &blob_size) as usize];

@@ -1,5 +1,6 @@
 //! Tests of the executable, each with its own cluster of real processes.
 
+mod devices;
 mod external;
 mod faults;
 mod incidents;

@@ -1,0 +1,119 @@
+//! Runs one operation through the public SDK, and records its result.
+
+use bucketlog_client::{AuditOutcome, AuditScope, Bucket, Error, LogEntry, generate_write_id};
+use bucketlog_proof::{Checkpoint, Deletion};
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt};
+
+use super::buckets::BucketTable;
+use super::recorder::PendingOperation;
+use super::workload::Arrival;
+use crate::history::{Hash, Operation, OperationKind, Outcome};
+use crate::migration::run_migration;
+
+/// Starts `arrival` on `bucket` without waiting for it. Returns false if the client had no capacity for it.
+pub fn run_operation(
+    bucket: Bucket,
+    arrival: Arrival,
+    mut pending: PendingOperation,
+    buckets: &BucketTable,
+    random: &mut SmallRng,
+) -> bool {
+    let Arrival { kind, bucket_index, blob_length, destination, .. } = arrival;
+    if kind == OperationKind::Migrate {
+        match buckets.select_destination(destination, &bucket.record().primaries, random) {
+            Ok(primaries) => drop(tokio::spawn(run_migration(bucket, primaries, pending))),
+            Err(error) => pending.set_error(&Error::InvalidInput(error.to_string())),
+        }
+        return true;
+    }
+    if kind == OperationKind::Audit {
+        tokio::spawn(run_audit(bucket, pending));
+        return true;
+    }
+    if kind == OperationKind::ReadHead {
+        tokio::spawn(run_head_read(bucket, pending));
+        return true;
+    }
+    if kind != OperationKind::Append {
+        tokio::spawn(run_read(bucket, pending, random.random()));
+        return true;
+    }
+    pending.operation.deleted_sequence = pending.recorder.take_live_sequence(bucket_index, random);
+    let entry = if let Some(sequence) = pending.operation.deleted_sequence {
+        let deletions = Deletion::split_ranges(std::iter::once(sequence..sequence + 1));
+        bucket.sign_deletion(generate_write_id(), &deletions[0])
+    } else {
+        let mut blob = vec![0; blob_length as usize];
+        random.fill_bytes(&mut blob);
+        bucket.sign_blob(generate_write_id(), blob.into())
+    };
+    let entry = entry.expect("the plan validates blob lengths");
+    let header = &entry.entry.header;
+    (pending.operation.blob_length, pending.operation.blob_hash) = (header.blob_length, header.blob_hash.0);
+    pending.operation.submit_latency_us = pending.get_latency_us();
+    bucket.try_submit(entry, pending).is_ok()
+}
+
+async fn run_audit(bucket: Bucket, mut pending: PendingOperation) {
+    let report = match bucket.audit(AuditScope::default()).await {
+        Ok(report) => report,
+        Err(error) => return pending.set_error(&error),
+    };
+    let mut outcome = Outcome::Ok;
+    for audit in report.providers {
+        match audit.outcome {
+            AuditOutcome::Passed => {}
+            AuditOutcome::Failed { .. } => outcome = Outcome::Evidence,
+            AuditOutcome::Inconclusive { reason } => return pending.set_error(&Error::Unavailable { reason }),
+        }
+    }
+    pending.set_success(outcome, report.checkpoint);
+}
+
+async fn run_head_read(bucket: Bucket, mut pending: PendingOperation) {
+    match bucket.head().await {
+        Ok(head) => pending.set_success(Outcome::Ok, head.checkpoint),
+        Err(error) => pending.set_error(&error),
+    }
+}
+
+async fn run_read(bucket: Bucket, mut pending: PendingOperation, random_value: u64) {
+    match read_entry(&bucket, pending.operation.kind, random_value).await {
+        Ok(Some(entry)) => {
+            describe_entry(&mut pending.operation, &entry);
+            pending.set_success(Outcome::Ok, entry.checkpoint);
+        }
+        Ok(None) => pending.set_success(Outcome::Empty, Checkpoint::initial(bucket.id())),
+        Err(error) => pending.set_error(&error),
+    }
+}
+
+/// Records in `operation` that it returned `entry`.
+pub fn describe_entry(operation: &mut Operation, entry: &LogEntry) {
+    (operation.sequence, operation.deleted_sequence) = (entry.sequence, entry.deleted_by.map(|_| entry.sequence));
+    (operation.blob_length, operation.blob_hash) = describe_blob(entry);
+}
+
+/// Returns the length and hash of the bytes that a read returned or, for a deleted entry, those in its header.
+pub fn describe_blob(entry: &LogEntry) -> (u32, Hash) {
+    match entry.deleted_by {
+        Some(_) => (entry.header.blob_length, entry.header.blob_hash.0),
+        None => (entry.blob.len() as u32, blake3::hash(&entry.blob).into()),
+    }
+}
+
+async fn read_entry(bucket: &Bucket, kind: OperationKind, random_value: u64) -> Result<Option<LogEntry>, Error> {
+    if kind == OperationKind::ReadFresh {
+        let checkpoint = bucket.head().await?.checkpoint;
+        let Some(sequence) = checkpoint.size.checked_sub(1) else { return Ok(None) };
+        return Ok(Some(LogEntry { checkpoint, ..bucket.read(sequence).await? }));
+    }
+    if kind == OperationKind::ReadLatest || bucket.get_known_checkpoint().size == 0 {
+        let latest = bucket.read_latest().await?;
+        if kind == OperationKind::ReadLatest || latest.is_none() {
+            return Ok(latest);
+        }
+    }
+    bucket.read(random_value % bucket.get_known_checkpoint().size.max(1)).await.map(Some)
+}
