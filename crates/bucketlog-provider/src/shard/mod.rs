@@ -20,7 +20,25 @@ pub(crate) use self::router::ShardRouter;
 use crate::error::SessionError;
 use crate::session::Session;
 
+/// Reads a switch that selects a variant for measurement. See journal/shard-threads.md.
+pub(crate) fn read_switch(name: &str) -> Option<usize> {
+    std::env::var(format!("BUCKETLOG_{name}")).ok()?.parse().ok()
+}
+
 pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Result<(), SessionError> {
+    if shard_index >= read_switch("SHARDS").unwrap_or(usize::MAX) {
+        return Ok(());
+    }
+    if read_switch("OWN_THREAD") != Some(1) {
+        return drive_shard(session, shard_index).await;
+    }
+    let stop = tokio_util::sync::CancellationToken::new();
+    let _guard = stop.clone().drop_guard();
+    let shard = stop.run_until_cancelled_owned(drive_shard(session, shard_index));
+    crate::node::run_blocking(|| tokio::runtime::Handle::current().block_on(shard)).await.unwrap_or(Ok(()))
+}
+
+async fn drive_shard(session: Arc<Session>, shard_index: usize) -> Result<(), SessionError> {
     let node = &session.node;
     let config = node.config.to_shard_config(node.genesis.window);
     let mut shard = Shard::new(config, session.identity.clone(), session.store.clone());
@@ -34,9 +52,13 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
+    let min_interval = read_switch("INTERVAL_US").map(|time_us| Duration::from_micros(time_us as u64));
+    let sends_early = read_switch("EARLY") == Some(1);
     loop {
         let step_time = Instant::now();
-        let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
+        let next_step_time = pacer
+            .schedule_next_step(step_time, &shard.get_statistics())
+            .max(min_interval.map(|interval| step_time + interval));
         let mut filter_inputs = |inputs: &mut Vec<Input>| {
             session.drop_unconfirmed_messages(inputs);
             if let Some(hook) = &mut hook {
@@ -51,12 +73,14 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         if next_step_time.is_some() {
             // All of a paced step's statements share one signature, and one packet per peer, after its sync.
             let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
+            if sends_early {
+                outputs.extend(shard.drain_outputs());
+                dispatcher.dispatch_outputs(&mut outputs, step_time);
+                yield_now().await;
+            }
             let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
             block_until_complete(sync, node.config.max_step_interval);
             // Co-signatures that arrived meanwhile need no sync, and so need not wait for the next step.
-            yield_now().await;
-            mailbox.take_cosignatures(&mut delivery.inputs);
-            filter_inputs(&mut delivery.inputs);
         }
         durable_sequence.mark_unchanged();
         shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;

@@ -20,6 +20,9 @@ use tokio::time::Instant;
 const UNIT_INTERVAL: Duration = Duration::from_millis(40);
 /// The interval is at most this much per bucket with an open round, so a client of a few buckets is never delayed.
 const INTERVAL_PER_ACTIVE_BUCKET: Duration = Duration::from_micros(250);
+static UNIT_SECONDS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+    super::read_switch("UNIT_MS").map_or(UNIT_INTERVAL.as_secs_f64(), |time_ms| time_ms as f64 / 1e3)
+});
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// The weight that the earlier samples keep at each new one.
@@ -66,7 +69,7 @@ impl Pacer {
     }
 
     fn get_interval(&self, active_bucket_count: usize) -> Option<Duration> {
-        let seconds = UNIT_INTERVAL.as_secs_f64() * self.recent.wait_ns / self.recent.run_ns;
+        let seconds = *UNIT_SECONDS * self.recent.wait_ns / self.recent.run_ns;
         let bucket_limit = INTERVAL_PER_ACTIVE_BUCKET * u32::try_from(active_bucket_count).unwrap_or(u32::MAX);
         let interval = Duration::try_from_secs_f64(seconds).ok()?.min(bucket_limit).min(self.max_interval);
         (interval >= MIN_INTERVAL).then_some(interval)

@@ -51,5 +51,6 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
         "the `operator` certificate in {} is not for this provider key and network; check key_file and network_file",
         config_file.display()
     );
-    build_runtime(config.threads)?.block_on(async { run_provider(config, key, genesis).await })
+    let worker_count = std::env::var("BUCKETLOG_WORKERS").ok().and_then(|text| text.parse().ok());
+    build_runtime(worker_count.unwrap_or(config.threads))?.block_on(async { run_provider(config, key, genesis).await })
 }
