@@ -112,6 +112,9 @@ pub struct RunOptions {
     /// Start the load at this Unix time in seconds, so that several generators start together
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u32>,
+    /// Once prepared, wait until FILE holds the value of --start-at
+    #[arg(long, value_name = "FILE", requires = "network", conflicts_with = "start_at")]
+    pub start_file: Option<PathBuf>,
     /// Blob size in bytes, log-uniform
     #[arg(long, value_name = "MIN..MAX", default_value = "64..4096", value_parser = parse_size_range)]
     pub blob_size: RangeInclusive<u32>,

@@ -27,7 +27,7 @@ const DEFAULT_DURATION: Duration = Duration::from_secs(10);
 const MAX_DEVICE_OPERATIONS: u64 = 100_000_000;
 
 pub enum Network {
-    Existing { genesis: Genesis, faults_file: Option<PathBuf> },
+    Existing { genesis: Genesis, faults_file: Option<PathBuf>, start_file: Option<PathBuf> },
     New { provider_count: usize, window: WindowConfig },
 }
 
@@ -70,9 +70,11 @@ impl Plan {
     pub fn from_options(options: RunOptions) -> Result<Self> {
         let provider_count = usize::from(options.providers);
         let network = match &options.network {
-            Some(path) => {
-                Network::Existing { genesis: load_genesis(path)?, faults_file: options.external_faults.clone() }
-            }
+            Some(path) => Network::Existing {
+                genesis: load_genesis(path)?,
+                faults_file: options.external_faults.clone(),
+                start_file: options.start_file.clone(),
+            },
             None => Network::New { provider_count, window: create_window(options.window, options.aligned_windows) },
         };
         // The providers of an existing network are counted once its ledger has listed them.

@@ -1,6 +1,7 @@
 //! Executes a plan: cluster, buckets, load and faults, checks, report.
 
 use std::fs::File;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -118,7 +119,11 @@ async fn run_phases(
     let interference = device_plan.map(|plan| Interference::start(&plan.interference, &client, buckets.providers()));
     let interference = OptionFuture::from(interference).await.transpose()?.flatten();
 
-    let start = choose_start(plan.start_unix_ms, &client.genesis().window)?;
+    let start_unix_ms = match &plan.network {
+        Network::Existing { start_file: Some(path), .. } => Some(wait_for_start_time(path).await?),
+        _ => plan.start_unix_ms,
+    };
+    let start = choose_start(start_unix_ms, &client.genesis().window)?;
     let generator =
         Generator::new(buckets.clone(), devices.clone(), plan.workload.clone(), plan.migrations.clone(), start);
     let repair = first_provider.zip(plan.migrations.destruction_us).map(|(provider, destruction_us)| {
@@ -290,6 +295,16 @@ pub async fn list_providers(client: &Client, cluster: Option<&TestCluster>) -> R
         None => bail!("{} has not registered on the ledger", node.name),
     };
     cluster.get_nodes(Role::Provider).map(find_record).collect()
+}
+
+/// Returns the Unix time in `path`, in milliseconds, once that file exists and is not empty.
+async fn wait_for_start_time(path: &Path) -> Result<u64> {
+    report_progress!("prepared; waiting for the start time in {path:?}");
+    while !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+        tokio::time::sleep(Duration::from_millis(START_DELAY_MS)).await;
+    }
+    let seconds = std::fs::read_to_string(path)?.trim().parse::<u32>();
+    Ok(1000 * u64::from(seconds.with_context(|| format!("expected a Unix time in seconds in {path:?}"))?))
 }
 
 /// Returns time 0 of the load, which is a window boundary if windows are aligned.

@@ -21,7 +21,7 @@ use crate::progress::create_progress_bar;
 use crate::retry::retry_for;
 
 const CREATION_BATCH_SIZE: usize = 2048;
-const MAX_CONCURRENT_BATCHES: usize = 32;
+const MAX_CONCURRENT_BATCHES: usize = 8;
 const MAX_DESTINATION_ATTEMPTS: usize = 8;
 const FEED_TIMEOUT: Duration = Duration::from_secs(300);
 
