@@ -17,7 +17,6 @@ use crate::journal::frame::{HEADER_BYTES, Header, Location};
 use crate::journal::scan::{ScanItem, scan_journal};
 use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
-use crate::pack::get_unix_seconds;
 use crate::progress::is_disk_full;
 use crate::retention::Retention;
 use crate::store::Shared;
@@ -148,6 +147,6 @@ impl Shared {
 
     /// Returns the latest time of a pack whose checkpoints no dispute can need any more.
     pub fn get_expired_unix_seconds(&self) -> u64 {
-        get_unix_seconds().saturating_sub(self.config.dispute_retention.as_secs())
+        self.retention_clock.get_unix_seconds().saturating_sub(self.config.dispute_retention.as_secs())
     }
 }

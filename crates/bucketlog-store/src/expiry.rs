@@ -2,7 +2,7 @@
 //!
 //! Records have no time. The compaction thread notes the journal's end at intervals, in the store's metadata.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{decode, encode};
@@ -17,6 +17,37 @@ const TIME_MARKS_KEY: &str = "store/time-marks";
 /// A record expires at most two intervals between marks late.
 const MARKS_PER_RETENTION: u32 = 16;
 const MIN_MARK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The most that one start can move the [`RetentionClock`] beyond the latest mark.
+const MAX_START_ADVANCE: Duration = Duration::from_hours(12);
+
+/// Starts at the wall clock, within limits that the latest mark sets, and then follows the monotonic clock. So a wrong wall
+/// clock expires nothing that a dispute can need.
+pub(crate) struct RetentionClock {
+    start_time: Instant,
+    start_ms: u64,
+}
+
+impl RetentionClock {
+    pub fn new(summary: &GlobalSummary) -> Self {
+        let wall_ms = get_unix_ms();
+        let mark_ms = summary.load_time_marks().marks.last().map_or(wall_ms, |mark| mark.0);
+        let start_ms = wall_ms.clamp(mark_ms, mark_ms.saturating_add(MAX_START_ADVANCE.as_millis() as u64));
+        Self { start_time: Instant::now(), start_ms }
+    }
+
+    pub fn get_unix_seconds(&self) -> u64 {
+        self.get_unix_ms() / 1000
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        self.start_ms.saturating_add(self.start_time.elapsed().as_millis() as u64)
+    }
+}
+
+fn get_unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct TimeMarks {
@@ -43,7 +74,7 @@ impl Shared {
 
     /// Adds a mark if one is due, and advances the expired position.
     pub fn update_time_marks(&self) -> Result<(), StorageError> {
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let now_ms = self.retention_clock.get_unix_ms();
         let retention_ms = self.config.dispute_retention.as_millis() as u64;
         let mut state = self.state.global.write();
         let previous = state.summary.load_time_marks();
@@ -65,5 +96,21 @@ impl Shared {
             state.apply_metadata(record);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wall_clock_that_is_a_month_off_moves_the_clock_by_less_than_a_day() {
+        const DAY_MS: u64 = 86_400_000;
+        for mark_ms in [get_unix_ms() - 30 * DAY_MS, get_unix_ms() + 30 * DAY_MS] {
+            let mut summary = GlobalSummary::default();
+            let marks = TimeMarks { expired_position: 0, marks: vec![(mark_ms, 1)] };
+            summary.metadata.insert(TIME_MARKS_KEY.into(), encode(&marks));
+            assert!((mark_ms..mark_ms + DAY_MS).contains(&RetentionClock::new(&summary).get_unix_ms()));
+        }
     }
 }

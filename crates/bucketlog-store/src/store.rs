@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use crate::compaction::JournalCompactor;
 use crate::directory::{Directory, Marker};
 use crate::disks::open_disks;
+use crate::expiry::RetentionClock;
 use crate::index::{KeyHasher, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -103,7 +104,7 @@ impl Store {
                 false => Loss::Buckets(directory.list_lost_buckets()?),
             }),
             hasher: KeyHasher(identity.secret),
-
+            retention_clock: RetentionClock::new(&state.global.get_mut().summary),
             state,
             pack_cache: build_pack_cache(),
             run_nodes: RunNodeCache::new(CACHED_NODE_COUNT),
@@ -284,7 +285,7 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     pub journal: Journal,
     pub tree: Tree,
-
+    pub retention_clock: RetentionClock,
     pub hasher: KeyHasher,
     pub state: State,
     pub pack_cache: PackCache,

@@ -65,6 +65,7 @@ impl PackRecord {
         start: LogPosition,
         entries: &[StoredEntry],
         checkpoints: Vec<StoredCheckpoint>,
+        unix_seconds: u64,
     ) -> Option<Self> {
         let mut writers: Vec<_> = entries.iter().map(|stored| stored.entry.header.writer).collect();
         writers.sort_unstable();
@@ -84,7 +85,6 @@ impl PackRecord {
         };
         let entries = entries.iter().map(pack_entry).collect::<Option<_>>()?;
         let update_positions = [*update_positions.start(), *update_positions.end()].map(Varint);
-        let unix_seconds = super::get_unix_seconds();
         Some(Self { bucket, log_start, update_positions, unix_seconds, start, writers, entries, checkpoints })
     }
 

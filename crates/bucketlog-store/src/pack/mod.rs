@@ -11,10 +11,3 @@ mod writer;
 
 pub(crate) use format::{Pack, PackRecord, PackReference};
 pub(crate) use reader::{PackCache, build_pack_cache};
-
-use std::time::{SystemTime, UNIX_EPOCH};
-
-/// Returns the time by which packs are dated, in seconds since the Unix epoch.
-pub(crate) fn get_unix_seconds() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}

@@ -150,8 +150,8 @@ impl Shared {
         let start = LogPosition { frontier, byte_count: rows[0].byte_offset };
         let (positions, checkpoints) =
             (first.location.position..=last.location.position, self.select_checkpoints(candidates)?);
-        let Some(record) = PackRecord::new((log.bucket, log.prefix.log_start), positions, start, &entries, checkpoints)
-        else {
+        let (log_id, unix_seconds) = ((log.bucket, log.prefix.log_start), self.retention_clock.get_unix_seconds());
+        let Some(record) = PackRecord::new(log_id, positions, start, &entries, checkpoints, unix_seconds) else {
             return Ok(());
         };
 
