@@ -12,10 +12,10 @@ use foldhash::HashMap;
 use crate::StoreConfig;
 use crate::directory::{Directory, DiskIdentity, Marker};
 use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Table, Tree, decode_row};
+use crate::journal::decode_record;
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
 use crate::journal::segments::Segments;
-use crate::journal::verify_record;
 use crate::loss::DamagedRecord;
 use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
@@ -141,7 +141,7 @@ pub(crate) fn read_record<T: BorshDeserialize>(
         Err(error) if is_data_unreadable(&error) => return Ok(None),
         result => result?,
     };
-    Ok(verify_record(&bytes, seed, location.position, kind).and_then(|body| borsh::from_slice(body).ok()))
+    Ok(decode_record(&bytes, seed, location.position, kind))
 }
 
 impl Recovery<'_> {

@@ -7,6 +7,8 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) const HEADER_BYTES: usize = 16;
+/// The bytes of a damaged header's XXH3 that must match a recomputed one.
+const MIN_CONFIRMING_BYTES: usize = 6;
 const LENGTH_BITS: u32 = 28;
 pub(crate) const MAX_BODY_BYTES: usize = (1 << LENGTH_BITS) - 1;
 
@@ -93,14 +95,19 @@ impl Header {
         (header.to_bytes(seed, position) == *bytes).then_some(header)
     }
 
-    /// Recomputes the damaged header of `record` from its intact body. One half of the stored header must confirm it.
+    /// Recomputes the damaged header of `record` from its intact body. Most of the stored XXH3 must confirm it.
     pub fn restore(record: &[u8], seed: u64, position: u64) -> Option<Self> {
         let (stored, body) = record.split_first_chunk::<HEADER_BYTES>()?;
         let header = Self::new(RecordKind::Identity, body);
         RecordKind::ALL.into_iter().map(|kind| Self { kind, ..header }).find(|header| {
             let bytes = header.to_bytes(seed, position);
-            bytes.chunks(HEADER_BYTES / 2).zip(stored.chunks(HEADER_BYTES / 2)).any(|(left, right)| left == right)
+            bytes.iter().zip(stored).skip(HEADER_BYTES / 2).filter(|(left, right)| left == right).count()
+                >= MIN_CONFIRMING_BYTES
         })
+    }
+
+    pub fn body_checksum(self) -> u32 {
+        self.body_checksum
     }
 
     pub fn to_bytes(self, seed: u64, position: u64) -> [u8; HEADER_BYTES] {

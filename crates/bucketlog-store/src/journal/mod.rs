@@ -5,6 +5,7 @@
 
 mod batch;
 pub(crate) mod compacted;
+mod correction;
 mod encoded;
 pub(crate) mod file;
 pub(crate) mod frame;
@@ -23,6 +24,7 @@ use bucketlog_protocol::storage::JournalSequence;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
+use self::correction::correct_record;
 pub(crate) use self::encoded::EncodedRecords;
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
@@ -204,9 +206,7 @@ impl Journal {
     /// Reads, verifies and decodes one record.
     pub fn read_record<T: BorshDeserialize>(&self, kind: RecordKind, location: Location) -> Result<T, StorageError> {
         let bytes = self.read_bytes(location)?.unwrap_or_default();
-        let record =
-            verify_record(&bytes, self.seed, location.position, kind).and_then(|body| borsh::from_slice(body).ok());
-        record
+        decode_record(&bytes, self.seed, location.position, kind)
             .ok_or_else(|| StorageError::Damaged(format!("{kind:?} record at journal position {}", location.position)))
     }
 
@@ -220,6 +220,20 @@ impl Journal {
 /// Returns the body of the record that `bytes` starts with, if it is an intact record of `kind` at `position`.
 pub(crate) fn verify_record(bytes: &[u8], seed: u64, position: u64, kind: RecordKind) -> Option<&[u8]> {
     Header::parse(bytes, seed, position).filter(|header| header.kind == kind)?.verify_body(bytes)
+}
+
+/// Decodes `bytes`, which are exactly the record of `kind` at `position`, even if one of their bits has flipped.
+pub(crate) fn decode_record<T: BorshDeserialize>(
+    bytes: &[u8],
+    seed: u64,
+    position: u64,
+    kind: RecordKind,
+) -> Option<T> {
+    match Header::parse(bytes, seed, position).map(|header| (header.kind, header.verify_body(bytes))) {
+        Some((actual_kind, _)) if actual_kind != kind => None,
+        Some((_, Some(body))) => borsh::from_slice(body).ok(),
+        _ => borsh::from_slice(&correct_record(bytes, seed, position).filter(|record| record.0 == kind)?.1).ok(),
+    }
 }
 
 pub(crate) struct Appender<'a> {

@@ -7,6 +7,7 @@ use std::ops::Range;
 use bucketlog_protocol::StorageError;
 
 use super::batch::BLOCK_BYTES;
+use super::correction::{MAX_CORRECTED_BYTES, correct_record};
 use super::file::sync_and_evict;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 use super::segments::{SegmentReader, Segments};
@@ -125,7 +126,13 @@ impl Scanner<'_> {
             // An entry is repaired when it is read, and the other two kinds carry no state.
             use RecordKind::{Commit, Entry, Identity};
             if !header.is_some_and(|header| matches!(header.kind, Commit | Entry | Identity)) {
-                visit_item(ScanItem::Gap(position..damage_end))?;
+                let (seed, length) = (self.seed, (damage_end - position).min(MAX_CORRECTED_BYTES as u64 + 1) as u32);
+                match &correct_record(self.read_bytes(position, length as usize)?, seed, position) {
+                    Some((kind, body)) => {
+                        visit_item(ScanItem::Record { kind: *kind, location: Location { position, length }, body })?
+                    }
+                    None => visit_item(ScanItem::Gap(position..damage_end))?,
+                }
             }
             position = damage_end;
         }

@@ -8,7 +8,7 @@ use bucketlog_store::{Loss, Store};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::disk::{TestDisk, flip_bit, wait_until};
+use crate::disk::{TestDisk, flip_bit, flip_two_bits, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
 /// Returns a closed disk with several segments, a flushed index and an unflushed tail.
@@ -66,6 +66,10 @@ fn recover_buckets(disk: &TestDisk, expected_buckets: &[ModelBucket]) -> bool {
 
 /// Flips one random bit at a time in each file below `name`. Returns how often state was lost.
 fn flip_bits_in_files(name: &str, trial_count: usize) -> usize {
+    damage_files(name, trial_count, flip_bit)
+}
+
+fn damage_files(name: &str, trial_count: usize, damage_byte: fn(&std::path::Path, usize, u8)) -> usize {
     let (disk, buckets) = build_disk();
     let (backup, paths) = (disk.back_up(""), disk.list_files(name));
     let mut random = StdRng::seed_from_u64(1);
@@ -73,7 +77,7 @@ fn flip_bits_in_files(name: &str, trial_count: usize) -> usize {
         backup.restore();
         let offset = random.random_range(0..fs::metadata(path).unwrap().len()) as usize;
         println!("flipping a bit at {offset} of {path:?}");
-        flip_bit(path, offset, random.random_range(0..8));
+        damage_byte(path, offset, random.random_range(0..8));
         recover_buckets(&disk, &buckets)
     };
     let factor = std::env::var("STORE_TEST_SEEDS").map_or(1, |count| count.parse::<usize>().unwrap().div_ceil(16));
@@ -83,6 +87,11 @@ fn flip_bits_in_files(name: &str, trial_count: usize) -> usize {
 #[test]
 fn flipped_bits_in_segments_never_give_a_wrong_answer() {
     println!("{} trials lost state", flip_bits_in_files("journal", 60));
+}
+
+#[test]
+fn pairs_of_flipped_bits_in_segments_never_give_a_wrong_answer() {
+    println!("{} trials lost state", damage_files("journal", 60, flip_two_bits));
 }
 
 #[test]
@@ -156,9 +165,10 @@ fn damaged_record_is_not_taken_for_the_end_of_the_journal() {
     store.close();
     buckets[1].roll_back(Some(earlier_state));
     let backup = disk.back_up("");
-    // Each field of the header, and the body.
+    // A bit of the body, and a second one in each field of the header or in the body.
     for offset in [0, 3, 5, 10, 100] {
         backup.restore();
+        flip_bit(&disk.list_files("journal")[0], update_start + 99, 4);
         flip_bit(&disk.list_files("journal")[0], update_start + offset, 4);
         for _ in 0..2 {
             let store = disk.open_store();
@@ -172,14 +182,14 @@ fn damaged_record_is_not_taken_for_the_end_of_the_journal() {
 }
 
 #[test]
-fn flipped_bit_in_any_part_of_an_update_loses_only_its_bucket() {
+fn damage_to_the_body_of_an_update_loses_only_its_bucket() {
     let disk = TestDisk::without_flushes();
     let mut store = disk.open_store();
     let mut buckets = fill_buckets(&mut store, 3, 1);
     let mut write_update = |bucket: &mut ModelBucket| {
         let start = store.write_metadata(&[]).unwrap();
         bucket.set_incarnation(&mut store, 1).unwrap();
-        (bucket.id, start as usize..bucket.sequence as usize)
+        (bucket.id, start as usize + 16..bucket.sequence as usize)
     };
     // The second update creates its bucket.
     let updates = [write_update(&mut buckets[0]), write_update(&mut ModelBucket::new(9))];
@@ -188,7 +198,7 @@ fn flipped_bit_in_any_part_of_an_update_loses_only_its_bucket() {
     for (bucket, offsets) in updates {
         for offset in offsets.step_by(7).take(20) {
             backup.restore();
-            flip_bit(&disk.list_files("journal")[0], offset, (offset % 8) as u8);
+            flip_two_bits(&disk.list_files("journal")[0], offset, (offset % 8) as u8);
             let store = disk.open_store();
             let Loss::Buckets(lost) = store.get_loss() else { panic!("offset {offset} is not attributed") };
             assert!(lost.contains(&bucket) && buckets[1..].iter().all(|other| !lost.contains(&other.id)));
@@ -218,7 +228,43 @@ fn zeros_from_any_byte_of_an_update_on_never_leave_its_bucket_unreported() {
 }
 
 #[test]
-fn flipped_bit_in_the_last_batch_before_a_power_loss_is_lost_state() {
+fn flipped_bit_in_a_boot_record_metadata_or_an_update_loses_nothing() {
+    let disk = TestDisk::without_flushes();
+    let mut store = disk.open_store();
+    let buckets = fill_buckets(&mut store, 1, 1);
+    let end = store.write_metadata(&[("cursor", Some(b"value"))]).unwrap() as usize;
+    let position = BatchPosition { incarnation: 1, boot_id: store.boot_id(), journal_sequence: end as u64 };
+    store.close();
+    let backup = disk.back_up("");
+    // The journal starts with the identity and the boot record, and ends with an update and the metadata.
+    for offset in (100..200).chain(end - 150..end).step_by(7) {
+        backup.restore();
+        flip_bit(&disk.list_files("journal")[0], offset, (offset % 8) as u8);
+        let store = disk.open_store();
+        assert!(!store.has_lost_state() && store.covers_position(&position), "offset {offset}");
+        assert_eq!(store.get_metadata("cursor").unwrap(), b"value");
+        verify_buckets(&buckets, &store).unwrap();
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_latest_checkpoint_or_an_anchor_is_corrected_while_serving() {
+    let disk = TestDisk::without_flushes();
+    let mut store = disk.open_store();
+    let bucket = fill_buckets(&mut store, 1, 1).remove(0);
+    let anchor = store.seal_anchor().unwrap().unwrap();
+    store.close();
+    let store = disk.open_store();
+    disk.flip_bit_in_pattern(&bucket.checkpoints[0].signatures[0].signature.0);
+    disk.flip_bit_in_pattern(&anchor.root.0);
+    let stored = store.get_latest_checkpoint(&bucket.id).unwrap().unwrap();
+    assert_eq!(stored.signed, bucket.checkpoints[0]);
+    assert_eq!(store.prove_anchor(&stored).unwrap().unwrap().root, anchor.root);
+    assert!(store.get_failure().is_none());
+}
+
+#[test]
+fn damaged_metadata_in_the_last_batch_before_a_power_loss_is_lost_state() {
     let disk = TestDisk::without_flushes();
     let mut store = disk.open_store();
     store.write_metadata(&[("cursor", Some(b"older value"))]).unwrap();

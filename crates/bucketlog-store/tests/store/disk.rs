@@ -164,8 +164,14 @@ impl TestDisk {
         self.find_pattern(pattern).is_some()
     }
 
-    /// Flips a bit of the last copy of `pattern` in the journal.
+    /// Damages the last copy of `pattern` in the journal beyond correction.
     pub fn damage_pattern(&self, pattern: &[u8]) {
+        let (offset, path) = self.find_pattern(pattern).unwrap();
+        flip_two_bits(&path, offset, 0);
+    }
+
+    /// Flips one bit of the last copy of `pattern` in the journal.
+    pub fn flip_bit_in_pattern(&self, pattern: &[u8]) {
         let (offset, path) = self.find_pattern(pattern).unwrap();
         flip_bit(&path, offset, 0);
     }
@@ -191,6 +197,11 @@ impl Backup {
             fs::write(path, bytes).unwrap();
         }
     }
+}
+
+/// Causes damage that a record's CRC cannot correct.
+pub fn flip_two_bits(path: &Path, offset: usize, first_bit: u8) {
+    [first_bit, (first_bit + 1) % 8].into_iter().for_each(|bit| flip_bit(path, offset, bit));
 }
 
 pub fn flip_bit(path: &Path, offset: usize, bit: u8) {

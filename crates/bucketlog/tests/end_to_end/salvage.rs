@@ -13,13 +13,13 @@ fn get_data_directory(cluster: &TestCluster, provider: &str) -> PathBuf {
     cluster.cluster.get_node(provider).unwrap().data_directory()
 }
 
-/// Flips a bit in each copy of `pattern` in the journal of `provider`.
+/// Flips two bits, which no CRC corrects, in each copy of `pattern` in the journal of `provider`.
 fn damage_pattern(cluster: &TestCluster, provider: &str, pattern: &[u8]) {
     let mut copy_count = 0;
     for path in list_files(&get_data_directory(cluster, provider).join("journal")) {
         let mut bytes = fs::read(&path).unwrap();
         while let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern) {
-            bytes[offset] ^= 1;
+            bytes[offset] ^= 0b11;
             copy_count += 1;
         }
         fs::write(path, bytes).unwrap();
