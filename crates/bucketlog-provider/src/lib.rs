@@ -20,6 +20,7 @@ mod salvage;
 mod service;
 mod session;
 mod shard;
+mod stuck;
 mod witnesses;
 
 #[cfg(feature = "test-hooks")]

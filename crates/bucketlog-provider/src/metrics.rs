@@ -8,6 +8,7 @@ use bucketlog_rpc::{Admission, Metrics, Monitor};
 use parking_lot::Mutex;
 
 use crate::session::Session;
+use crate::stuck::describe_stuck_buckets;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -59,6 +60,10 @@ impl Monitor for ProviderMonitor {
         self.session.lock().upgrade().is_some_and(|session| session.is_ready())
     }
 
+    fn get_degradation(&self) -> Option<String> {
+        describe_stuck_buckets(&self.session.lock().upgrade()?.stuck_buckets.lock())
+    }
+
     fn get_admission(&self) -> Option<&Admission> {
         Some(&self.admission)
     }
@@ -107,6 +112,11 @@ impl Monitor for ProviderMonitor {
             ("incarnation", "The provider's incarnation", session.identity.incarnation.into()),
             ("queued_entries", "Entries that wait to be saved", sum(|shard| shard.queued_entry_count as u64)),
             ("lagging_buckets", "Buckets that catch up or recover", sum(|shard| shard.lagging_bucket_count as u64)),
+            (
+                "stuck_buckets",
+                "Buckets whose unfinished work makes no progress",
+                session.stuck_buckets.lock().len() as u64,
+            ),
             ("connected_peers", "Peers with a link", session.peers.count_connected() as u64),
             (
                 "ledger_feed_current",

@@ -11,6 +11,7 @@ use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
 use bucketlog_rpc::{Routes, bind_listener, serve_callers};
 use bucketlog_store::Store;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -48,6 +49,7 @@ pub(crate) struct Session {
     pub migration_steps: mpsc::Sender<MigrationStep>,
     pub disputes: OpenDisputes,
     pub counters: Counters,
+    pub stuck_buckets: Mutex<Vec<BucketId>>,
     is_started: AtomicBool,
     cancellation: CancellationToken,
     error_sender: mpsc::Sender<SessionError>,
@@ -92,6 +94,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         migration_steps,
         disputes: OpenDisputes::default(),
         counters: Counters::default(),
+        stuck_buckets: Mutex::default(),
         is_started: AtomicBool::new(false),
         cancellation: CancellationToken::new(),
         error_sender,
@@ -132,6 +135,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
     session.spawn_task("collapser", crate::collapser::collapse_logs(session.clone()));
+    session.spawn_task("stuck buckets", crate::stuck::watch_buckets(session.clone()));
     audit::spawn_tasks(&session);
     session.is_started.store(true, Ordering::Relaxed);
     tracing::info!(provider = %session.id(), incarnation, address = %node.config.listen_address, "serving");

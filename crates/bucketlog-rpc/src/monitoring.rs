@@ -45,6 +45,11 @@ pub trait Monitor: Send + Sync + 'static {
         None
     }
 
+    /// Returns the work that a ready node cannot complete. `/health` then answers 503 and includes it.
+    fn get_degradation(&self) -> Option<String> {
+        None
+    }
+
     fn collect_metrics(&self, metrics: &mut Metrics);
 
     /// Returns the admission of the node's main port, whose refusals and usage `/health` and `/metrics` then include.
@@ -72,7 +77,7 @@ impl Metrics {
     }
 }
 
-/// Serves plain HTTP until the future is dropped. `/health` answers 200 while the node is ready, and 503 otherwise.
+/// Serves plain HTTP until the future is dropped. `/health` answers 200 while the node is ready and not degraded.
 pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> Infallible {
     let router = Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics));
     let service = TowerToHyperService::new(router.with_state(monitor.clone()).merge(monitor.create_pages()));
@@ -125,8 +130,11 @@ fn schedule_request(pacers: &mut [Pacer], source_hash: usize) -> Option<Duration
 }
 
 async fn get_health(State(monitor): State<Arc<dyn Monitor>>) -> impl IntoResponse {
-    let (status, state) =
-        if monitor.is_ready() { (StatusCode::OK, "ready") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready") };
+    let (status, state) = match (monitor.is_ready(), monitor.get_degradation()) {
+        (true, None) => (StatusCode::OK, "ready".to_owned()),
+        (true, Some(cause)) => (StatusCode::SERVICE_UNAVAILABLE, format!("degraded: {cause}")),
+        (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "not ready".to_owned()),
+    };
     let causes = monitor.get_admission().map(Admission::list_recent_causes).unwrap_or_default();
     let reason = monitor.get_wait_reason().map(|reason| format!("waiting: {reason}\n")).unwrap_or_default();
     (status, causes.iter().fold(format!("{state}\n{reason}"), |text, cause| format!("{text}refusing: {cause}\n")))

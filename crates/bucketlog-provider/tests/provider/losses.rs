@@ -10,16 +10,21 @@ use bucketlog_rpc::proto::salvage_client::SalvageClient;
 use bucketlog_rpc::{TlsIdentity, encode_bytes};
 
 use crate::bucket::Bucket;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, wait_until};
 
-/// Flips a bit in each copy of `pattern` in the journal of provider `index`, which is stopped.
+/// Damages each copy of `pattern` beyond correction.
 fn damage_pattern(cluster: &Cluster, index: usize, pattern: &[u8]) {
+    flip_bits(cluster, index, pattern, 0b11);
+}
+
+/// Flips the bits of `mask` in each copy of `pattern` in the journal of provider `index`, which is stopped.
+fn flip_bits(cluster: &Cluster, index: usize, pattern: &[u8], mask: u8) {
     let mut copy_count = 0;
     for segment in fs::read_dir(cluster.configs[index].data_directory.join("journal")).unwrap() {
         let path = segment.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         while let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern) {
-            bytes[offset] ^= 1;
+            bytes[offset] ^= mask;
             copy_count += 1;
         }
         fs::write(path, bytes).unwrap();
@@ -57,6 +62,19 @@ async fn damage_to_one_bucket_on_every_primary_leaves_the_others_in_service() {
 }
 
 #[tokio::test]
+async fn flipped_bit_in_the_metadata_of_every_primary_loses_nothing() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, ..) = fill_buckets(&cluster).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for index in 0..3 {
+        flip_bits(&cluster, index, b"1/feed-cursor", 1);
+        cluster.start_provider(index).await;
+    }
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "later").await, 1);
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+}
+
+#[tokio::test]
 async fn damaged_bucket_alone_waits_for_a_dead_peer() {
     let mut cluster = Cluster::start().await;
     let (intact, damaged, root) = fill_buckets(&cluster).await;
@@ -67,9 +85,13 @@ async fn damaged_bucket_alone_waits_for_a_dead_peer() {
     let client = cluster.connect_provider(0);
     assert_eq!(intact.append_blob(&client, "later").await, 1);
     assert!(damaged.try_append(&client, &damaged.sign_blob("refused")).await.is_err());
+    cluster.wait_for_metric(0, "stuck_buckets", 1).await;
+    let health = cluster.get_http(0, "/health").await.unwrap();
+    assert!(health.starts_with("HTTP/1.0 503") && health.contains(&damaged.id.to_string()), "{health}");
 
     cluster.start_provider(1).await;
     assert_eq!(damaged.read_blobs(&client, 1).await, ["second"]);
+    wait_until("no bucket is stuck", async || cluster.is_ready(0).await.then_some(())).await;
     cluster.stop_provider(2);
     assert_eq!(damaged.append_blob(&client, "later").await, 1);
 }

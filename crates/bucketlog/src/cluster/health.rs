@@ -12,6 +12,7 @@ use crate::files::read_bounded;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_TAIL_BYTES: usize = 4096;
+const MAX_RESPONSE_BYTES: u64 = 4096;
 const LOG_TAIL_LINES: usize = 5;
 
 /// A node's answer to `GET /health`, in order of progress.
@@ -19,6 +20,8 @@ const LOG_TAIL_LINES: usize = 5;
 pub enum Health {
     Unreachable,
     NotReady,
+    /// The provider serves, but some of its buckets are stuck.
+    Degraded,
     Ready,
 }
 
@@ -27,13 +30,15 @@ impl Node {
         let request = async {
             let mut stream = TcpStream::connect(self.http_address).await?;
             stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
-            let mut status_line = [0; b"HTTP/1.0 200".len()];
-            stream.read_exact(&mut status_line).await?;
-            io::Result::Ok(status_line.ends_with(b" 200"))
+            let mut response = String::new();
+            stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
+            io::Result::Ok(response)
         };
         match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
-            Ok(Ok(true)) => Health::Ready,
-            Ok(Ok(false)) => Health::NotReady,
+            Ok(Ok(response)) if response.is_empty() => Health::Unreachable,
+            Ok(Ok(response)) if response.starts_with("HTTP/1.0 200") => Health::Ready,
+            Ok(Ok(response)) if response.contains("\ndegraded: ") => Health::Degraded,
+            Ok(Ok(_)) => Health::NotReady,
             Ok(Err(_)) | Err(_) => Health::Unreachable,
         }
     }

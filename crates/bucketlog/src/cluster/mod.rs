@@ -104,7 +104,7 @@ impl Cluster {
     pub async fn start_all(&self) -> Result<()> {
         // Providers start second, so that their first ledger request succeeds and none waits in a backoff.
         for role in [Role::Ledger, Role::Provider] {
-            try_join_all(self.get_nodes(role).map(|node| self.start_and_wait(node, Health::Ready))).await?;
+            try_join_all(self.get_nodes(role).map(|node| self.start_and_wait(node, Health::Degraded))).await?;
         }
         Ok(())
     }
@@ -123,7 +123,7 @@ impl Cluster {
             let healths = join_all(self.get_nodes(Role::Ledger).map(Node::check_health)).await;
             can_be_ready = 2 * healths.iter().filter(|health| **health == Health::Ready).count() > healths.len();
         }
-        self.start_and_wait(node, if can_be_ready { Health::Ready } else { Health::NotReady }).await
+        self.start_and_wait(node, if can_be_ready { Health::Degraded } else { Health::NotReady }).await
     }
 
     /// Starts a node unless it is running, without waiting for it.

@@ -120,6 +120,7 @@ async fn get_state(cluster: &Cluster, node: &Node) -> Result<(Option<u32>, &'sta
     let Some(pid) = cluster.get_pid(&node.name)? else { return Ok((None, "stopped")) };
     let state = match node.check_health().await {
         Health::Ready => "ready",
+        Health::Degraded => "degraded",
         Health::NotReady => "not_ready",
         Health::Unreachable => "unreachable",
     };
