@@ -111,7 +111,12 @@ async fn run_phases(
         None => Vec::new(),
     };
     let device_plan = plan.get_device_plan();
-    let devices = Devices::new(buckets.clone(), device_plan.and_then(|plan| plan.link), plan.common.timeout);
+    let devices = Devices::new(
+        buckets.clone(),
+        device_plan.and_then(|plan| plan.link),
+        plan.common.timeout,
+        collector.log().clone(),
+    );
     operations.extend(devices.prepare_stores(device_plan.map_or(&[], |plan| &plan.returning)).await?);
     let (subscriber_count, bucket_count) =
         (device_plan.map_or(0, |plan| plan.subscriber_count), plan.bucket_numbers.len());
@@ -169,8 +174,7 @@ async fn run_phases(
     checks.violations.merge(injection.violations, "");
     let evidence = collector.judge_evidence(&buckets, &operations, &injection.faults, &mut checks).await?;
     if let Some(file) = findings_file {
-        write_findings(file, buckets.providers(), &checks.violations, &evidence)
-            .context("cannot write the findings")?;
+        write_findings(file, buckets.providers(), &checks, &evidence).context("cannot write the findings")?;
     }
 
     let measured = || operations.iter().filter(|operation| operation.is_measured(plan.warm_up_us));

@@ -19,7 +19,7 @@ use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
     LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
-    list_unhonored_receipts,
+    list_timeouts_with_quorum, list_unhonored_receipts,
 };
 use crate::faults::outages::Outages;
 use crate::history::{Operation, OperationKind, Outcome};
@@ -66,6 +66,8 @@ pub struct CheckSummary {
     pub checked_statement_count: u64,
     /// Includes those that lapsed while their bucket had no quorum, which are not violations.
     pub lapsed_receipt_count: u64,
+    /// Writes and reads that timed out in a bucket with a quorum. They are no violations, because overload may cause them.
+    pub timeout_with_quorum_count: u64,
     /// Buckets in which a provider that was told to equivocate signed conflicting statements.
     pub equivocated_bucket_count: u64,
     pub check_seconds: f64,
@@ -73,6 +75,17 @@ pub struct CheckSummary {
     /// The writes that have a receipt and are not in the final log. Each needs evidence.
     #[serde(skip)]
     pub unhonored_receipts: Vec<Operation>,
+    #[serde(skip)]
+    pub lapsed_writes: Vec<LateOperation>,
+    #[serde(skip)]
+    pub timeouts_with_quorum: Vec<LateOperation>,
+}
+
+#[derive(Debug)]
+pub struct LateOperation {
+    pub operation: Operation,
+    /// The primaries of each epoch of its bucket.
+    pub provider_indexes: Vec<[usize; 3]>,
 }
 
 /// What the ledger and the primaries hold of one bucket after the run.
@@ -175,7 +188,8 @@ impl Verification {
         let has_quorum = |start_us, end_us| {
             epochs.iter().all(|epoch| self.outages.has_quorum(epoch.provider_indexes, start_us..end_us))
         };
-        let lapsed_count = check_receipts(operations, has_quorum, &mut violations);
+        let lapsed_writes = check_receipts(operations, has_quorum, &mut violations);
+        let timeouts = list_timeouts_with_quorum(operations, has_quorum);
         let mut equivocations = Violations::default();
         check_statements(&byzantine, &mut equivocations);
 
@@ -204,7 +218,14 @@ impl Verification {
         summary.unhonored_receipts.extend(unhonored_receipts);
         summary.skipped_replica_count += if replicas.is_empty() { 0 } else { 3 - replicas.len() as u64 };
         summary.checked_statement_count += honest.len() as u64;
-        summary.lapsed_receipt_count += lapsed_count;
+        summary.lapsed_receipt_count += lapsed_writes.len() as u64;
+        summary.timeout_with_quorum_count += timeouts.len() as u64;
+        let add_primaries = |operation| LateOperation {
+            operation,
+            provider_indexes: epochs.iter().map(|epoch| epoch.provider_indexes).collect(),
+        };
+        summary.lapsed_writes.extend(lapsed_writes.into_iter().map(add_primaries));
+        summary.timeouts_with_quorum.extend(timeouts.into_iter().map(add_primaries));
         summary.equivocated_bucket_count += u64::from(!equivocations.counts.is_empty());
         let number = self.bucket_numbers[bucket_index as usize];
         summary

@@ -15,10 +15,10 @@ use std::collections::BTreeMap;
 use serde::{Serialize, Serializer};
 
 pub use self::log::{LogEntry, ReplicaLog, check_replicas, list_unhonored_receipts};
-pub use self::operations::{check_operations, check_receipts};
+pub use self::operations::{check_operations, check_receipts, list_timeouts_with_quorum};
 
 /// The most descriptions of one kind that are kept, and that a report shows.
-const MAX_DESCRIPTION_COUNT: usize = 100_000;
+pub const MAX_DESCRIPTION_COUNT: usize = 100_000;
 const MAX_EXAMPLE_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

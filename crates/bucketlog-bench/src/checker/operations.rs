@@ -107,29 +107,48 @@ fn check_read_order(operations: &[Operation], violations: &mut Violations) {
     }
 }
 
-/// Checks that each subscription delivered each entry once and in order. `operations` has them in that order.
+/// Checks that each subscription delivered every saved entry once and in order. `operations` has them in that order.
 fn check_deliveries(operations: &[Operation], violations: &mut Violations) {
     let mut next_sequences = BTreeMap::new();
-    for delivery in
-        operations.iter().filter(|operation| operation.kind == OperationKind::Receive && operation.has_entry())
-    {
+    for delivery in operations.iter().filter(|operation| operation.kind == OperationKind::Receive) {
         let Operation { device, sequence, .. } = *delivery;
-        let expected = next_sequences.insert(device, sequence + 1).unwrap_or(0);
+        let next_sequence = next_sequences.entry(device).or_insert(0);
+        if !delivery.has_entry() {
+            continue;
+        }
+        let expected = *next_sequence;
+        *next_sequence = expected.max(sequence) + 1;
         if sequence != expected {
             let description = format!("subscriber {device} received entry {sequence}, expected {expected}");
             violations.add(ViolationKind::WrongAnswer, description);
         }
     }
+    let writes = operations.iter().filter(|operation| operation.is_saved());
+    let saved_size = writes.map(|write| write.sequence + 1).max().unwrap_or(0);
+    for (device, count) in next_sequences.into_iter().filter(|(_, count)| *count < saved_size) {
+        violations
+            .add(ViolationKind::StaleRead, format!("subscriber {device} received {count} of {saved_size} entries"));
+    }
 }
 
-/// Returns the number of receipts whose write was not saved within 30 s. Such a receipt is a violation if
+/// Lists the writes and reads that timed out although `has_quorum(start_us, end_us)` held throughout.
+pub fn list_timeouts_with_quorum(operations: &[Operation], has_quorum: impl Fn(u64, u64) -> bool) -> Vec<Operation> {
+    let is_selected = |operation: &&Operation| {
+        operation.outcome == Outcome::Unavailable
+            && !matches!(operation.kind, OperationKind::Receive | OperationKind::Migrate | OperationKind::Audit)
+            && has_quorum(operation.start_us, operation.end_us)
+    };
+    operations.iter().filter(is_selected).copied().collect()
+}
+
+/// Returns the writes that were not saved within 30 s of their receipt. Such a write is a violation if
 /// `has_quorum(start_us, end_us)` says that the bucket could decide rounds throughout that time.
 pub fn check_receipts(
     operations: &[Operation],
     has_quorum: impl Fn(u64, u64) -> bool,
     violations: &mut Violations,
-) -> u64 {
-    let mut lapsed_count = 0;
+) -> Vec<Operation> {
+    let mut lapsed_writes = Vec::new();
     for operation in operations {
         let Some(latency_us) = operation.receipt_latency_us else { continue };
         let receipt_us = operation.start_us + u64::from(latency_us);
@@ -137,12 +156,12 @@ pub fn check_receipts(
         if operation.is_saved() && operation.end_us <= deadline_us {
             continue;
         }
-        lapsed_count += 1;
+        lapsed_writes.push(*operation);
         if has_quorum(receipt_us, deadline_us) {
             let Operation { outcome, end_us, .. } = operation;
             let description = format!("the write with a receipt at {receipt_us} us ended at {end_us} us: {outcome:?}");
             violations.add(ViolationKind::LapsedReceipt, description);
         }
     }
-    lapsed_count
+    lapsed_writes
 }

@@ -298,6 +298,7 @@ fn subscription_must_deliver_each_entry_once_and_in_order() {
         })
     };
     assert_eq!(list_delivery_violations(&[0, 1, 2]), []);
+    assert_eq!(list_delivery_violations(&[0, 1]), [StaleRead]);
     for sequences in [&[1, 2][..], &[0, 2], &[0, 1, 1], &[0, 2, 1]] {
         assert_eq!(list_delivery_violations(sequences), [WrongAnswer], "{sequences:?}");
     }
@@ -312,4 +313,20 @@ fn fresh_head_must_include_the_writes_of_other_devices() {
         history.set_checkpoint(READ_FRESH, 0, 2);
     };
     assert_eq!(list_violations(read_stale_head), [StaleRead]);
+}
+
+#[test]
+fn subscription_that_only_times_out_is_stale() {
+    let timeout = Operation { outcome: Outcome::Unavailable, ..Operation::new(OperationKind::Receive, 0, 9, 50) };
+    assert_eq!(list_violations(|history| history.operations.push(timeout)), [StaleRead]);
+}
+
+#[test]
+fn timeout_is_listed_only_with_a_quorum() {
+    let mut history = History::new();
+    assert!(list_timeouts_with_quorum(&history.operations, |_, _| true).is_empty());
+    history.operations[READ_FRESH].outcome = Outcome::Unavailable;
+    let counts =
+        [true, false].map(|has_quorum| list_timeouts_with_quorum(&history.operations, |_, _| has_quorum).len());
+    assert_eq!(counts, [1, 0]);
 }

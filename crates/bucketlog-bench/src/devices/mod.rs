@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::link::{DeviceConnector, LinkShape, Traffic};
+use crate::evidence::EvidenceLog;
 use crate::history::{DeviceStart, Operation};
 use crate::load::buckets::BucketTable;
 use crate::load::operations::run_operation;
@@ -58,6 +59,7 @@ pub struct Devices {
     buckets: Arc<BucketTable>,
     link: Option<LinkShape>,
     timeout: Duration,
+    evidence_log: EvidenceLog,
     next_host_index: AtomicU32,
     returning_stores: Mutex<HashMap<DeviceId, Arc<MemoryStore>>>,
     /// The sums over the clients that have exited.
@@ -66,9 +68,14 @@ pub struct Devices {
 }
 
 impl Devices {
-    pub fn new(buckets: Arc<BucketTable>, link: Option<LinkShape>, timeout: Duration) -> Arc<Self> {
+    pub fn new(
+        buckets: Arc<BucketTable>,
+        link: Option<LinkShape>,
+        timeout: Duration,
+        evidence_log: EvidenceLog,
+    ) -> Arc<Self> {
         let (next_host_index, returning_stores, statistics, traffic) = Default::default();
-        Arc::new(Self { buckets, link, timeout, next_host_index, returning_stores, statistics, traffic })
+        Arc::new(Self { buckets, link, timeout, evidence_log, next_host_index, returning_stores, statistics, traffic })
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
@@ -175,6 +182,7 @@ impl Devices {
             ..ClientConfig::default()
         };
         let client = Client::new(self.buckets.client().genesis().clone(), config, store.clone())?;
+        self.evidence_log.attach_client(&client);
         let bucket = self.buckets.open_bucket(&client, bucket_index).await?;
         Ok((client, bucket))
     }
@@ -182,6 +190,7 @@ impl Devices {
     fn stop_client(&self, running: Option<Result<(Client, Bucket), Error>>) {
         let Some(Ok((client, _))) = running else { return };
         let own = client.get_statistics();
+        self.evidence_log.release_client(client);
         let mut total = self.statistics.lock();
         total.retry_count += own.retry_count;
         total.invalid_reply_count += own.invalid_reply_count;

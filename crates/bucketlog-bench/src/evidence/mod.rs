@@ -17,6 +17,7 @@ use bucketlog_rpc::ledger::FeedRecord;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio_util::task::TaskTracker;
 
 use self::abandoned::{AbandonedReport, AbandonedWrites};
 use self::statuses::{StatusChange, StatusWatcher};
@@ -47,6 +48,8 @@ pub struct EvidenceReport {
     pub avoided_providers: Vec<String>,
     /// Receipts whose entry is not in the final log. Each one without evidence is a violation.
     pub unhonored_receipt_count: usize,
+    /// Each other lapsed receipt must have had a timely anchor that its client did not see until after the deadline.
+    pub lapsed_receipt_with_evidence_count: usize,
     #[serde(skip)]
     pub status_changes: Vec<StatusChange>,
     #[serde(skip)]
@@ -57,7 +60,11 @@ pub struct EvidenceReport {
 
 /// The evidence of lapsed receipts that clients obtained by themselves.
 #[derive(Clone, Default)]
-struct EvidenceLog(Arc<Mutex<HashMap<WriteKey, (EvidenceFile, Instant)>>>);
+pub struct EvidenceLog {
+    files: Arc<Mutex<HashMap<WriteKey, (EvidenceFile, Instant)>>>,
+    /// One task for each device that runs only to resolve its receipts.
+    disputing_devices: TaskTracker,
+}
 
 /// A write's bucket and blob hash. The hash alone is ambiguous, because all deletions of one sequence number share it.
 type WriteKey = (BucketId, Digest);
@@ -80,18 +87,33 @@ pub struct EvidenceCollector {
 }
 
 impl EvidenceLog {
-    fn attach_client(&self, client: &Client) {
+    pub fn attach_client(&self, client: &Client) {
         let log = self.clone();
         client.set_evidence_handler(move |file| {
             if let Evidence::LapsedReceipt(evidence) = &file.evidence {
-                log.0.lock().entry((evidence.entry.bucket, evidence.entry.blob_hash)).or_insert((file, Instant::now()));
+                log.files
+                    .lock()
+                    .entry((evidence.entry.bucket, evidence.entry.blob_hash))
+                    .or_insert((file, Instant::now()));
             }
         });
     }
 
+    /// Drops `client` once it has resolved its receipts.
+    pub fn release_client(&self, client: Client) {
+        let is_disputing = move || client.get_statistics().watched_receipt_count > 0;
+        if is_disputing() {
+            self.disputing_devices.spawn(async move {
+                while is_disputing() {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            });
+        }
+    }
+
     /// Returns the time at which evidence arrived for the write with `key`.
     fn get_arrival_time(&self, key: &WriteKey) -> Option<Instant> {
-        self.0.lock().get(key).map(|(_, time)| *time)
+        self.files.lock().get(key).map(|(_, time)| *time)
     }
 }
 
@@ -115,6 +137,10 @@ impl EvidenceCollector {
         })
     }
 
+    pub fn log(&self) -> &EvidenceLog {
+        &self.log
+    }
+
     /// Runs the plan's abandoned writes, if it has any. The faults must last until this returns.
     pub async fn run_abandoned_writes(&self, start: Instant) -> Result<()> {
         if let Some(writes) = &self.abandoned_writes {
@@ -129,15 +155,19 @@ impl EvidenceCollector {
         buckets: &BucketTable,
         operations: &[Operation],
         faults: &[Fault],
-        CheckSummary { violations, unhonored_receipts, .. }: &mut CheckSummary,
+        CheckSummary { violations, unhonored_receipts, lapsed_writes, .. }: &mut CheckSummary,
     ) -> Result<EvidenceReport> {
         let has_faults = !faults.is_empty() || !unhonored_receipts.is_empty();
         let deadline = Instant::now() + EVIDENCE_DEADLINE;
-        while has_faults && self.client.get_statistics().watched_receipt_count > 0 && Instant::now() < deadline {
+        let has_open_dispute =
+            || self.client.get_statistics().watched_receipt_count > 0 || !self.log.disputing_devices.is_empty();
+        while has_faults && has_open_dispute() && Instant::now() < deadline {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         let status_changes = self.status_watcher.as_ref().map(StatusWatcher::list_changes).unwrap_or_default();
+        let lapsed_keys = lapsed_writes.iter().map(|write| get_write_key(buckets, &write.operation));
         let mut report = EvidenceReport {
+            lapsed_receipt_with_evidence_count: lapsed_keys.filter_map(|key| self.log.get_arrival_time(&key)).count(),
             unhonored_receipt_count: unhonored_receipts.len(),
             status_changes,
             ..EvidenceReport::default()
@@ -154,7 +184,7 @@ impl EvidenceCollector {
             violations.merge(abandoned_violations, "");
         }
         let mut false_reasons = BTreeMap::new();
-        let mut files: Vec<_> = self.log.0.lock().values().map(|(file, _)| file.clone()).collect();
+        let mut files: Vec<_> = self.log.files.lock().values().map(|(file, _)| file.clone()).collect();
         let (mut next_index, mut slashed_providers) = (self.first_index, Vec::new());
         while let records = retry_for(LEDGER_TIMEOUT, || self.client.ledger().list_verdicts(next_index)).await?
             && let Some(last) = records.last()
@@ -207,7 +237,7 @@ impl EvidenceCollector {
 
     /// Lists the verdicts on receipts whose writes the history shows saved in time.
     fn list_contradicted_lapses(&self, buckets: &BucketTable, operations: &[Operation]) -> Vec<(u64, String)> {
-        let log = self.log.0.lock();
+        let log = self.log.files.lock();
         let is_timely = |operation: &&Operation| {
             !log.is_empty()
                 && operation.is_saved()
