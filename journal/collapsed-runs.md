@@ -30,7 +30,7 @@ changes, which pins the next collapse entry, and so on. The planner lists up to 
 the dispute of any entry that it covers, and only a writer with a wrong clock loses by that. One table of runs remains.
 
 **Old sizes lose their proofs.** A consistency proof from a size inside a run needs hashes that are gone. That affects a returning device, a challenge on an
-old checkpoint, and the earliest checkpoint of a live entry whose round ends in a run. The first two accept the collapse entry instead. The third
+old checkpoint, and the earliest checkpoint of a live entry whose round ends in a run. The first [keeps its peaks](known-peaks.md), and the second accepts the collapse entry instead. The third
 would have let a writer and one cheat make a receipt lapse, so a run keeps that checkpoint's peaks.
 
 **A collapse entry gets a receipt too,** and its writer can invalidate it by saving another first. The ledger refuses such disputes.

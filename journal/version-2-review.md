@@ -16,33 +16,12 @@ saved write, a fork, a stale fresh read, a wrong answer, a framed provider, and 
 The first three lie between two features: collapsing and catch-up, collapsing and collusion, and invariants and damage to one record.
 Randomized tests should combine those.
 
-## Open
+## Fixed later
 
-**Two colluders can hide a fork from a device.** A device skips the consistency proof if its known size lies inside a collapsed run, however recent that
-checkpoint is. Colluders can add a run of two entries around that size to any history. At 678d78e the device refused such an answer. This is beyond the
-fault model, but it removes a detection. `check_read` also reports the known checkpoint as a proven prefix, so the device then forgets it.
-
-A device could accept the shortcut only for a checkpoint that it has known for the collapse delay. That check alone would reject honest answers:
-
-- The delay counts from the time in a write ID, which the writer chooses. Entries of a device whose clock is behind, or of an import, can be collapsed
-  right after they are saved and deleted.
-- A checkpoint can be old when it arrives, from an idle bucket or a lagging primary. In the second case, a run may contain its size already.
-- A device does not know the delay. It is the providers' `dispute_retention`, which tests set to seconds.
-
-The horizon is no substitute, because colluders choose it. This design is not built or tested:
-
-1. The genesis states the delay, so that devices and providers share it.
-2. A primary votes for a run only if it has itself stored the run's entries for the delay, whatever their write IDs say. A few pairs of time and log
-   size per bucket suffice. A copy starts anew, which only postpones collapsing.
-3. A device stores with each known checkpoint a time at which the log was no longer: the start of a fresh read, or of the first submission of an
-   append, that returned it. Other checkpoints inherit the time of a lower one, or have none.
-4. A run that splits size `s` contains entry `s`, which was saved after that time. Until the delay has passed, less a margin for clock drift, the
-   device therefore requires the consistency proof. A missing one is an invalid answer and not `Fork`, since a clock is no evidence.
-
-Colluders could still hide a fork from a device that has been offline for the delay.
-
-**A forged run can make a log's size or byte count nearly 2^64** at no cost to two colluders. The sums in `bucket/quota.rs` then wrap, or panic in a debug build.
-`is_plausible` bounds the round, and should bound these too.
+| Schedule | Effect | Fix and test |
+|---|---|---|
+| Two colluders add a run of two entries around a device's known size to any history. | The device skipped the consistency proof and forgot its checkpoint. 678d78e refused such an answer. | [Devices keep their peaks](known-peaks.md), `run_around_the_known_size_hides_no_change_before_it` |
+| Two colluders forge a run that makes a log's size or byte count nearly 2^64. | The sums in `bucket/quota.rs` wrap, or panic in a debug build. | 0168538 bounded checkpoints. A copy still stored the run under another target, so ranges are bounded too: `copy_refuses_a_forged_run_whose_counts_could_overflow` |
 
 ## Read without a finding
 

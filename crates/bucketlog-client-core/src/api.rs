@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bucketlog_proof::audit::Challenge;
 use bucketlog_proof::{
-    BucketLookup, Checkpoint, Digest, EntryHeader, EntryProof, Policy, ProviderId, Receipt, SignedCheckpoint,
+    BucketLookup, Checkpoint, Digest, EntryHeader, EntryProof, Frontier, Policy, ProviderId, Receipt, SignedCheckpoint,
     SignedEntry, SigningKey, VerifiedCheckpoint,
 };
 use bucketlog_protocol::device::{EntryKey, ProveResponse};
 
-use crate::{BucketState, LogEntry, OperationError, Prefix};
+use crate::{BucketState, KnownCheckpoint, LogEntry, OperationError, Peaks, Prefix};
 
 /// The core's settings. None of them affects which answers are accepted.
 #[derive(Clone, Copy, Debug)]
@@ -156,8 +156,24 @@ pub enum Output {
 pub struct CheckpointUpdate {
     /// The checkpoint. With [`OperationError::Fork`], it is the conflicting one, which is evidence.
     pub signed: Box<SignedCheckpoint>,
-    /// The trees that it is proven to extend.
+    /// What the answer proved about it.
+    pub tree: VerifiedTree,
+}
+
+/// What an answer proves about the tree of its checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct VerifiedTree {
+    /// Its peaks.
+    pub frontier: Frontier,
+    /// The trees that it extends.
     pub prefixes: Vec<Prefix>,
+}
+
+impl VerifiedTree {
+    /// Returns `checkpoint`, which must be the answer's, with its peaks.
+    pub fn to_known_checkpoint(&self, checkpoint: Checkpoint) -> KnownCheckpoint {
+        KnownCheckpoint { checkpoint, peaks: Peaks::Verified(self.frontier.clone()) }
+    }
 }
 
 /// The progress of an operation.

@@ -17,9 +17,9 @@ mod verify;
 
 pub use api::{
     Answer, CheckpointUpdate, ConnectionId, CoreConfig, Event, Now, Operation, OperationId, Output, Query, Saved,
-    Statistics, Target, Task, VerifiedHead,
+    Statistics, Target, Task, VerifiedHead, VerifiedTree,
 };
-pub use bucket::{BucketState, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
+pub use bucket::{BucketState, KnownCheckpoint, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Peaks, Prefix};
 pub use failure::{Failure, Fork, OperationError, ProviderFailures};
 pub use health::ProviderHealth;
 pub use machine::ClientCore;

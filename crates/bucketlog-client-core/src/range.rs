@@ -45,7 +45,8 @@ pub(crate) fn verify_range(
     })?;
     check_limit("entry count", range.entries.len(), query.max_count.try_into().unwrap_or(usize::MAX))?;
     let end = range.verify(verified, query.first_sequence)?;
-    prefixes.extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: end.frontier.root() }));
+    prefixes
+        .extend([&range.start, &end].map(|end| Prefix { size: end.frontier.size(), root: Some(end.frontier.root()) }));
     let checkpoint = *verified.checkpoint();
     let entries = range.into_entries(query.first_sequence..query.first_sequence.saturating_add(query.max_count));
     Ok(entries.into_iter().map(|entry| LogEntry::new(entry, checkpoint)).collect())

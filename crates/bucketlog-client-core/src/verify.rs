@@ -6,21 +6,24 @@ use bucketlog_proof::error::check_field;
 use bucketlog_proof::fresh::FreshnessProof;
 use bucketlog_proof::mmr::verify_prefix;
 use bucketlog_proof::{
-    Checkpoint, Genesis, NetworkId, ProviderId, ReadNonce, Receipt, SignatureVerifier, SignedCheckpoint, SignedDigest,
-    VerifiedCheckpoint, VerifyError,
+    Checkpoint, Digest, EntryHeader, EntryProof, Frontier, Genesis, NetworkId, ProviderId, ReadNonce, Receipt,
+    SignatureVerifier, SignedCheckpoint, SignedDigest, VerifiedCheckpoint, VerifyError,
 };
 use bucketlog_protocol::api::{MAX_RANGE_ENTRIES, Refusal};
 use bucketlog_protocol::device::{EntryKey, ReadResponse, Response};
 
 use crate::range::verify_range;
-use crate::{Answer, BucketState, Failure, LogEntry, Prefix, Query, Saved, Task, VerifiedHead};
+use crate::{
+    Answer, BucketState, Failure, KnownCheckpoint, LogEntry, Peaks, Prefix, Query, Saved, Task, VerifiedHead,
+    VerifiedTree,
+};
 
 /// What a valid response proves.
 #[allow(clippy::large_enum_variant, reason = "half of all responses are the large variant")]
 pub(crate) enum Claim {
     Receipt(Receipt),
-    /// An answer, and the trees that its checkpoint extends.
-    Answer(Answer, Vec<Prefix>),
+    /// The tree is empty if the answer has no checkpoint.
+    Answer(Answer, VerifiedTree),
 }
 
 /// Accepts every signature and lists it, so that the caller can verify the signatures of many responses as one batch.
@@ -41,7 +44,9 @@ pub(crate) struct ResponseChecker<'a> {
     pub bucket: &'a BucketState,
     pub provider: ProviderId,
     /// The checkpoints that a read must extend.
-    pub known: &'a [Checkpoint],
+    pub known: &'a [KnownCheckpoint],
+    /// The size up to which the first two of `known` must be proven, also inside a collapsed run.
+    pub min_proven_size: u64,
     pub nonce: &'a ReadNonce,
     pub verifier: &'a DeferredVerifier,
 }
@@ -49,7 +54,7 @@ pub(crate) struct ResponseChecker<'a> {
 impl ResponseChecker<'_> {
     /// The result holds only if the signatures that this adds to `verifier` are valid.
     pub fn check_response(&self, task: &Task, response: Response) -> Result<Claim, Failure> {
-        let mut prefixes = Vec::new();
+        let mut tree = VerifiedTree::default();
         let answer = match (task, response) {
             (_, Response::Refused(refusal)) => return Err(Failure::Refused(sanitize_refusal(refusal))),
             (_, Response::Overloaded(overload)) => return Err(Failure::Overloaded(overload)),
@@ -59,18 +64,18 @@ impl ResponseChecker<'_> {
                 receipt.verify(&entry.entry.header, self.network, &record.primaries, self.verifier)?;
                 return Ok(Claim::Receipt(receipt));
             }
-            (Task::Append { entry, .. }, Response::Saved { checkpoint, proof }) => {
+            (Task::Append { entry, .. }, Response::Saved { checkpoint, proof, later_peaks }) => {
                 let (header, checkpoint) = (entry.entry.header.clone(), self.check_checkpoint(checkpoint)?);
-                proof.verify(&header, &checkpoint)?;
-                prefixes.extend(Prefix::from_entry_proof(&proof, checkpoint.checkpoint().size));
+                tree.frontier = verify_entry(&header, &proof, &later_peaks, &checkpoint)?;
+                tree.prefixes.extend(Prefix::from_entry_proof(&proof, checkpoint.checkpoint().size));
                 Answer::Saved(Saved { sequence: proof.sequence, header, checkpoint, proof })
             }
             (Task::Read(_) | Task::Subscribe { .. }, Response::Read(response)) => {
-                let (head, entries) = self.check_read(*response, task.get_query(), &mut prefixes)?;
+                let (head, entries) = self.check_read(*response, task.get_query(), &mut tree)?;
                 Answer::Read(head, entries)
             }
             (Task::FreshRead(query), Response::FreshRead { response, proof }) => {
-                let (head, entries) = self.check_read(*response, *query, &mut prefixes)?;
+                let (head, entries) = self.check_read(*response, *query, &mut tree)?;
                 Answer::Read(self.check_freshness(head, &proof)?, entries)
             }
             (Task::Prove(key), Response::Proof(response)) => {
@@ -79,7 +84,7 @@ impl ResponseChecker<'_> {
                     EntryKey::Sequence(sequence) => check_field("sequence", sequence, response.proof.sequence)?,
                     EntryKey::Id(entry_id) => check_field("entry ID", entry_id, response.header.id())?,
                 }
-                response.proof.verify(&response.header, &checkpoint)?;
+                tree.frontier = verify_entry(&response.header, &response.proof, &response.later_peaks, &checkpoint)?;
                 Answer::Proof(self.provider, response)
             }
             (Task::GetPolicy { .. }, Response::Policy { policy, version }) => Answer::Policy(policy, version),
@@ -95,7 +100,7 @@ impl ResponseChecker<'_> {
             }
             _ => return Err(report_malformed("its type does not match the request")),
         };
-        Ok(Claim::Answer(answer, prefixes))
+        Ok(Claim::Answer(answer, tree))
     }
 
     fn check_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Failure> {
@@ -108,7 +113,7 @@ impl ResponseChecker<'_> {
         &self,
         response: ReadResponse,
         query: Query,
-        prefixes: &mut Vec<Prefix>,
+        tree: &mut VerifiedTree,
     ) -> Result<(VerifiedHead, Vec<LogEntry>), Failure> {
         let verified = response.checkpoint.map(|signed| self.check_checkpoint(signed)).transpose()?;
         let checkpoint = verified.as_ref().map_or(Checkpoint::initial(self.bucket.id()), |item| *item.checkpoint());
@@ -118,16 +123,25 @@ impl ResponseChecker<'_> {
             return Err(VerifyError::FieldMismatch { field: "checkpoint round", expected, actual }.into());
         }
         check_field("consistency path count", self.known.len(), response.consistency_paths.len())?;
-        for (known, path) in self.known.iter().zip(&response.consistency_paths) {
-            // No path exists from a size that lies inside a collapsed run.
-            if !verified.as_ref().is_some_and(|verified| verified.has_collapsed_size(known.size, &response.collapses)) {
-                verify_prefix((known.size, &known.root), (checkpoint.size, &checkpoint.root), path)?;
+        for (index, (known, path)) in self.known.iter().zip(&response.consistency_paths).enumerate() {
+            let Checkpoint { size, root, .. } = known.checkpoint;
+            let Err(error) = verify_prefix((size, &root), (checkpoint.size, &checkpoint.root), path) else {
+                tree.prefixes.push(Prefix { size, root: Some(root) });
+                continue;
+            };
+            let split =
+                verified.as_ref().and_then(|item| Some((item, item.find_split_run(size, &response.collapses)?)));
+            let (verified, (run, horizon)) = split.ok_or(error)?;
+            if verify_before_run(known, run.sequences.start, verified, path)? < self.min_proven_size && index < 2 {
+                // The run contains an append that waits for this read, so its sequence number cannot be confirmed.
+                return Err(Refusal::Expired { horizon_us: horizon.write_time_us }.into());
             }
-            prefixes.push(Prefix { size: known.size, root: known.root });
+            tree.prefixes.push(Prefix { size, root: None });
         }
+        tree.frontier = Frontier::verify_peaks(response.peaks, checkpoint.size, &checkpoint.root)?;
         let has_entries = query.max_count > 0 && query.first_sequence < checkpoint.size;
         let entries = match verified.as_ref().filter(|_| has_entries) {
-            Some(verified) => verify_range(response.range, verified, query, prefixes)?,
+            Some(verified) => verify_range(response.range, verified, query, &mut tree.prefixes)?,
             None => Vec::new(),
         };
         let signed = verified.map(VerifiedCheckpoint::into_signed);
@@ -140,6 +154,40 @@ impl ResponseChecker<'_> {
         let record = self.bucket.find_record(epoch).ok_or(Failure::UnknownEpoch(epoch))?;
         let freshness = proof.verify(self.nonce, &head.checkpoint, &record, self.genesis, self.verifier)?;
         Ok(VerifiedHead { policy_hash: freshness.policy_hash, ..head })
+    }
+}
+
+/// Checks that `checkpoint` contains the entry of `header`, and returns its peaks.
+fn verify_entry(
+    header: &EntryHeader,
+    proof: &EntryProof,
+    later_peaks: &[Digest],
+    checkpoint: &VerifiedCheckpoint,
+) -> Result<Frontier, VerifyError> {
+    let leaf = proof.to_leaf(header);
+    checkpoint.verify_leaf(&leaf, &proof.path)?;
+    Frontier::from_path(leaf.hash(), (proof.sequence, checkpoint.checkpoint().size), &proof.path, later_peaks)
+}
+
+/// Checks that `checkpoint` has the entries of `known` that precede a run from `run_start` on. Returns the number of
+/// entries that need no further proof.
+fn verify_before_run(
+    known: &KnownCheckpoint,
+    run_start: u64,
+    checkpoint: &VerifiedCheckpoint,
+    path: &[Digest],
+) -> Result<u64, Failure> {
+    match &known.peaks {
+        Peaks::Verified(frontier) => {
+            let prefix = frontier.to_prefix(run_start);
+            checkpoint.verify_extension(prefix.size(), &prefix.root(), path)?;
+            Ok(prefix.size())
+        }
+        Peaks::Missing => Err(report_malformed(
+            "the attached checkpoint ends inside a collapsed run, so checking the answer needs its peaks; use \
+             `resume_bucket`, or attach no checkpoint",
+        )),
+        Peaks::Unavailable => Ok(run_start),
     }
 }
 
@@ -167,8 +215,8 @@ impl Answer {
     }
 }
 
-pub(crate) fn get_min_round(query: Query, known: &[Checkpoint]) -> u64 {
-    known.iter().map(|checkpoint| checkpoint.round).fold(query.min_round, u64::max)
+pub(crate) fn get_min_round(query: Query, known: &[KnownCheckpoint]) -> u64 {
+    known.iter().map(|known| known.checkpoint.round).fold(query.min_round, u64::max)
 }
 
 pub(crate) fn report_malformed(reason: &str) -> Failure {

@@ -114,6 +114,7 @@ impl Device {
                                 range: None,
                                 consistency_paths,
                                 collapses: Vec::new(),
+                                peaks: Vec::new(),
                             };
                             (get_latency_ms(*provider), Response::Read(response.into()))
                         }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use crate::append::Submission;
 use crate::client::Shared;
 use crate::state::BucketState;
-use crate::{AppendObserver, Client, Error, InputError, PendingAppend, Saved, UnavailableCause};
+use crate::{AppendObserver, Client, Error, InputError, KnownCheckpoint, PendingAppend, Saved, UnavailableCause};
 
 /// The number of checkpoints without a consistency proof at which appends are refused.
 const MAX_UNLINKED_COUNT: usize = 1024;
@@ -49,6 +49,11 @@ impl Bucket {
     /// Returns the highest checkpoint that this handle has verified. Every later read extends it.
     pub fn get_known_checkpoint(&self) -> Checkpoint {
         self.state.verified.get_checkpoint()
+    }
+
+    /// Returns the same with its peaks, for [`Client::resume_bucket`].
+    pub fn get_checkpoint_with_peaks(&self) -> KnownCheckpoint {
+        self.state.verified.get_checkpoint_with_peaks()
     }
 
     /// Returns a handle that reads entries and proofs from `provider` only, without failover.

@@ -21,7 +21,7 @@ pub fn check_stored_state(
     }
     if let Ok(mut stored) = StoredBucket::decode_value("bucket", &value) {
         for round in [1, 3, 2] {
-            stored.known.insert_checkpoint(Checkpoint { round, size: round, ..initial }, &[]).ok();
+            stored.known.insert_checkpoint(Checkpoint { round, size: round, ..initial }.into(), &[]).ok();
         }
         assert!(StoredBucket::decode_value("bucket", &stored.encode_value()).is_ok());
         stored.into_state(key).ok();

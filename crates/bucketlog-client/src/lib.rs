@@ -54,7 +54,7 @@ pub use append::{AppendObserver, PendingAppend};
 pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
-pub use bucketlog_client_core::{Failure, LogEntry, ProviderFailures, Saved, VerifiedHead};
+pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};
 pub use bucketlog_protocol::api::Refusal;
 pub use bucketlog_rpc::{Connector, DeviceConnector};
 pub use client::{Client, ClientStatistics};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bucketlog_client_core::{Answer, Failure, Query, Task};
+use bucketlog_client_core::{Answer, Failure, KnownCheckpoint, Peaks, Query, Task};
 use bucketlog_proof::file::{ContinuityFile, EpochCheckpoint};
 use bucketlog_proof::migration::{
     AbortReason, MAX_MIGRATIONS_PER_TRANSACTION, MigrationOperation, MigrationRecord, MigrationRequest,
@@ -181,7 +181,8 @@ impl Bucket {
         let continuity = self.prove_continuity(epoch).await?;
         let record = self.shared().verify_bucket_record(self.id(), &continuity.first.bucket_record)?;
         // A new primary proves that its log extends the first checkpoint and all that this handle saw before.
-        self.record_checkpoint(continuity.first.checkpoint.checkpoint, Vec::new()).await?;
+        let checkpoint = continuity.first.checkpoint.checkpoint;
+        self.record_checkpoint(KnownCheckpoint { checkpoint, peaks: Peaks::Unavailable }).await?;
         Self { pinned_provider: None, ..self.clone() }.read_any_head().await?;
         Ok(Migrated { record, continuity: Some(continuity) })
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use bucketlog_client_core::KnownCheckpoints;
+use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints};
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -121,9 +121,14 @@ impl Client {
     /// Builds a handle from trusted state, without I/O. It never uses the store, and leaves nothing in the client.
     ///
     /// `known` is an earlier handle's [`Bucket::get_known_checkpoint`]. Each attached handle acts as its own device.
+    /// Reads fail if `known` ends inside a collapsed run, so pass a stored checkpoint to [`Self::resume_bucket`].
     pub fn attach_bucket(&self, record: BucketRecord, key: SigningKey, known: Option<Checkpoint>) -> Bucket {
-        let known = KnownCheckpoints::new(known.unwrap_or_else(|| Checkpoint::initial(record.bucket)));
-        let verified = bucketlog_client_core::BucketState::new(record, known, None, false);
+        self.resume_bucket(record, key, known.unwrap_or_else(|| Checkpoint::initial(record.bucket)).into())
+    }
+
+    /// Like [`Self::attach_bucket`], from an earlier handle's [`Bucket::get_checkpoint_with_peaks`] of any age.
+    pub fn resume_bucket(&self, record: BucketRecord, key: SigningKey, known: KnownCheckpoint) -> Bucket {
+        let verified = bucketlog_client_core::BucketState::new(record, KnownCheckpoints::new(known), None, false);
         self.build_handle(Arc::new(BucketState::new(verified, key.clone(), None)), key)
     }
 

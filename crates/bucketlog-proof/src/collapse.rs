@@ -157,12 +157,12 @@ impl DeletionProof {
 }
 
 impl VerifiedCheckpoint {
-    /// Returns true if one of `collapses` proves that the log of `old_size` entries ends inside a collapsed run.
-    ///
-    /// The hashes that would link that log to this checkpoint are gone, so only the co-signatures vouch for the link.
-    pub fn has_collapsed_size(&self, old_size: u64, collapses: &[DeletionProof]) -> bool {
-        let splits = |collapse: Collapse| collapse.runs.iter().any(|run| run.splits_at(old_size));
-        let proof = collapses.iter().find(|proof| Collapse::from_entry(&proof.entry).is_some_and(splits));
-        proof.is_some_and(|proof| proof.verify_collapse(self).is_ok())
+    /// Returns the run inside which the log of `old_size` entries ends, and its horizon, if one of `collapses` proves one.
+    pub fn find_split_run(&self, old_size: u64, collapses: &[DeletionProof]) -> Option<(RunBounds, Horizon)> {
+        let (proof, run) = collapses.iter().find_map(|proof| {
+            Some((proof, Collapse::from_entry(&proof.entry)?.runs.into_iter().find(|run| run.splits_at(old_size))?))
+        })?;
+        proof.verify_collapse(self).ok()?;
+        Some((run, Horizon::from_header(&proof.entry.header)?))
     }
 }

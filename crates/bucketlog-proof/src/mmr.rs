@@ -50,8 +50,49 @@ impl Frontier {
         Ok(Self { size, peaks: list_aligned_subtrees(0..size).map(get_node).collect::<Result<_, E>>()? })
     }
 
+    /// Checks that `peaks` are those of the tree with `size` and `root`.
+    pub fn verify_peaks(peaks: Vec<Digest>, size: u64, root: &Digest) -> Result<Self, VerifyError> {
+        let frontier = Self { size, peaks };
+        frontier.check_peak_count()?;
+        check_root(root, frontier.root()).map(|()| frontier)
+    }
+
+    /// Returns the peaks of the tree of `size` leaves in which `path` is the verified path of leaf `index`.
+    ///
+    /// The path has only one hash for all the peaks after the leaf's. `later_peaks` are checked against it.
+    pub fn from_path(
+        leaf_hash: Digest,
+        (index, size): (u64, u64),
+        path: &[Digest],
+        later_peaks: &[Digest],
+    ) -> Result<Self, VerifyError> {
+        let level = (index ^ size).ilog2();
+        let mask = (1 << level) - 1;
+        check_field("later peak count", (size & mask).count_ones() as usize, later_peaks.len())?;
+        let (lower_path, upper_path) = path.split_at(level as usize);
+        let (later_root, earlier_peaks) = upper_path.split_at(later_peaks.len().min(1));
+        later_root.iter().try_for_each(|root| check_root(root, fold_peaks(later_peaks)))?;
+        let peak = compute_root(leaf_hash, index & mask, 1 << level, lower_path)?;
+        Ok(Self { size, peaks: earlier_peaks.iter().rev().chain([&peak]).chain(later_peaks).copied().collect() })
+    }
+
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    pub fn peaks(&self) -> &[Digest] {
+        &self.peaks
+    }
+
+    /// Returns the peaks after the one that contains leaf `index`. Requires `index < size`.
+    pub fn get_later_peaks(&self, index: u64) -> &[Digest] {
+        &self.peaks[round_up_to_peak(index + 1, self.size).count_ones() as usize..]
+    }
+
+    /// Returns the tree of the fewest leading peaks that has at least `min_size` leaves. Requires `min_size <= size`.
+    pub fn to_prefix(&self, min_size: u64) -> Self {
+        let size = round_up_to_peak(min_size, self.size);
+        Self { size, peaks: self.peaks.iter().copied().take(size.count_ones() as usize).collect() }
     }
 
     pub fn root(&self) -> Digest {
@@ -90,6 +131,12 @@ impl Frontier {
         self.peaks.push(hash);
         self.size += 1 << level;
     }
+}
+
+/// Returns the first size from `min_size` on at which a peak of the tree of `size` leaves starts or ends.
+/// Requires `min_size <= size`.
+pub fn round_up_to_peak(min_size: u64, size: u64) -> u64 {
+    min_size.checked_sub(1).map_or(0, |index| size & (u64::MAX << (index ^ size).ilog2()))
 }
 
 /// A leaf's position and path in a tree whose root is signed together with `size`.
@@ -289,7 +336,7 @@ fn list_siblings(first_level: u32, index: u64, size: u64) -> impl Iterator<Item 
 }
 
 /// Lists the largest perfect subtrees that cover `range`, from left to right.
-pub(crate) fn list_aligned_subtrees(range: Range<u64>) -> impl Iterator<Item = NodeId> {
+pub fn list_aligned_subtrees(range: Range<u64>) -> impl Iterator<Item = NodeId> {
     let mut start = range.start;
     std::iter::from_fn(move || {
         let level = range.end.checked_sub(start)?.checked_ilog2()?.min(start.trailing_zeros());

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::limits::MAX_RANGE_DELETIONS;
 pub use bucketlog_proof::limits::MAX_RANGE_ENTRIES;
 use bucketlog_proof::market::LimitError;
-use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
+use bucketlog_proof::mmr::{list_aligned_subtrees, prove_consistency, prove_inclusion, round_up_to_peak};
 use bucketlog_proof::{
     BucketId, CollapsedRun, DeletionProof, Digest, Entry, EntryHeader, EntryKind, EntryProof, Frontier, LogPosition,
     LogRange, Receipt, SignedCheckpoint,
@@ -22,7 +22,12 @@ pub const MAX_RANGE_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AppendReply {
     Acknowledged(Receipt),
-    Saved { checkpoint: SignedCheckpoint, proof: EntryProof },
+    /// `later_peaks` are the checkpoint's peaks after the one that contains the entry.
+    Saved {
+        checkpoint: SignedCheckpoint,
+        proof: EntryProof,
+        later_peaks: Vec<Digest>,
+    },
     Refused(Refusal),
 }
 
@@ -164,20 +169,34 @@ pub fn read_limited_range(
     Ok(FetchResponse { checkpoint, range: is_proven.then_some(range) })
 }
 
-/// Returns the consistency proof from `old_size` to `size`. If a run has removed its hashes, it is empty, and the proof of
-/// that run's collapse entry is added to `collapses`. Requires `old_size <= size`.
+/// Returns the consistency proof from `old_size` to `size`. Requires `old_size <= size`.
+///
+/// If a run has removed its hashes, it also returns the proof of that run's collapse entry. The consistency proof then
+/// starts at the last peak of `old_size` that has an entry before the run, which the run's subtrees always allow.
 pub fn prove_prefix(
     reader: &impl LogReader,
     bucket: &BucketId,
     (old_size, size): (u64, u64),
-    collapses: &mut Vec<DeletionProof>,
-) -> Result<Vec<Digest>, StorageError> {
-    prove_consistency(old_size, size, |node| reader.get_node(bucket, node)).or_else(|error| {
+) -> Result<(Vec<Digest>, Option<DeletionProof>), StorageError> {
+    let prove_size = |old_size| prove_consistency(old_size, size, |node| reader.get_node(bucket, node));
+    prove_size(old_size).map(|path| (path, None)).or_else(|error| {
         let mut runs = reader.list_runs(bucket, old_size..old_size + 1)?.into_iter();
         let run = runs.find(|run| run.bounds.splits_at(old_size) && run.collapsed_by < size).ok_or(error)?;
-        collapses.push(prove_deletion(reader, bucket, run.collapsed_by, size)?);
-        Ok(Vec::new())
+        let path = prove_size(round_up_to_peak(run.bounds.sequences.start, old_size))?;
+        Ok((path, Some(prove_deletion(reader, bucket, run.collapsed_by, size)?)))
     })
+}
+
+/// Returns the peaks of the log of `size` entries that follow the one with entry `sequence`. Requires `sequence < size`.
+pub fn load_later_peaks(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+) -> Result<Vec<Digest>, StorageError> {
+    list_aligned_subtrees(round_up_to_peak(sequence + 1, size)..size)
+        .map(|node| reader.get_node(bucket, node))
+        .collect()
 }
 
 /// Proves entry `sequence`, which is not collapsed, without reading it. Requires `sequence < size`.

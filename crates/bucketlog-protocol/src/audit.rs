@@ -51,9 +51,10 @@ pub fn build_answer(
     let signed = get_checkpoint()?;
     let checkpoint = &signed.checkpoint;
     let samples = prove_samples(store, checkpoint, entries)?;
-    let mut collapses = Vec::new();
-    let path = prove_prefix(store, &checkpoint.bucket, (challenged.size, checkpoint.size), &mut collapses)?;
-    let samples = collapses.into_iter().map(Sample::from_collapse).chain(samples).collect();
+    let (path, collapse) = prove_prefix(store, &checkpoint.bucket, (challenged.size, checkpoint.size))?;
+    // The ledger lacks the peaks of the challenged checkpoint, so it could not check a partial proof.
+    let path = if collapse.is_some() { Vec::new() } else { path };
+    let samples = collapse.into_iter().map(Sample::from_collapse).chain(samples).collect();
     Ok(ChallengeAnswer { checkpoint: signed, path, samples })
 }
 

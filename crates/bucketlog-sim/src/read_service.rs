@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_proof::ProgressQuery;
 use bucketlog_proof::fresh::FreshnessProof;
-use bucketlog_proof::mmr::prove_consistency;
+use bucketlog_proof::{Frontier, ProgressQuery};
 use bucketlog_protocol::api::{Refusal, read_range};
 use bucketlog_protocol::device::{ReadRequest, ReadResponse};
 use bucketlog_protocol::relay::RelayInput;
@@ -68,35 +67,13 @@ impl ReadService {
             if fetched.range.is_none() && query.max_count > 0 && query.first_sequence < size {
                 return Err(Refusal::CatchingUp);
             }
-            let consistency_paths = prove_known_sizes(disk, &query, size);
-            Ok((
-                Box::new(ReadResponse {
-                    collapses: Vec::new(),
-                    checkpoint: fetched.checkpoint,
-                    range: fetched.range,
-                    consistency_paths,
-                }),
-                proof,
-            ))
+            let response = ReadResponse::load(disk, &query.bucket, fetched, &query.known_sizes, &Frontier::default());
+            Ok((Box::new(response.expect(STORAGE_ERROR)), proof))
         });
         Some(Packet::ReadReply { request_id: token.request_id, result })
     }
 }
 
-/// Returns the consistency paths that `query` asks for, to the log of `size` entries. They are empty if `disk` lacks it.
-pub(crate) fn prove_known_sizes(
-    disk: &SharedDisk,
-    query: &ReadRequest,
-    size: u64,
-) -> Vec<Vec<bucketlog_proof::Digest>> {
-    let is_stored = size <= get_size(disk, query);
-    let prove_size = |known_size: &u64| match is_stored && (1..=size).contains(known_size) {
-        true => prove_consistency(*known_size, size, |node| disk.get_node(&query.bucket, node)).expect(STORAGE_ERROR),
-        false => Vec::new(),
-    };
-    query.known_sizes.iter().map(prove_size).collect()
-}
-
-fn get_size(disk: &SharedDisk, query: &ReadRequest) -> u64 {
+pub(crate) fn get_size(disk: &SharedDisk, query: &ReadRequest) -> u64 {
     disk.get_checkpoint(&query.bucket).expect(STORAGE_ERROR).map_or(0, |signed| signed.checkpoint.size)
 }

@@ -12,7 +12,7 @@ use bucketlog_proof::{
 
 use self::epochs::KnownEpochs;
 pub use self::epochs::MAX_EARLIER_EPOCH_COUNT;
-pub use self::known::{KnownCheckpoints, Prefix};
+pub use self::known::{KnownCheckpoint, KnownCheckpoints, Peaks, Prefix};
 use crate::{Fork, OperationId};
 
 /// The verified epochs and checkpoints of a bucket. The application's handles and their operations share it, and the
@@ -97,13 +97,18 @@ impl BucketState {
         self.lock().known.highest()
     }
 
+    /// Returns the same with its peaks.
+    pub fn get_checkpoint_with_peaks(&self) -> KnownCheckpoint {
+        self.lock().known.iter().next().expect("the highest checkpoint is the first").clone()
+    }
+
     /// Returns the number of checkpoints that await a consistency proof.
     pub fn count_unlinked_checkpoints(&self) -> usize {
         self.lock().known.unlinked_count()
     }
 
     /// Adds a checkpoint that the caller has verified. The next read must extend it.
-    pub fn insert_checkpoint(&self, checkpoint: Checkpoint, prefixes: &[Prefix]) -> Result<(), Fork> {
+    pub fn insert_checkpoint(&self, checkpoint: KnownCheckpoint, prefixes: &[Prefix]) -> Result<(), Fork> {
         self.lock().known.insert_checkpoint(checkpoint, prefixes).map(drop)
     }
 

@@ -1,12 +1,15 @@
 //! Applies the verified receipts and saved replies of appends.
 
+use bucketlog_proof::Receipt;
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
-use bucketlog_proof::{Checkpoint, Receipt};
 use bucketlog_protocol::device::MAX_KNOWN_SIZES;
 
 use super::operation::{PendingOperation, Purpose};
 use super::{ClientCore, Completion};
-use crate::{Answer, CheckpointUpdate, Event, Fork, OperationError, OperationId, Prefix, Query, Saved, Target, Task};
+use crate::{
+    Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, OperationError, OperationId, Query, Saved, Target, Task,
+    VerifiedTree,
+};
 
 /// The number of unlinked checkpoints at which an append starts a read to link them.
 const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
@@ -15,8 +18,10 @@ const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
 ///
 /// Repeated appends and reordered replies have such numbers, and only a consistency proof tells them from a fork.
 pub(super) struct Overlap {
-    pub known: Checkpoint,
-    pub received: Checkpoint,
+    pub known: KnownCheckpoint,
+    pub received: KnownCheckpoint,
+    /// One more than the highest sequence number in `appends`.
+    pub end_sequence: u64,
     appends: Vec<(OperationId, Saved)>,
 }
 
@@ -35,12 +40,12 @@ impl ClientCore {
         &mut self,
         operation: &mut PendingOperation,
         saved: Saved,
-        prefixes: Vec<Prefix>,
+        tree: VerifiedTree,
     ) -> Completion {
         let received = *saved.checkpoint.checkpoint();
         let bucket = operation.request.bucket.lock();
         let known = bucket.known.find_overlap(&received, saved.sequence);
-        let known = known.filter(|_| bucket.known.check_checkpoint(&received, &prefixes).is_ok());
+        let known = known.filter(|_| bucket.known.check_checkpoint(&received, &tree.prefixes).is_ok());
         let (unlinked_count, check_id) = (bucket.known.unlinked_count(), bucket.consistency_check);
         drop(bucket);
         let running_check = check_id.and_then(|id| self.operations.get_mut(&id)).map(|check| &mut check.purpose);
@@ -48,16 +53,20 @@ impl ClientCore {
             if unlinked_count >= LINK_THRESHOLD && running_check.is_none() {
                 self.start_consistency_check(operation, None);
             }
-            let (result, update) = self.record_checkpoint(operation, saved.checkpoint.signed(), prefixes);
+            let (result, update) = self.record_checkpoint(operation, saved.checkpoint.signed(), tree);
             return Completion { result: result.map(|()| Answer::Saved(saved)).map_err(Into::into), update };
         };
-        let append = (operation.id, saved.clone());
+        let (append, end_sequence) = ((operation.id, saved.clone()), saved.sequence + 1);
+        let received = tree.to_known_checkpoint(received);
         match running_check {
-            Some(Purpose::Consistency(Some(overlap))) if (overlap.known, overlap.received) == (known, received) => {
+            Some(Purpose::Consistency(Some(overlap))) if (&overlap.known, &overlap.received) == (&known, &received) => {
+                overlap.end_sequence = overlap.end_sequence.max(end_sequence);
                 overlap.appends.push(append);
             }
-            _ => self
-                .start_consistency_check(operation, Some(Box::new(Overlap { known, received, appends: vec![append] }))),
+            _ => {
+                let overlap = Overlap { known, received, end_sequence, appends: vec![append] };
+                self.start_consistency_check(operation, Some(Box::new(overlap)));
+            }
         }
         // The check now reports the result to the application.
         operation.purpose = Purpose::Consistency(None);
@@ -66,14 +75,14 @@ impl ClientCore {
 
     pub(super) fn finish_overlapping_appends(
         &mut self,
-        Overlap { known, received, appends }: Overlap,
+        Overlap { known, received, appends, .. }: Overlap,
         result: Result<Answer, OperationError>,
         update: Option<CheckpointUpdate>,
     ) {
         let result = match result {
             // Two primaries cannot prove that two co-signed checkpoints are of one log, and an honest one could.
             Err(OperationError::Invalid(_)) => {
-                Err(Fork { known: Box::new(known), received: Box::new(received) }.into())
+                Err(Fork { known: Box::new(known.checkpoint), received: Box::new(received.checkpoint) }.into())
             }
             result => result.map(drop),
         };

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use bucketlog_proof::{Checkpoint, ProviderId, ReadNonce};
+use bucketlog_proof::{ProviderId, ReadNonce};
 
 use super::appends::Overlap;
 use super::subscriptions::Subscription;
 use crate::connection::Wait;
 use crate::failure::FailureLog;
 use crate::health::RequestClass;
-use crate::{Operation, OperationId, Target, Task};
+use crate::{KnownCheckpoint, Operation, OperationId, Target, Task};
 
 /// A request ID is its operation's ID followed by the attempt's number.
 const ATTEMPT_BITS: u32 = u16::BITS;
@@ -82,7 +82,7 @@ pub(super) struct Attempt {
     /// The time without progress after which it is late, apart from what depends on measurements.
     pub timeout: Duration,
     /// The checkpoints that its next response must extend, highest first.
-    pub known: Vec<Checkpoint>,
+    pub known: Vec<KnownCheckpoint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +120,11 @@ impl PendingOperation {
 
     pub fn get_class(&self) -> RequestClass {
         if matches!(self.request.task, Task::Append { .. }) { RequestClass::Append } else { RequestClass::Read }
+    }
+
+    /// Returns the size up to which the response must prove the first two of [`Attempt::known`], whatever is collapsed.
+    pub fn get_min_proven_size(&self) -> u64 {
+        if let Purpose::Consistency(Some(overlap)) = &self.purpose { overlap.end_sequence } else { 0 }
     }
 
     pub fn is_download(&self) -> bool {

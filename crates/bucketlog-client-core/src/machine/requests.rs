@@ -1,7 +1,7 @@
 //! Builds the request of an attempt, and queues it on an open connection.
 
+use bucketlog_proof::ProviderId;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{Checkpoint, ProviderId};
 use bucketlog_protocol::api::MAX_RANGE_BYTES;
 use bucketlog_protocol::device::{
     APPEND_OVERHEAD_BYTES, MAX_KNOWN_SIZES, MAX_WHOLE_MESSAGE_BYTES, PolicyRequest, ProveRequest, ReadRequest, Request,
@@ -12,7 +12,7 @@ use super::operation::{Attempt, PendingOperation, Phase, Purpose};
 use crate::health::RequestClass;
 use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, get_transfer_time};
 use crate::verify::get_min_round;
-use crate::{Failure, Task};
+use crate::{Failure, KnownCheckpoint, Task};
 
 /// A receiver sees no byte of a TLS record, which has up to this many, before it has all of them.
 const TLS_RECORD_BYTES: u64 = 16 << 10;
@@ -89,7 +89,7 @@ impl ClientCore {
         });
     }
 
-    fn build_request(&self, operation: &PendingOperation, provider: ProviderId, known: &[Checkpoint]) -> Request {
+    fn build_request(&self, operation: &PendingOperation, provider: ProviderId, known: &[KnownCheckpoint]) -> Request {
         let (state, task) = (&operation.request.bucket, &operation.request.task);
         let (bucket, max_bytes) = (state.id(), MAX_RANGE_BYTES as u32);
         let get_grant = || state.get_grant(&operation.request.key, &self.network, provider);
@@ -102,7 +102,7 @@ impl ClientCore {
                 max_count: query.max_count,
                 min_round: get_min_round(query, known),
                 is_fresh: false,
-                known_sizes: known.iter().map(|checkpoint| checkpoint.size).collect(),
+                known_sizes: known.iter().map(|known| known.checkpoint.size).collect(),
             }
         };
         match *task {
@@ -130,16 +130,16 @@ impl ClientCore {
 }
 
 /// Lists the checkpoints that the response must extend. Only reads have consistency proofs.
-fn list_known_checkpoints(operation: &PendingOperation) -> Vec<Checkpoint> {
+fn list_known_checkpoints(operation: &PendingOperation) -> Vec<KnownCheckpoint> {
     if !matches!(operation.request.task, Task::Read(_) | Task::FreshRead(_) | Task::Subscribe { .. }) {
         return Vec::new();
     }
     let mut checkpoints = match &operation.purpose {
-        Purpose::Consistency(Some(overlap)) => vec![overlap.known, overlap.received],
+        Purpose::Consistency(Some(overlap)) => vec![overlap.known.clone(), overlap.received.clone()],
         _ => Vec::new(),
     };
     let bucket = operation.request.bucket.lock();
-    checkpoints.extend(bucket.known.list_checkpoints().take(MAX_KNOWN_SIZES - checkpoints.len()));
+    checkpoints.extend(bucket.known.iter().take(MAX_KNOWN_SIZES - checkpoints.len()).cloned());
     checkpoints
 }
 

@@ -7,7 +7,7 @@ use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedCheckpoint, Signe
 use super::operation::{PendingOperation, Phase, to_operation_id};
 use super::{ClientCore, Completion};
 use crate::verify::{Claim, DeferredVerifier, ResponseChecker};
-use crate::{Answer, CheckpointUpdate, Failure, Fork, Prefix};
+use crate::{Answer, CheckpointUpdate, Failure, Fork, VerifiedTree};
 
 /// A response whose hashes and paths are checked, and whose signatures are not.
 struct CheckedResponse {
@@ -32,6 +32,7 @@ impl ClientCore {
                 bucket: &operation.request.bucket,
                 provider: self.providers[attempt.provider_index].id,
                 known: &attempt.known,
+                min_proven_size: operation.get_min_proven_size(),
                 nonce: &operation.nonce,
                 verifier: &verifier,
             };
@@ -71,10 +72,10 @@ impl ClientCore {
     fn apply_claim(&mut self, operation: &mut PendingOperation, request_id: u64, claim: Claim) -> Option<Completion> {
         let (attempt_index, now) = (operation.find_request(request_id)?, self.now);
         if operation.subscription.is_some() {
-            let Claim::Answer(Answer::Read(head, entries), prefixes) = claim else {
+            let Claim::Answer(Answer::Read(head, entries), tree) = claim else {
                 unreachable!("a subscription's claims are reads")
             };
-            return self.accept_push(operation, attempt_index, (head, entries), prefixes);
+            return self.accept_push(operation, attempt_index, (head, entries), tree);
         }
         let attempt = &mut operation.attempts[attempt_index];
         let provider_index = attempt.provider_index;
@@ -83,23 +84,23 @@ impl ClientCore {
             connection.round_trip = connection.round_trip.min(Some(now - attempt.wait.started_at));
             connection.progress.record_response(&mut attempt.wait, now);
         }
-        let (answer, prefixes) = match claim {
+        let (answer, tree) = match claim {
             Claim::Receipt(receipt) => {
                 self.accept_receipt(operation, receipt);
                 return None;
             }
-            Claim::Answer(answer, prefixes) => (answer, prefixes),
+            Claim::Answer(answer, tree) => (answer, tree),
         };
         self.record_success(operation, request_id);
         self.remove_attempt(operation, 0);
         Some(match answer {
-            Answer::Saved(saved) => self.accept_saved(operation, saved, prefixes),
+            Answer::Saved(saved) => self.accept_saved(operation, saved, tree),
             answer => {
                 if let Answer::Location(Some(lookup)) = &answer {
                     self.adopt_lookup(&operation.request.bucket, lookup.clone());
                 }
                 let (result, update) = match answer.get_checkpoint() {
-                    Some(signed) => self.record_checkpoint(operation, signed, prefixes),
+                    Some(signed) => self.record_checkpoint(operation, signed, tree),
                     None => (Ok(()), None),
                 };
                 Completion { result: result.map(|()| answer).map_err(Into::into), update }
@@ -112,11 +113,11 @@ impl ClientCore {
         &mut self,
         operation: &PendingOperation,
         signed: &SignedCheckpoint,
-        prefixes: Vec<Prefix>,
+        tree: VerifiedTree,
     ) -> (Result<(), Fork>, Option<CheckpointUpdate>) {
         let (state, checkpoint) = (&operation.request.bucket, signed.checkpoint);
         let mut bucket = state.lock();
-        let result = bucket.known.insert_checkpoint(checkpoint, &prefixes);
+        let result = bucket.known.insert_checkpoint(tree.to_known_checkpoint(checkpoint), &tree.prefixes);
         if result == Ok(true) && bucket.known.highest() == checkpoint {
             bucket.signed = Some(Box::new(signed.clone()));
             self.woken_operations.extend(&bucket.subscriptions);
@@ -126,6 +127,6 @@ impl ClientCore {
             self.start_lookup(operation, None, None);
         }
         let has_update = state.is_stored() && result != Ok(false);
-        (result.map(drop), has_update.then(|| CheckpointUpdate { signed: Box::new(signed.clone()), prefixes }))
+        (result.map(drop), has_update.then(|| CheckpointUpdate { signed: Box::new(signed.clone()), tree }))
     }
 }

@@ -12,7 +12,8 @@ use super::{ClientCore, Completion};
 use crate::health::Preference;
 use crate::verify::report_malformed;
 use crate::{
-    Answer, Event, Failure, LogEntry, OperationError, OperationId, Output, Prefix, Query, Target, Task, VerifiedHead,
+    Answer, Event, Failure, LogEntry, OperationError, OperationId, Output, Query, Target, Task, VerifiedHead,
+    VerifiedTree,
 };
 
 /// The most [`Event::Entries`] that are in transit or not yet consumed. It bounds an unpolled subscription's memory.
@@ -147,21 +148,22 @@ impl ClientCore {
         operation: &mut PendingOperation,
         attempt_index: usize,
         (head, entries): (VerifiedHead, Vec<LogEntry>),
-        prefixes: Vec<Prefix>,
+        tree: VerifiedTree,
     ) -> Option<Completion> {
         let (request_id, now) = (operation.attempts[attempt_index].request_id, self.now);
         if operation.get_subscription_credit() == 0 {
             let failure = report_malformed("the subscription has no credit");
             return self.fail_attempt(operation, request_id, failure).err().map(Into::into);
         }
+        let known = tree.to_known_checkpoint(head.checkpoint);
         let (result, update) = match &head.signed {
-            Some(signed) => self.record_checkpoint(operation, signed, prefixes),
+            Some(signed) => self.record_checkpoint(operation, signed, tree),
             None => (Ok(()), None),
         };
         if let Err(fork) = result {
             return Some(Completion { result: Err(fork.into()), update });
         }
-        operation.attempts[attempt_index].known = vec![head.checkpoint];
+        operation.attempts[attempt_index].known = vec![known];
         // A source that owes entries cannot satisfy its timeout with empty responses.
         let is_first = operation.subscription.as_mut()?.source_request_id.replace(request_id) != Some(request_id);
         if is_first || !entries.is_empty() {

@@ -114,7 +114,7 @@ impl Bucket {
         let head = highest.filter(|head| head.signed.is_some()).ok_or(head_error)?;
         let (size, known) = (head.checkpoint.size, self.get_known_checkpoint());
         if head.checkpoint.round >= known.round {
-            self.record_checkpoint(head.checkpoint, Vec::new()).await?;
+            self.record_checkpoint(stateless.get_checkpoint_with_peaks()).await?;
             return Ok(Source { bucket: self.clone(), head, is_fresh: false, copies: None });
         }
         if size < known.size && !options.allows_missing_tail {

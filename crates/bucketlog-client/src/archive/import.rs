@@ -64,9 +64,9 @@ impl Client {
             .buy_capacity(imported.bucket.id(), owner, (archive.checkpoint().size, total_byte_count), options.max_cost)
             .await?;
         // A handle without stored state keeps no receipts, which would cost two updates of the store per entry.
-        let known = Some(imported.bucket.get_known_checkpoint());
+        let known = imported.bucket.get_checkpoint_with_peaks();
         let (bucket, source) =
-            (self.attach_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
+            (self.resume_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
         let mut size = imported.resumed_count;
         let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
         let mut signing = spawn_signing(read_imported_entries(archive.clone(), size));
@@ -83,7 +83,7 @@ impl Client {
                 size += 1;
             }
         }
-        imported.bucket.record_checkpoint(bucket.get_known_checkpoint(), Vec::new()).await?;
+        imported.bucket.record_checkpoint(bucket.get_checkpoint_with_peaks()).await?;
         imported.is_source_unavailable = !self.replace_source(archive, &imported.bucket, imported.bucket_index).await?;
         Ok(imported)
     }

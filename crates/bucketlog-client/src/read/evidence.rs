@@ -19,7 +19,7 @@ impl Bucket {
     pub async fn prove(&self, sequence: u64) -> Result<ProofFile, Error> {
         self.confirm_entry(sequence).await?;
         let (provider, response) = self.fetch_proof(EntryKey::Sequence(sequence), self.get_read_target()).await?;
-        let ProveResponse { header, proof, checkpoint, anchor } = response;
+        let ProveResponse { header, proof, checkpoint, anchor, .. } = response;
         let link_checkpoint = async {
             let is_linked = self.state.verified.count_unlinked_checkpoints() == 0;
             if is_linked { Ok(()) } else { self.read_any_head().await.map(drop) }

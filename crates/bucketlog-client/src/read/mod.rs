@@ -4,8 +4,7 @@ mod evidence;
 mod range;
 mod subscription;
 
-use bucketlog_client_core::{Answer, Prefix, Query, Target, Task};
-use bucketlog_proof::Checkpoint;
+use bucketlog_client_core::{Answer, KnownCheckpoint, Query, Target, Task};
 use futures::stream::BoxStream;
 
 pub(crate) use self::range::{flatten_pages, resolve_bounds};
@@ -84,10 +83,10 @@ impl Bucket {
         if sequence < size { Ok(()) } else { Err(Error::EntryNotFound { sequence, size }) }
     }
 
-    /// Adds a checkpoint that was verified outside the core to extend `prefixes`, and returns once that is durable.
-    pub(crate) async fn record_checkpoint(&self, checkpoint: Checkpoint, prefixes: Vec<Prefix>) -> Result<(), Error> {
-        self.state.verified.insert_checkpoint(checkpoint, &prefixes)?;
-        let change = self.state.is_stored.then_some(Change::InsertCheckpoint(checkpoint, prefixes));
+    /// Adds a checkpoint that was verified outside the core, and returns once that is durable.
+    pub(crate) async fn record_checkpoint(&self, checkpoint: KnownCheckpoint) -> Result<(), Error> {
+        self.state.verified.insert_checkpoint(checkpoint.clone(), &[])?;
+        let change = self.state.is_stored.then_some(Change::InsertCheckpoint(checkpoint, Vec::new()));
         self.shared().persistence.apply_changes(self.id(), Vec::from_iter(change)).await
     }
 

@@ -58,9 +58,10 @@ impl Shared {
             return handle_result(Ok(()));
         }
         let mut changes = Vec::new();
-        if let Some(CheckpointUpdate { signed, prefixes }) = update {
+        if let Some(CheckpointUpdate { signed, tree }) = update {
             self.examine_checkpoint(state, &signed);
-            changes.extend([Change::InsertCheckpoint(signed.checkpoint, prefixes), Change::KeepSignatures(signed)]);
+            let known = tree.to_known_checkpoint(signed.checkpoint);
+            changes.extend([Change::InsertCheckpoint(known, tree.prefixes), Change::KeepSignatures(signed)]);
         }
         changes.extend(change);
         self.persistence.queue_changes(state.id, changes, handle_result);

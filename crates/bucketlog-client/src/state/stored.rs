@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_client_core::{KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
+use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
 use bucketlog_proof::{
     BucketRecord, Checkpoint, Digest, EntryHeader, ProviderId, ProviderRecord, Receipt, Record, RecordProof,
     SignedCheckpoint, SigningKey, decode, encode,
@@ -81,7 +81,7 @@ impl Addresses {
 pub(crate) enum Change {
     /// Changes the network's [`Addresses`], and not the bucket.
     InsertAddresses(Addresses),
-    InsertCheckpoint(Checkpoint, Vec<Prefix>),
+    InsertCheckpoint(KnownCheckpoint, Vec<Prefix>),
     /// Keeps the signatures of a checkpoint if it is the highest.
     KeepSignatures(Box<SignedCheckpoint>),
     /// The verified proof of a bucket record.
@@ -115,7 +115,7 @@ impl StoredBucket {
         match change {
             Change::InsertAddresses(_) => {}
             Change::InsertCheckpoint(checkpoint, prefixes) => {
-                _ = self.known.insert_checkpoint(*checkpoint, prefixes)?
+                _ = self.known.insert_checkpoint(checkpoint.clone(), prefixes)?
             }
             Change::KeepSignatures(signed) => {
                 if self.known.highest() == signed.checkpoint {
@@ -180,10 +180,10 @@ pub(crate) trait StoredValue: BorshSerialize + BorshDeserialize {
 }
 
 impl StoredValue for StoredBucket {
-    type Version1 = (Epochs, KnownCheckpoints, Receipts);
+    type Version1 = (Epochs, Checkpoint, Vec<Checkpoint>, Receipts);
 
-    fn from_version_1((epochs, known, receipts): Self::Version1) -> Self {
-        Self { epochs, known, receipts, signed: None }
+    fn from_version_1((epochs, highest, unlinked, receipts): Self::Version1) -> Self {
+        Self { epochs, known: KnownCheckpoints::from_version_1(highest, unlinked), receipts, signed: None }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The SDK against mock providers and a mock ledger, over real TLS connections on loopback.
 
 mod appends;
+mod collapse;
 mod devices;
 mod equivocation;
 mod mock;

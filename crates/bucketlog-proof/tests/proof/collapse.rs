@@ -44,7 +44,7 @@ fn range_may_replace_exactly_the_listed_run() {
         for first in 0..7 {
             assert_eq!(unpacked.verify(&checkpoint, first as u64).is_ok(), (start..end).contains(&first));
             let is_split = start < first && first < end;
-            assert_eq!(checkpoint.has_collapsed_size(first as u64, &range.deletions), is_split);
+            assert_eq!(checkpoint.find_split_run(first as u64, &range.deletions).is_some(), is_split);
         }
         let entries = range.into_entries(end as u64 - 1..u64::MAX);
         assert_eq!((entries[0].deleted_by, entries[0].collapsed_run.is_some()), (Some(6), true));
@@ -72,7 +72,7 @@ fn altered_run_or_collapse_entry_is_rejected() {
     // The collapse entry of another log.
     let mut range = build_range(&fixture, 0, 0, 5);
     range.deletions = build_range(&build_log(0, 5).0, 0, 0, 5).deletions;
-    assert!(range.verify(&checkpoint, 0).is_err() && !checkpoint.has_collapsed_size(1, &range.deletions));
+    assert!(range.verify(&checkpoint, 0).is_err() && checkpoint.find_split_run(1, &range.deletions).is_none());
 }
 
 #[test]

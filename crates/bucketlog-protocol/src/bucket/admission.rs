@@ -3,7 +3,7 @@
 use bucketlog_proof::{Digest, ProviderId, SignedEntry};
 
 use super::Bucket;
-use crate::api::{AppendReply, Refusal, prove_sequence};
+use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
 use crate::{Message, RequestToken, Storage, StorageError};
 
@@ -77,7 +77,8 @@ impl Bucket {
             return Ok(AppendReply::Refused(Refusal::CatchingUp));
         };
         let proof = prove_sequence(&context.storage, &self.id(), sequence, checkpoint.checkpoint.size)?;
-        Ok(AppendReply::Saved { checkpoint, proof })
+        let later_peaks = load_later_peaks(&context.storage, &self.id(), sequence, checkpoint.checkpoint.size)?;
+        Ok(AppendReply::Saved { checkpoint, proof, later_peaks })
     }
 
     /// Returns true if this primary can expect a round to be decided, and so may issue receipts.

@@ -209,7 +209,8 @@ impl Bucket {
                 for token in &queued.tokens {
                     let path = candidate.prove_entry(start, sequence);
                     let proof = EntryProof { sequence, byte_offset, path };
-                    context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof });
+                    let later_peaks = self.end.frontier.get_later_peaks(sequence).to_vec();
+                    context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof, later_peaks });
                 }
             }
             byte_offset += u64::from(entry.entry.header.blob_length);

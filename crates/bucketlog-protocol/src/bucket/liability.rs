@@ -25,6 +25,11 @@ impl Bucket {
             && checkpoint.count_dead_bytes() >= known.count_dead_bytes()
     }
 
+    /// Returns false for a position that no log reaches. A copy stores runs before it has a checkpoint that covers them.
+    pub(super) fn is_plausible_end(end: &LogPosition) -> bool {
+        end.frontier.size().max(end.byte_count) < MAX_LOG_COUNT
+    }
+
     /// Returns true if the stored checkpoint is of the active epoch, ends the log, and contains what this primary co-signed.
     pub(super) fn is_log_provable(&self) -> bool {
         self.checkpoint.epoch == self.info.record.epoch

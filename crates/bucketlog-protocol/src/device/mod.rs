@@ -79,6 +79,8 @@ pub enum Response {
     Saved {
         checkpoint: SignedCheckpoint,
         proof: EntryProof,
+        /// The checkpoint's peaks after the one that contains the entry.
+        later_peaks: Vec<bucketlog_proof::Digest>,
     },
     Read(Box<ReadResponse>),
     /// `proof` is for the provider's active epoch, which may be later than the device's.

@@ -2,8 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
-    BucketId, DeletionProof, Digest, EntryHeader, EntryProof, InclusionPath, LogRange, ReadGrant, SignedCheckpoint,
+    BucketId, DeletionProof, Digest, EntryHeader, EntryProof, Frontier, InclusionPath, LogRange, ReadGrant,
+    SignedCheckpoint,
 };
+
+use crate::api::{FetchResponse, prove_prefix};
+use crate::{LogReader, StorageError};
 
 /// The most consistency proofs that one read asks for.
 pub const MAX_KNOWN_SIZES: usize = 32;
@@ -33,8 +37,34 @@ pub struct ReadResponse {
     /// The consistency proof from each known size to `checkpoint`. It is empty if that size is 0 or exceeds the
     /// checkpoint's.
     pub consistency_paths: Vec<Vec<Digest>>,
-    /// The collapse entries inside whose runs a known size ends. Such a size has an empty consistency proof.
+    /// The collapse entries inside whose runs a known size ends. See [`prove_prefix`] for the proof of such a size.
     pub collapses: Vec<DeletionProof>,
+    /// The peaks of `checkpoint`, with which the reader can check such a proof later.
+    pub peaks: Vec<Digest>,
+}
+
+impl ReadResponse {
+    /// Adds the proofs of `known_sizes` to `fetched`. `end` saves reading the peaks if it has the checkpoint's size.
+    pub fn load(
+        reader: &impl LogReader,
+        bucket: &BucketId,
+        FetchResponse { checkpoint, range }: FetchResponse,
+        known_sizes: &[u64],
+        end: &Frontier,
+    ) -> Result<Self, StorageError> {
+        let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+        let peaks = match end.size() == size {
+            true => end.peaks().to_vec(),
+            false => Frontier::load(size, |node| reader.get_node(bucket, node))?.peaks().to_vec(),
+        };
+        let mut response = Self { checkpoint, range, consistency_paths: Vec::new(), collapses: Vec::new(), peaks };
+        for &known_size in known_sizes {
+            let (path, collapse) = prove_prefix(reader, bucket, (known_size.min(size), size))?;
+            response.consistency_paths.push(path);
+            response.collapses.extend(collapse.filter(|collapse| !response.collapses.contains(collapse)));
+        }
+        Ok(response)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +89,8 @@ pub struct ProveResponse {
     pub header: EntryHeader,
     pub proof: EntryProof,
     pub checkpoint: SignedCheckpoint,
+    /// The peaks of `checkpoint` after the one that contains the entry.
+    pub later_peaks: Vec<Digest>,
     /// `None` until the provider has put `checkpoint` in an anchor.
     pub anchor: Option<AnchorPath>,
 }

@@ -10,7 +10,7 @@ use bucketlog_proof::{
     BucketId, CachingVerifier, Checkpoint, Policy, ProgressQuery, PublicKey, ReadGrant, ReadNonce, SignatureVerifier,
     SignedDigest,
 };
-use bucketlog_protocol::api::{FetchResponse, Refusal, prove_entry, prove_prefix, read_limited_range};
+use bucketlog_protocol::api::{Refusal, load_later_peaks, prove_entry, read_limited_range};
 use bucketlog_protocol::device::OverloadCause;
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_protocol::{LogReader, StorageError};
@@ -89,19 +89,12 @@ impl ReadCall {
         let ReadRequest { bucket, first_sequence, max_count, known_sizes, .. } = request;
         self.run_read(access, move |session, state| {
             let max_count = audit::limit_read(session, &state.checkpoint, first_sequence, max_count)?;
-            let FetchResponse { checkpoint, range } =
-                read_limited_range(&session.store, &bucket, first_sequence, max_count, max_bytes)?;
-            let size = checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
-            if range.is_none() && max_count > 0 && first_sequence < size {
+            let fetched = read_limited_range(&session.store, &bucket, first_sequence, max_count, max_bytes)?;
+            let size = fetched.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+            if fetched.range.is_none() && max_count > 0 && first_sequence < size {
                 return Err(Refusal::CatchingUp.into());
             }
-            let mut collapses = Vec::new();
-            let prove_size = |&known_size: &u64| match known_size {
-                1.. if known_size <= size => prove_prefix(&session.store, &bucket, (known_size, size), &mut collapses),
-                _ => Ok(Vec::new()),
-            };
-            let consistency_paths = known_sizes.iter().map(prove_size).collect::<Result<_, _>>()?;
-            Ok(ReadResponse { checkpoint, range, consistency_paths, collapses })
+            Ok(ReadResponse::load(&session.store, &bucket, fetched, &known_sizes, &state.end.frontier)?)
         })
         .await
     }
@@ -135,7 +128,8 @@ impl ReadCall {
             budget.charge_response(costs::get_response_cost(header.blob_length as usize));
             let anchor =
                 store.prove_anchor(&stored)?.map(|proof| AnchorPath { root: proof.root, inclusion: proof.inclusion });
-            Ok(ProveResponse { header, proof, checkpoint: stored.signed, anchor })
+            let later_peaks = load_later_peaks(store, &bucket, sequence, stored.signed.checkpoint.size)?;
+            Ok(ProveResponse { header, proof, checkpoint: stored.signed, later_peaks, anchor })
         })
         .await
     }

@@ -89,7 +89,7 @@ impl Bucket {
                 receipt.verify(&entry.entry.header, &self.network, &self.primaries, &DirectVerifier).unwrap();
                 None
             }
-            AppendReply::Saved { checkpoint, proof } => {
+            AppendReply::Saved { checkpoint, proof, .. } => {
                 proof.verify(&entry.entry.header, &self.verify_checkpoint(checkpoint)).unwrap();
                 Some(Ok(proof.sequence))
             }

@@ -120,7 +120,9 @@ impl Device {
             loop {
                 let id = self.send_request(Request::Append(entry.clone())).await;
                 match self.receive_final_reply(id).await {
-                    Response::Saved { checkpoint, proof } => return AppendReply::Saved { checkpoint, proof },
+                    Response::Saved { checkpoint, proof, later_peaks } => {
+                        return AppendReply::Saved { checkpoint, proof, later_peaks };
+                    }
                     Response::Refused(Refusal::NoQuorum | Refusal::CatchingUp) => {}
                     response => panic!("the append got {response:?}"),
                 }

@@ -142,9 +142,11 @@ impl Wire for AppendResponse {
     fn into_proto(self) -> Self::Proto {
         let reply = match self.reply {
             AppendReply::Acknowledged(receipt) => Reply::Receipt(encode_bytes(&receipt)),
-            AppendReply::Saved { checkpoint, proof } => {
-                Reply::Saved(proto::Saved { checkpoint: encode_bytes(&checkpoint), proof: encode_bytes(&proof) })
-            }
+            AppendReply::Saved { checkpoint, proof, later_peaks } => Reply::Saved(proto::Saved {
+                checkpoint: encode_bytes(&checkpoint),
+                proof: encode_bytes(&proof),
+                later_peaks: encode_list(&later_peaks),
+            }),
             AppendReply::Refused(refusal) => Reply::Refusal(refusal.into_proto()),
         };
         proto::AppendResponse { request_id: self.request_id, reply: Some(reply) }
@@ -153,9 +155,11 @@ impl Wire for AppendResponse {
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
         let reply = match require_field(message.reply, "AppendResponse")? {
             Reply::Receipt(receipt) => AppendReply::Acknowledged(decode(&receipt)?),
-            Reply::Saved(saved) => {
-                AppendReply::Saved { checkpoint: decode(&saved.checkpoint)?, proof: decode(&saved.proof)? }
-            }
+            Reply::Saved(saved) => AppendReply::Saved {
+                checkpoint: decode(&saved.checkpoint)?,
+                proof: decode(&saved.proof)?,
+                later_peaks: decode_list(saved.later_peaks)?,
+            },
             Reply::Refusal(refusal) => AppendReply::Refused(Refusal::from_proto(refusal)?),
         };
         Ok(Self { request_id: message.request_id, reply })
@@ -186,6 +190,7 @@ impl Wire for ReadResponse {
             checkpoint: self.checkpoint.as_ref().map(encode_bytes),
             range: self.range.map(Wire::into_proto),
             collapses: encode_list(&self.collapses),
+            peaks: encode_list(&self.peaks),
             consistency_paths: self
                 .consistency_paths
                 .iter()
@@ -199,6 +204,7 @@ impl Wire for ReadResponse {
             checkpoint: decode_optional(message.checkpoint)?,
             range: message.range.map(Wire::from_proto).transpose()?,
             collapses: decode_list(message.collapses)?,
+            peaks: decode_list(message.peaks)?,
             consistency_paths: message
                 .consistency_paths
                 .into_iter()
@@ -276,6 +282,7 @@ impl Wire for ProveResponse {
             header: encode_bytes(&self.header),
             proof: encode_bytes(&self.proof),
             checkpoint: encode_bytes(&self.checkpoint),
+            later_peaks: encode_list(&self.later_peaks),
             anchor: self.anchor.map(encode_anchor),
         }
     }
@@ -288,6 +295,7 @@ impl Wire for ProveResponse {
             header: decode(&message.header)?,
             proof: decode(&message.proof)?,
             checkpoint: decode(&message.checkpoint)?,
+            later_peaks: decode_list(message.later_peaks)?,
             anchor: message.anchor.map(decode_anchor).transpose()?,
         })
     }

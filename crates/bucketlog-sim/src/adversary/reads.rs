@@ -2,9 +2,10 @@
 
 use bucketlog_proof::fresh::{FreshStatement, FreshnessProof, SignedFreshStatement, hash_policy};
 use bucketlog_proof::{
-    BucketId, Checkpoint, Policy, ProgressQuery, ReadNonce, SignedCheckpoint, SignedProgress, Statement,
+    BucketId, Checkpoint, Frontier, Policy, ProgressQuery, ReadNonce, SignedCheckpoint, SignedProgress, Statement,
 };
 use bucketlog_protocol::Message;
+use bucketlog_protocol::api::FetchResponse;
 use bucketlog_protocol::device::ReadResponse;
 use bucketlog_protocol::relay::RelayMessage;
 
@@ -13,7 +14,7 @@ use crate::disk::SharedDisk;
 use crate::environment::{Environment, Event};
 use crate::ledger::LedgerNode;
 use crate::packet::{Envelope, Node, Packet, ReadMode};
-use crate::read_service::prove_known_sizes;
+use crate::read_service::get_size;
 
 /// The time in which the peers' statements usually arrive.
 const COLLECTION_US: u64 = 20_000;
@@ -87,12 +88,17 @@ impl Adversary {
         } else {
             None
         };
-        let response = ReadResponse {
-            collapses: Vec::new(),
+        let fetched = FetchResponse { checkpoint: checkpoint.clone(), range: None };
+        let load_response =
+            || ReadResponse::load(disk, &query.bucket, fetched, &query.known_sizes, &Frontier::default()).ok();
+        let response = (claimed.size <= get_size(disk, &query)).then(load_response).flatten();
+        let response = response.unwrap_or_else(|| ReadResponse {
             checkpoint,
             range: None,
-            consistency_paths: prove_known_sizes(disk, &query, claimed.size),
-        };
+            consistency_paths: vec![Vec::new(); query.known_sizes.len()],
+            collapses: Vec::new(),
+            peaks: Vec::new(),
+        });
         forger.send_packet(envelope.sender, Packet::ReadReply { request_id, result: Ok((Box::new(response), proof)) });
     }
 

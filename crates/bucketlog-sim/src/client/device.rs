@@ -280,8 +280,8 @@ fn convert_reply(packet: Packet) -> Response {
         Packet::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } => {
             return Response::Acknowledged(receipt);
         }
-        Packet::AppendReply { reply: AppendReply::Saved { checkpoint, proof }, .. } => {
-            return Response::Saved { checkpoint, proof };
+        Packet::AppendReply { reply: AppendReply::Saved { checkpoint, proof, later_peaks }, .. } => {
+            return Response::Saved { checkpoint, proof, later_peaks };
         }
         Packet::ReadReply { result: Ok((response, None)), .. } => return Response::Read(response),
         Packet::ReadReply { result: Ok((response, Some(proof))), .. } => {

@@ -316,7 +316,7 @@ impl Request {
                 let position = receipt.signature.position;
                 write.receipts.insert((receipt.signature.signer, position.incarnation, position.boot_id));
             }
-            AppendReply::Saved { checkpoint, proof } => {
+            AppendReply::Saved { checkpoint, proof, .. } => {
                 proof.verify(&entry.header, &verify_checkpoint(checkpoint.clone(), &self.bucket, env)?).ok()?;
                 env.checker.check_saved_write(entry, proof.sequence, &checkpoint.checkpoint);
             }

@@ -1,12 +1,13 @@
 //! A primary copies a log that is being collapsed, from sources of different ages, and crashes at random.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, SignedVote};
 use bucketlog_proof::*;
-use bucketlog_protocol::api::{FetchRequest, read_range};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
 use bucketlog_protocol::audit::{build_answer, build_exoneration};
 use bucketlog_protocol::collapse::CollapseRules;
 use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, NewEntries};
@@ -82,8 +83,7 @@ impl Source {
         let (round, live_byte_count) =
             (state.checkpoint.round + 1, self.disk.count_live_bytes(&bucket, 0..size).unwrap());
         let checkpoint = Checkpoint { round, size, byte_count, live_byte_count, root, ..state.checkpoint };
-        let signatures = [1, 2].map(|index| self.sign_statement(index, Statement::Checkpoint(checkpoint)));
-        let signed = SignedCheckpoint { checkpoint, signatures, lock_key: None };
+        let signed = self.sign_checkpoint(checkpoint);
         self.disk.write_update(BucketUpdate { checkpoint: Some(&signed), ..state.to_update() }).unwrap();
         let mut version = Disk::default();
         version.current = self.disk.0.borrow().current.clone();
@@ -127,14 +127,53 @@ impl Source {
 
     /// Passes the next range of `version` to a new shard on `disk`, so that all of its state comes from that disk.
     fn copy_range(&self, version: &SharedDisk, disk: &SharedDisk, max_count: u64) {
-        let (bucket, peer) = (self.record.bucket, self.topology.get_provider_id(1));
+        let bucket = self.record.bucket;
+        let first_sequence = disk.load_bucket(&bucket).unwrap().map_or(0, |state| state.end.frontier.size());
+        let response = read_range(version, &bucket, first_sequence, max_count).unwrap();
+        self.run_shard(disk, vec![self.build_fetched(FetchRequest { bucket, first_sequence, max_count }, response)]);
+    }
+
+    fn build_fetched(&self, request: FetchRequest, response: FetchResponse) -> Input {
+        Input::Fetched {
+            peer: self.topology.get_provider_id(1),
+            request,
+            response: Some(Box::new(response.convert_range())),
+        }
+    }
+
+    fn run_shard(&self, disk: &SharedDisk, mut inputs: Vec<Input>) {
         let (key, network) = (self.topology.provider_keys[0].clone(), self.topology.network);
         let identity = Identity { key, network, incarnation: 0, boot_id: 0, losses: Default::default() };
-        let first_sequence = disk.load_bucket(&bucket).unwrap().map_or(0, |state| state.end.frontier.size());
-        let response = Some(Box::new(read_range(version, &bucket, first_sequence, max_count).unwrap().convert_range()));
-        let fetched = Input::Fetched { peer, request: FetchRequest { bucket, first_sequence, max_count }, response };
         let mut shard = Shard::with_verifier(ShardConfig::default(), identity, disk.clone(), self.verifier.clone());
-        shard.step(&mut vec![Input::Bucket(self.record), fetched], Now { monotonic_us: 0, unix_ms: 0 }).unwrap();
+        inputs.insert(0, Input::Bucket(self.record));
+        shard.step(&mut inputs, Now { monotonic_us: 0, unix_ms: 0 }).unwrap();
+    }
+
+    fn sign_checkpoint(&self, checkpoint: Checkpoint) -> SignedCheckpoint {
+        let signatures = [1, 2].map(|index| self.sign_statement(index, Statement::Checkpoint(checkpoint)));
+        SignedCheckpoint { checkpoint, signatures, lock_key: None }
+    }
+
+    /// Returns a log of one forged run of `size` entries and `byte_count` bytes, followed by its collapse entry.
+    fn forge_run(&self, size: u64, byte_count: u64) -> FetchResponse {
+        let BucketRecord { bucket, owner, .. } = self.record;
+        let bounds = RunBounds { sequences: 0..size, bytes: 0..byte_count };
+        let horizon = Horizon { write_time_us: 1, collapse_count: 1 };
+        let entry = Collapse { runs: vec![bounds.clone()] }.to_entry(bucket, owner, horizon).unwrap();
+        let run = CollapsedRun::load(bounds, |_| Ok::<_, ()>(Digest([1; 32]))).unwrap();
+        let (mut end, mut nodes) = (LogPosition::default(), BTreeMap::new());
+        end.append_run(&run, |node, hash| _ = nodes.insert(node, hash)).unwrap();
+        end.append_entry(bucket, entry.header.id(), entry.header.blob_length, |node, hash| {
+            _ = nodes.insert(node, hash)
+        });
+        let path = mmr::prove_inclusion(size, size + 1, |node| nodes.get(&node).copied().ok_or(node)).unwrap();
+        let proof =
+            DeletionProof { entry: entry.clone(), proof: EntryProof { sequence: size, byte_offset: byte_count, path } };
+        let (byte_count, root) = (end.byte_count, end.frontier.root());
+        let checkpoint = Checkpoint { round: 2, size: size + 1, byte_count, root, ..Checkpoint::initial(bucket) };
+        let (start, entries, runs, deletions) = (LogPosition::default(), vec![entry], vec![run], vec![proof]);
+        let range = LogRange { start, entries, runs, deletions, path: Vec::new() };
+        FetchResponse { checkpoint: Some(self.sign_checkpoint(checkpoint)), range: Some(range) }
     }
 
     /// Copies until no range changes `disk`, and returns its state.
@@ -184,6 +223,21 @@ fn copy_refuses_a_collapse_entry_that_could_not_answer_a_challenge() {
     ]);
     assert_eq!(source.copy_log(&disk).end, expected);
     assert_eq!(disk.list_runs(&bucket, 0..100).unwrap(), []);
+}
+
+#[test]
+fn copy_refuses_a_forged_run_whose_counts_could_overflow() {
+    for (size, byte_count, expected_size) in [(99, 99, 100), (u64::MAX - 2, 99, 0), (99, u64::MAX - 40, 0)] {
+        let (source, disk) = (Source::new(), SharedDisk::default());
+        let bucket = source.record.bucket;
+        // A plausible target lets the copy store runs, whatever checkpoint their range has.
+        let target = Checkpoint { round: 1, size: 1, byte_count: 1, ..Checkpoint::initial(bucket) };
+        let request = FetchRequest { bucket, first_sequence: 0, max_count: 9 };
+        let fetched = source.build_fetched(request, source.forge_run(size, byte_count));
+        source.run_shard(&disk, vec![Input::Checkpoint(source.sign_checkpoint(target).into()), fetched]);
+        let state = disk.load_bucket(&bucket).unwrap().unwrap();
+        assert_eq!((state.end.frontier.size(), state.checkpoint.size), (expected_size, expected_size));
+    }
 }
 
 fn run_seed(seed: u64) {

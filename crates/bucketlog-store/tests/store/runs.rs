@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bucketlog_proof::mmr::verify_inclusion;
+use bucketlog_proof::mmr::{round_up_to_peak, verify_inclusion};
 use bucketlog_proof::*;
 use bucketlog_protocol::api::{prove_prefix, read_range};
 use bucketlog_protocol::collapse::CollapseRules;
@@ -87,13 +87,17 @@ impl ModelBucket {
             let Checkpoint { size, root, .. } = stored.signed.checkpoint;
             verify_inclusion(proof.to_leaf(&entry.header).hash(), item.sequence, size, &proof.path, &root).unwrap();
         }
+        let mut end = LogPosition::default();
+        let mut roots = vec![end.frontier.root()];
+        for Entry { header, .. } in &self.entries {
+            end.append_entry(self.id, header.id(), header.blob_length, |_, _| ());
+            roots.push(end.frontier.root());
+        }
         for old in self.checkpoints.iter().map(|signed| signed.checkpoint).step_by(7) {
-            let mut collapses = Vec::new();
-            let path = prove_prefix(store, &self.id, (old.size, size), &mut collapses).unwrap();
-            assert!(
-                checkpoint.has_collapsed_size(old.size, &collapses)
-                    || checkpoint.verify_extension(old.size, &old.root, &path).is_ok()
-            );
+            let (path, collapse) = prove_prefix(store, &self.id, (old.size, size)).unwrap();
+            let run = checkpoint.find_split_run(old.size, collapse.as_slice());
+            let proven_size = run.map_or(old.size, |(run, _)| round_up_to_peak(run.sequences.start, old.size));
+            checkpoint.verify_extension(proven_size, &roots[proven_size as usize], &path).unwrap();
         }
         items.iter().filter(|item| item.collapsed_run.is_some()).count()
     }

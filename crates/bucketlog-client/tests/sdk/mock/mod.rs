@@ -136,6 +136,23 @@ impl World {
         }
     }
 
+    /// Replaces the entries from `size` on by as many others, as two colluding primaries can.
+    pub fn fork_log(&self, size: u64) {
+        let original = std::mem::take(&mut *self.log.lock());
+        for entry in &original.entries[..size as usize] {
+            self.log.lock().append_entry(entry.clone(), self.get_signers(), &self.network);
+        }
+        self.append_entries(original.size() - size);
+    }
+
+    /// Saves a collapse entry with the run `sequences`, whether or not it is dead.
+    pub fn append_collapse(&self, sequences: std::ops::Range<u64>) {
+        let collapse = Collapse { runs: vec![RunBounds { sequences, bytes: 0..0 }] };
+        let horizon = Horizon { write_time_us: 1, collapse_count: 1 };
+        let entry = collapse.to_entry(BucketId::derive(&self.owner.public_key(), 0), self.get_provider_id(0), horizon);
+        self.log.lock().append_entry(entry.unwrap(), self.get_signers(), &self.network);
+    }
+
     fn get_behavior(&self, index: usize) -> Behavior {
         self.behaviors.lock()[index].clone()
     }

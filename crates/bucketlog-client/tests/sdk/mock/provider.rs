@@ -152,17 +152,17 @@ impl World {
                 vec![receipt]
             }
             Behavior::Corrupting => {
-                let (mut checkpoint, proof) = append_to(&mut self.log.lock().clone());
+                let (mut checkpoint, proof, later_peaks) = append_to(&mut self.log.lock().clone());
                 checkpoint.signatures[1].signature.0[0] ^= 1;
-                vec![Response::Saved { checkpoint, proof }]
+                vec![Response::Saved { checkpoint, proof, later_peaks }]
             }
             _ => {
                 let ((_, version), mut log) = (self.get_policy(false), self.log.lock());
                 if entry.header.is_outdated_policy(version) && !log.entries.contains(&entry) {
                     return vec![Response::Refused(Refusal::Unauthorized)];
                 }
-                let (checkpoint, proof) = append_to(&mut log);
-                vec![receipt, Response::Saved { checkpoint, proof }]
+                let (checkpoint, proof, later_peaks) = append_to(&mut log);
+                vec![receipt, Response::Saved { checkpoint, proof, later_peaks }]
             }
         }
     }
@@ -238,10 +238,10 @@ impl World {
             },
         };
         let sequence = sequence ^ u64::from(self.get_behavior(index) == Behavior::Corrupting);
-        let (checkpoint, proof) = log.prove_entry(sequence, sequence + 1);
+        let (checkpoint, proof, later_peaks) = log.prove_entry(sequence, sequence + 1);
         let inclusion = InclusionPath { index: 0, size: 1, path: [].into() };
         let anchor = Some(AnchorPath { root: hash_leaf(&checkpoint.digest().0), inclusion });
         let header = log.entries[sequence as usize].header.clone();
-        Response::Proof(Box::new(ProveResponse { header, proof, checkpoint, anchor }))
+        Response::Proof(Box::new(ProveResponse { header, proof, checkpoint, later_peaks, anchor }))
     }
 }

@@ -40,8 +40,7 @@ impl Bucket {
         // The log may have grown since the request.
         let size = self.end.frontier.size();
         if let Some(range) = response.range.as_ref().filter(|range| Self::has_collapse(range)) {
-            if range.starts_at(size) {
-                range.verify(&verified, size)?;
+            if range.starts_at(size) && Self::is_plausible_end(&range.verify(&verified, size)?) {
                 self.copy_collapsed_range(context, range, verified.signed())?;
             }
         } else if let Some(range) =

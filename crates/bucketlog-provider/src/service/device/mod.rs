@@ -234,7 +234,9 @@ impl Connection {
     fn queue_append_result(&mut self, (id, result): AppendResult) {
         let response = match result {
             Ok(AppendReply::Acknowledged(receipt)) => Response::Acknowledged(receipt),
-            Ok(AppendReply::Saved { checkpoint, proof }) => Response::Saved { checkpoint, proof },
+            Ok(AppendReply::Saved { checkpoint, proof, later_peaks }) => {
+                Response::Saved { checkpoint, proof, later_peaks }
+            }
             Ok(AppendReply::Refused(refusal)) => Response::Refused(refusal),
             Err(error) => error.into(),
         };
