@@ -111,6 +111,10 @@ impl LogReader for Store {
 }
 
 impl Store {
+    pub fn has_bucket(&self, bucket: &BucketId) -> Result<bool, StorageError> {
+        Ok(self.shared.get_head_prefix(self.shared.hasher.hash_bucket(bucket))?.is_some())
+    }
+
     pub fn get_latest_checkpoint(&self, bucket: &BucketId) -> Result<Option<StoredCheckpoint>, StorageError> {
         let get_location = || Ok::<_, StorageError>(self.shared.get_prefix(bucket)?.checkpoint_location);
         loop {

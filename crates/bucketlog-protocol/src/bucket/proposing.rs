@@ -73,7 +73,10 @@ impl Bucket {
             }
             self.request_reservation(context);
         }
-        if leader_index != self.own_index {
+        // Before the first round, the leader may not have known the bucket and so discarded the forwarded entries.
+        let may_overtake = self.checkpoint.round == 0
+            && self.queue.get_oldest().is_some_and(|oldest| oldest.is_forwarded[leader_index]);
+        if leader_index != self.own_index && !may_overtake {
             self.forward_entries(context, leader_index);
         }
         Ok(())

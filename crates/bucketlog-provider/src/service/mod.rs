@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::{BucketId, PublicKey};
-use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
 use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream};
@@ -57,7 +56,7 @@ impl ConnectionHandler for Session {
 async fn wait_for_bucket(session: &Session, bucket: &BucketId) -> Result<(), Refusal> {
     let mut progress = session.feed.subscribe_progress();
     let wait = async {
-        while !matches!(session.store.load_bucket(bucket), Ok(Some(_))) {
+        while !matches!(session.store.has_bucket(bucket), Ok(true)) {
             progress.changed().await.ok();
         }
     };

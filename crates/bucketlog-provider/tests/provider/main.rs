@@ -10,4 +10,5 @@ mod device_service;
 mod faults;
 mod limits;
 mod losses;
+mod ordering;
 mod service;

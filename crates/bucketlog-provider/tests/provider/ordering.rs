@@ -1,0 +1,86 @@
+//! One connection's appends are saved in order, also while the primaries learn of a new bucket.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::BucketId;
+use bucketlog_protocol::device::{Request, Response};
+use bucketlog_protocol::{Input, LogReader, Message, Output};
+use bucketlog_provider::{HookFactory, ShardHook};
+use tokio::time::sleep;
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+use crate::device::Device;
+
+/// Returns the sequence numbers of the appends with `request_ids`, or `None` if one is refused.
+async fn receive_sequences(device: &mut Device, request_ids: &[u64]) -> Option<Vec<u64>> {
+    let mut sequences = Vec::new();
+    for id in request_ids {
+        let Response::Saved { proof, .. } = device.receive_final_reply(*id).await else { return None };
+        sequences.push(proof.sequence);
+    }
+    Some(sequences)
+}
+
+async fn send_append(device: &mut Device, bucket: &Bucket) -> u64 {
+    let id = device.send_request(Request::Append(bucket.sign_blob("note"))).await;
+    sleep(Duration::from_millis(1)).await;
+    id
+}
+
+#[tokio::test]
+async fn appends_before_and_after_the_announcement_of_their_bucket_keep_their_order() {
+    let cluster = Cluster::start().await;
+    for index in 0..3 {
+        let run_appends = async || {
+            let (bucket, mut device) = (Bucket::new(&cluster), Device::connect(&cluster, index, 1).await);
+            let mut ids = Vec::new();
+            for _ in 0..20 {
+                ids.push(send_append(&mut device, &bucket).await);
+            }
+            tokio::join!(Bucket::register_buckets(&cluster, std::slice::from_ref(&bucket)), async {
+                for _ in 0..100 {
+                    ids.push(send_append(&mut device, &bucket).await);
+                }
+            });
+            receive_sequences(&mut device, &ids).await
+        };
+        assert_eq!(wait_until("no append is refused", run_appends).await, Vec::from_iter(0..120));
+    }
+}
+
+/// Discards each bucket's first forwarded entries, as a primary does that has yet to learn of the bucket.
+#[derive(Default)]
+struct FirstForwardFilter(HashSet<BucketId>);
+
+impl ShardHook for FirstForwardFilter {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.retain(|input| match input {
+            Input::Message { message: Message::Forward { bucket, .. }, .. } => !self.0.insert(*bucket),
+            _ => true,
+        });
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn forwarded_appends_keep_their_order_if_the_leader_learns_of_the_bucket_last() {
+    let mut cluster = Cluster::new();
+    let create_hook: HookFactory = Arc::new(|_| Box::<FirstForwardFilter>::default());
+    cluster.hooks.fill(Some(create_hook));
+    cluster.start_all().await;
+    for index in (0..3).cycle().take(9) {
+        let run_appends = async || {
+            let (bucket, mut device) = (Bucket::create(&cluster).await, Device::connect(&cluster, index, 1).await);
+            let mut ids = Vec::new();
+            for _ in 0..20 {
+                ids.push(send_append(&mut device, &bucket).await);
+            }
+            receive_sequences(&mut device, &ids).await
+        };
+        assert_eq!(wait_until("no append is refused", run_appends).await, Vec::from_iter(0..20));
+    }
+}
