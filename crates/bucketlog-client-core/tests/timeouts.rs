@@ -31,22 +31,26 @@ struct History {
 }
 
 fn upload_one_megabyte(bytes_per_second: u64) -> History {
+    upload_batch(&[1_000_000], bytes_per_second)
+}
+
+fn upload_batch(blob_lengths: &[usize], bytes_per_second: u64) -> History {
     let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
     let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
     let (owner, primaries) = (key.public_key(), Primaries([2, 3, 4].map(|byte| PublicKey([byte; 32]))));
     let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };
     let bucket =
         BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(record.bucket)), None, false).into();
-    let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([0; 16]), owner, vec![0; 1_000_000].into()).unwrap();
-    let task =
-        Task::Append { entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0), predecessor: None };
     let mut core = ClientCore::new(genesis.into(), CONFIG, Arc::new(CachingVerifier::new(16)), || ReadNonce([0; 16]));
     let (mut now, mut history, mut received_counts) = (Now::default(), History::default(), BTreeMap::new());
-    core.start_operation(
-        OperationId(1),
-        Operation { bucket, key, target: Target::Primaries, task, is_uncached: false },
-        now,
-    );
+    for (id, length) in (1..).zip(blob_lengths) {
+        let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([id; 16]), owner, vec![0; *length].into());
+        let entry = SignedEntry::sign_entries(vec![entry.unwrap()], &key, &network).remove(0);
+        let task = Task::Append { entry, predecessor: (id > 1).then(|| OperationId(u64::from(id) - 1)) };
+        let (bucket, key) = (Arc::clone(&bucket), key.clone());
+        let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
+        core.start_operation(OperationId(id.into()), operation, now);
+    }
     while core.get_next_timeout().is_some() {
         assert!(now.elapsed < Duration::from_secs(600), "the core never becomes idle: {history:?}");
         now.elapsed += STEP;
@@ -71,7 +75,7 @@ fn upload_one_megabyte(bytes_per_second: u64) -> History {
                 Output::LookUpBucket { .. } => history.ledger_times.push(now.elapsed),
                 Output::Event { event: Event::Finished(result), .. } => {
                     assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
-                    history.finished_at = Some(now.elapsed);
+                    history.finished_at.get_or_insert(now.elapsed);
                 }
                 _ => {}
             }
@@ -87,6 +91,12 @@ fn upload_above_the_minimum_rate_is_not_repeated_and_outlasts_the_append_timeout
     assert!(history.connect_times[1] > upload_time && history.ledger_times.iter().all(|time| *time > upload_time));
     // The provider then withholds its answer, so the entry goes to the next one.
     assert!(history.connect_times[1] < upload_time + Duration::from_secs(8), "{history:?}");
+}
+
+#[test]
+fn small_entries_of_a_batch_neither_overtake_nor_time_out_behind_a_slow_upload() {
+    let (history, upload_time) = (upload_batch(&[1_000_000, 10, 10], 16_000), Duration::from_secs(62));
+    assert!(history.connect_times[1] > upload_time && history.finished_at > Some(upload_time), "{history:?}");
 }
 
 #[test]

@@ -74,9 +74,19 @@ impl ClientCore {
 
     /// Accounts for the progress of the attempts, and returns the time at which the next one is due.
     pub(super) fn get_retry_time(&self, operation: &mut PendingOperation) -> Duration {
+        let predecessor = match operation.request.task {
+            Task::Append { predecessor: Some(id), .. } => self.operations.get(&id),
+            _ => None,
+        };
         for attempt in operation.attempts.iter_mut().filter(|attempt| attempt.phase == Phase::Sent) {
             let previous = attempt.wait.progress_at;
             self.get_connection(attempt.provider_index).progress.update_wait(&mut attempt.wait);
+            // An entry of a batch that became late before its predecessor would overtake it at another primary.
+            if let Some(earlier) = predecessor.and_then(|other| other.find_attempt(attempt.provider_index)) {
+                attempt.wait.progress_at = attempt.wait.progress_at.max(earlier.wait.progress_at);
+                attempt.wait.is_transfer |= earlier.wait.is_transfer;
+                attempt.timeout = attempt.timeout.max(earlier.timeout);
+            }
             if attempt.wait.progress_at > previous && operation.retries.attempt_count <= MAX_POSTPONING_ATTEMPTS {
                 operation.progress_at = operation.progress_at.max(attempt.wait.progress_at);
             }
