@@ -205,7 +205,10 @@ impl Relay {
         let read = Read { token, query, record, stored_round: None, statements, progress: None, deadline_us };
         self.reads.insert(read_id, Box::new(read));
         self.deadlines.insert((deadline_us, read_id));
-        let is_silent = |primary| context.peers.get(primary).silent_until_us > context.now_us();
+        let is_silent = |primary: &ProviderId| {
+            let peer = context.peers.get(primary);
+            *primary != get_own_id(context) && (!peer.is_responsive() || peer.silent_until_us > context.now_us())
+        };
         if record.primaries.0.iter().any(is_silent) {
             self.ask_ledger(context, read_id);
         }

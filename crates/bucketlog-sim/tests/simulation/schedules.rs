@@ -193,24 +193,52 @@ fn vote_with_a_false_signature_is_not_submitted() {
     script.check_progress();
 }
 
-#[test]
-fn fresh_read_skips_an_adversary_that_claims_a_pending_round_forever() {
-    let mut script = Script::start_with_adversary();
+/// Returns how long a new device's fresh read takes if it starts at `relay`. If `is_claimed`, `X` claims a pending round.
+fn measure_fresh_read_us(relay: usize, withhold_probability: f64, is_claimed: bool) -> u64 {
+    let mut script = Script::start_honest();
+    script.adversary = Some(Adversary { index: X, withhold_probability, ..Adversary::default() });
     script.save_entry_at(A);
+    let (bucket, topology) = (script.bucket, &script.env.topology);
+    let (window, primaries, relay) =
+        (topology.genesis.window, topology.get_bucket(&bucket).primaries, topology.get_provider_id(relay));
+    // A new device starts at the leader.
+    while bucketlog_protocol::leader::rank_primaries(&window, &bucket, &primaries, script.env.get_unix_ms(0))[0]
+        != relay
+    {
+        script.run_for(SECOND_US / 10);
+    }
     let entry = script.create_entry();
     let mut pending = script.get_forger().create_candidate(vec![entry]);
     pending.proposal.round += 1;
-    for recipient in [A, B] {
+    for recipient in [A, B].into_iter().filter(|_| is_claimed) {
         script.get_forger().send_offer(recipient, &pending, SupportKind::Vote);
         let value = RoundValue { round: 2, ..pending.proposal.to_value() };
         script.get_forger().send_support(recipient, value, SupportKind::Vote);
     }
     script.run_for(EXCHANGE_US);
-    let bucket = script.bucket;
-    let request_index = script.start_read(0, bucket, true);
-    // The device waits 270 ms for the silent adversary as its relay, and the next relay 100 ms for its statement.
-    script.run_for(270_000 + 100_000 + EXCHANGE_US);
-    assert_eq!(script.get_outcome(request_index), Some(Outcome::Read { size: 1 }));
+    let (start_us, request_index) = (script.env.now_us, script.start_read(0, bucket, true));
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Read { size: 1 });
+    script.env.now_us - start_us
+}
+
+#[test]
+fn fresh_read_skips_an_adversary_that_claims_a_pending_round_forever() {
+    // `A` has seen the silent adversary miss a vote. An adversary that answers delays no relay.
+    for (relay, withhold_probability) in [(A, 1.0), (X, 0.0), (A, 0.0), (B, 0.0)] {
+        let duration_us = measure_fresh_read_us(relay, withhold_probability, true);
+        assert!(duration_us <= EXCHANGE_US, "relay {relay}, withholding {withhold_probability}: {duration_us} us");
+    }
+}
+
+#[test]
+fn unnoticed_silence_costs_a_fresh_read_only_its_timeouts_with_or_without_a_claimed_round() {
+    // `B` waits for one vote timeout. A device that starts at `X` first waits for its handshake, and then asks `B`.
+    for (relay, timeout_us) in [(B, 100_000), (X, 270_000 + 100_000)] {
+        for is_claimed in [false, true] {
+            let duration_us = measure_fresh_read_us(relay, 1.0, is_claimed);
+            assert!(duration_us <= timeout_us + EXCHANGE_US, "relay {relay}, claim {is_claimed}: {duration_us} us");
+        }
+    }
 }
 
 #[test]
