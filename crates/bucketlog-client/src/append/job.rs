@@ -92,7 +92,10 @@ impl Job {
         if result.is_ok() || is_invalid {
             let tokens = self.receipts.iter().filter_map(|(kept, token)| token.as_ref().filter(|_| !kept.is_overdue()));
             tokens.for_each(CancellationToken::cancel);
-            release = self.bucket.is_stored.then(|| Change::ReleaseReceipts { entry_id: self.header.id() });
+            // An overdue receipt stays in the store, so that a later process can dispute it.
+            let is_honored = || !self.receipts.iter().any(|(kept, _)| kept.is_overdue());
+            release = (self.bucket.is_stored && (is_invalid || is_honored()))
+                .then(|| Change::ReleaseReceipts { entry_id: self.header.id() });
         } else {
             self.watch_receipts(shared);
         }

@@ -134,13 +134,11 @@ impl Bucket {
         let proposal = &kept.receipt.proposal;
         let key = EntryKey::Id(kept.header.id());
         let (first_provider, response) = self.fetch_proof(key, self.get_read_target()).await?;
-        let record = self.record();
-        // The primaries of a later epoch cannot show when an entry was saved, and the ledger does not ask them to.
-        if !kept.is_overdue() || record.epoch != proposal.epoch {
+        if !kept.is_overdue() {
             return Ok(());
         }
         let deadline_ms = proposal.time_ms.saturating_add(RECEIPT_DEADLINE_MS);
-        let others = record.primaries.0.into_iter().filter(|provider| *provider != first_provider);
+        let others = self.record().primaries.0.into_iter().filter(|provider| *provider != first_provider);
         let others = FuturesUnordered::from_iter(others.map(|provider| self.fetch_proof(key, Target::Once(provider))));
         let mut proofs = stream::iter([Ok((first_provider, response))]).chain(others);
         while let Some(result) = proofs.next().await {

@@ -292,6 +292,29 @@ fn late_save_yields_evidence_although_its_signer_was_wiped_or_the_bucket_migrate
 }
 
 #[test]
+fn append_that_is_saved_late_yields_evidence_in_a_later_process_after_a_migration() {
+    let cluster = start_cluster(4);
+    let user = cluster.create_user();
+    let created = user.get_json(&["init"]);
+    let bucket = serde_json::from_value(created["bucket"].clone()).unwrap();
+    let primaries = serde_json::from_value(created["providers"].clone()).unwrap();
+    let [leader, peers @ ..] = rank_primaries(&WINDOW, &bucket, &primaries, 0).map(|primary| primary.to_string());
+    user.append_blob(b"before");
+    user.get_stdout(&["read", "0", "--provider", &leader], b"");
+    peers.iter().for_each(|name| cluster.pause_node(name));
+    std::thread::scope(|scope| {
+        scope.spawn(|| user.append_blob(b"late"));
+        std::thread::sleep(Duration::from_millis(RECEIPT_DEADLINE_MS + 8_000));
+        peers.iter().for_each(|name| cluster.cluster.signal_node(name, Signal::CONT).unwrap());
+    });
+    let other = cluster.cluster.get_nodes(Role::Provider).find(|node| !primaries.0.contains(&node.id)).unwrap();
+    user.get_json(&["migrate", "--to", &format!("{},{}", other.id, peers.join(","))]);
+    let result = user.get_json(&["dispute", "--evidence-dir", "evidence"]);
+    let [evidence] = &result["evidence"].as_array().unwrap()[..] else { panic!("expected one file: {result}") };
+    assert_eq!(evidence["provider"], leader);
+}
+
+#[test]
 fn restarted_client_disputes_its_lapsed_receipt_without_being_asked() {
     let fixture = Fixture::start(3);
     let (owner, store) = (generate_owner(), Arc::new(MemoryStore::default()));
