@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::{Cause, CauseCount, DAY_MS, FaultRecord, MONTH_MS};
-use bucketlog_proof::{Primaries, ProviderId, PublicKey};
+use bucketlog_proof::{BucketId, Primaries, ProviderId, PublicKey};
 
 use super::store::{Table, TableId};
 use super::{Ledger, Store, StoreError, View};
@@ -41,6 +41,7 @@ struct FaultRow {
 /// The bucket in which a fault occurred.
 #[derive(Clone, Copy)]
 pub(super) struct FaultContext {
+    pub bucket: BucketId,
     pub primaries: Primaries,
     /// False if an outage, an overload or a crash that is already counted can explain the fault.
     pub counts_toward_avoidance: bool,
@@ -65,7 +66,11 @@ impl<S: Store> Ledger<S> {
             row.causes[index].operator_count += u32::from(self.insert_operator((*provider, Some(cause), operator))?);
             row.operator_count += u32::from(self.insert_operator((*provider, None, operator))?);
         }
-        if let Some(pair) = pair.filter(|_| context.is_some_and(|context| context.counts_toward_avoidance)) {
+        // Until a primary confirms its copy, it may lack entries that the primaries of an earlier epoch withheld.
+        if let Some((pair, context)) = pair.zip(context)
+            && context.counts_toward_avoidance
+            && !self.view().is_unconfirmed(&context.bucket, provider)?
+        {
             let time_ms = self.summary.clock.time_ms;
             row.pairs.retain(|(other, other_time_ms)| *other != pair && time_ms < other_time_ms + AVOIDANCE_MS);
             if row.pairs.len() == MAX_PAIR_COUNT {

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::store::{OrderedIndex, Table, TableId};
-use super::{Clock, Ledger, Store, StoreError};
+use super::{Clock, Ledger, Store, StoreError, View};
 
 /// Each outage's end and length in milliseconds, by its end.
 const OUTAGES: Table<OrderedIndex, (u64, u64)> = Table::new(TableId::Outages);
@@ -19,11 +19,13 @@ impl<S: Store> Ledger<S> {
             OUTAGES.put(&mut self.store, &time_ms.to_be_bytes(), &(time_ms, length_ms));
         }
     }
+}
 
+impl<S: Store> View<'_, S> {
     /// Returns how much of `period_ms`, in ledger time, was not uptime.
     pub(super) fn count_downtime_ms(&self, period_ms: Range<u64>) -> Result<u64, StoreError> {
         let mut downtime_ms = 0;
-        OUTAGES.scan(&self.store, &period_ms.start.to_be_bytes(), &u64::MAX.to_be_bytes(), |(end_ms, length_ms)| {
+        OUTAGES.scan(self.store, &period_ms.start.to_be_bytes(), &u64::MAX.to_be_bytes(), |(end_ms, length_ms)| {
             downtime_ms += end_ms.min(period_ms.end).saturating_sub((end_ms - length_ms).max(period_ms.start));
             if end_ms < period_ms.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

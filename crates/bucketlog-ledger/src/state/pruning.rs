@@ -87,7 +87,7 @@ impl<S: Store> Ledger<S> {
         }
         let mut records = self.view().list_records(next_index..next_index + BATCH_LENGTH)?;
         let first_time_ms = records.first().map_or(clock.time_ms, |item| item.time_ms);
-        let min_age_ms = retention_ms.saturating_add(self.count_downtime_ms(first_time_ms..clock.time_ms)?);
+        let min_age_ms = retention_ms.saturating_add(self.view().count_downtime_ms(first_time_ms..clock.time_ms)?);
         records.retain(|item| clock.time_ms - item.time_ms >= min_age_ms);
         let interval_ms = if records.len() as u64 == BATCH_LENGTH { BACKLOG_INTERVAL_MS } else { IDLE_INTERVAL_MS };
         self.summary.pruning.next_index += records.len() as u64;

@@ -7,6 +7,7 @@ use bucketlog_proof::audit::*;
 use bucketlog_proof::*;
 
 use crate::audit_harness::*;
+use crate::harness::ACCUSED;
 
 #[test]
 fn valid_answer_passes_and_is_paid_for_once() {
@@ -333,5 +334,20 @@ fn allowance_for_a_disk_loss_follows_the_quotas_of_the_providers_buckets() {
             audits.get_status(SIGNER).recovery.is_some()
         };
         assert_eq!((0..).take_while(|_| is_excused()).count(), 2 * expected_hours);
+    }
+}
+
+#[test]
+fn provider_that_fills_its_own_queue_does_not_delay_one_challenge_of_each_peer() {
+    let mut audits = AuditHarness::new();
+    let build_requests = |audits: &AuditHarness, count| -> Vec<_> {
+        (0..count).map(|nonce| ChallengeRequest { nonce, ..audits.build_request(ACCUSED, 64) }).collect()
+    };
+    audits.execute_audit(ACCUSED, AuditOperation::OpenChallenges(build_requests(&audits, 256))).unwrap();
+    let initial_count = audits.get_status(ACCUSED).challenges.len();
+    // Provider 3 is not a primary of the bucket.
+    for (index, expected_count) in [(3, 0), (1, 1), (2, 2)] {
+        audits.execute_audit(index, AuditOperation::OpenChallenges(build_requests(&audits, 3))).unwrap();
+        assert_eq!(audits.get_status(ACCUSED).challenges.len(), initial_count + expected_count);
     }
 }

@@ -167,3 +167,20 @@ fn only_a_primary_closes_a_bucket_and_only_after_the_grace_period() {
     let result = harness.submit_request(VerifiedMigrationRequest { owner: OWNER, bucket, epoch: 1, primaries });
     assert!(result.unwrap_err().contains("was deleted"));
 }
+
+#[test]
+fn a_ledger_outage_extends_the_grace_period() {
+    let mut harness = create_harness();
+    let close_bucket = |harness: &mut Harness| {
+        let action = MarketAction::Close { provider: get_provider(0), buckets: vec![get_bucket_id(0)] };
+        harness.execute_action(get_operator(0), action).unwrap();
+        harness.get_agreement(0).is_closed
+    };
+    harness.advance_days(INITIAL_DAY_COUNT + 28);
+    harness.add_outage(10);
+    assert!(!close_bucket(&mut harness));
+    harness.advance_days(1);
+    assert!(!close_bucket(&mut harness));
+    harness.advance_days(1);
+    assert!(close_bucket(&mut harness));
+}

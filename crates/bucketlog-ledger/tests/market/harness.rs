@@ -1,14 +1,16 @@
 //! A ledger without test credits, driven by commands. Signature checks have their own tests.
 
 use bucketlog_ledger::state::{
-    Command, Ledger, MarketRejection, MemoryStore, Outcome, Rejection, VerifiedBucketRequest, VerifiedRegistration,
-    View,
+    Command, Ledger, MarketRejection, MemoryStore, Outcome, Rejection, Store, VerifiedBucketRequest,
+    VerifiedRegistration, View,
 };
 use bucketlog_proof::market::{
     Agreement, Allocation, DAY_MS, GIB, Listing, MarketAction, MarketAnswer, MarketConfig, MarketOperation,
     MarketQuery, Offer, Plan, Prices, Purchase,
 };
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey};
+
+const OUTAGE_TABLE_ID: u8 = 22;
 
 pub const START_TIME_MS: u64 = 1000 * DAY_MS;
 pub const PROVIDER_COUNT: u8 = 6;
@@ -100,8 +102,15 @@ impl Harness {
         result
     }
 
-    /// The gap is too long to count as uptime, so no provider goes offline.
+    /// The days count toward a grace period, but no deadline passes and no provider goes offline.
     pub fn advance_days(&mut self, day_count: u64) {
+        self.add_outage(day_count);
+        let mut store = self.view().store.clone();
+        store.delete(&[&[OUTAGE_TABLE_ID][..], &self.time_ms.to_be_bytes()].concat());
+        self.ledger = Ledger::open(store).unwrap();
+    }
+
+    pub fn add_outage(&mut self, day_count: u64) {
         self.time_ms += day_count * DAY_MS;
         self.apply_command(&Command::Tick).unwrap();
     }

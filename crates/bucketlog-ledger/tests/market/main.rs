@@ -4,6 +4,7 @@ mod accounts;
 mod agreements;
 mod cases;
 mod conservation;
+mod framing;
 mod growth;
 mod harness;
 mod management;

@@ -251,7 +251,7 @@ impl<S: Store> Ledger<S> {
             }
             _ => !self.is_partition_recent(&provider, &primaries),
         };
-        let context = Some(FaultContext { primaries, counts_toward_avoidance });
+        let context = Some(FaultContext { bucket: running.bucket, primaries, counts_toward_avoidance });
         let RunningChallenge { case, bucket_record_index, start_time_ms, .. } = *running;
         let fault = Fault::FailedChallenge(Box::new(FailedChallenge {
             challenge,

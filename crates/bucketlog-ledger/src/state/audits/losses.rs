@@ -173,7 +173,8 @@ impl<S: Store> Ledger<S> {
         self.schedule_replacement(provider, loss.bucket, epoch);
         if self.summary.rules >= RulesVersion::V2 {
             let counts_toward_avoidance = !self.is_partition_recent(&provider, &primaries);
-            self.count_fault(&provider, Cause::Undelivered, Some(FaultContext { primaries, counts_toward_avoidance }))?;
+            let context = FaultContext { bucket: loss.bucket, primaries, counts_toward_avoidance };
+            self.count_fault(&provider, Cause::Undelivered, Some(context))?;
         }
         Ok(())
     }

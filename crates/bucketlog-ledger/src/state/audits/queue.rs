@@ -8,7 +8,7 @@ use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record, VerifyErro
 use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
 use crate::state::store::{Table, TableId};
-use crate::state::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, split_error};
+use crate::state::{ApplyError, Audience, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, split_error};
 
 /// The most challenges whose deadlines run against one provider at a time, from each of its queues.
 pub const MAX_RUNNING_CHALLENGES: usize = 16;
@@ -107,12 +107,24 @@ impl<S: Store> Ledger<S> {
         if !self.has_custody(&provider, &bucket, record.epoch)? || self.view().is_joining(&bucket, &provider)? {
             return Err(Rejection::NoCustody { provider, bucket }.into());
         }
+        let is_peer = *challenger != provider && record.primaries.0.contains(challenger);
         self.update_audits(&provider, |ledger, audits| {
-            let queued_count = audits.row.count_queued() as usize;
-            check_limit("queued challenge count", queued_count + 1, MAX_QUEUED_CHALLENGES)?;
+            let (row, clock) = (&audits.row, ledger.summary.clock);
+            // Each peer has one slot beside the queue, so a provider cannot delay its audits by filling that.
+            let skips_queue = is_peer
+                && ledger.summary.rules >= RulesVersion::V2
+                && !row.declarations.has_lost_disk(&clock)
+                && row.running.iter().all(|running| running.challenger != Some(*challenger));
+            let queued_count = if skips_queue { 0 } else { row.count_queued() as usize + 1 };
+            check_limit("queued challenge count", queued_count, MAX_QUEUED_CHALLENGES)?;
             ledger.hold_credits(challenger, get_deposit(request.sample_count))?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
-            ledger.enqueue_challenge(audits, &queued);
+            if skips_queue {
+                let running = RunningChallenge::new(&queued, row.declarations.min_binding_incarnation, &clock);
+                ledger.start_challenge(audits, queued.request, running)?;
+            } else {
+                ledger.enqueue_challenge(audits, &queued);
+            }
             Ok(())
         })
     }

@@ -9,7 +9,7 @@ use crate::state::faults::FaultContext;
 use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
-use crate::state::{ApplyError, Audience, Ledger, Store};
+use crate::state::{ApplyError, Audience, Ledger, Store, StoreError};
 
 /// The pairs of a provider's boot IDs for whose conflicting statements it has a verdict without a penalty.
 const ROLLBACKS: Table<(ProviderId, [u32; 2]), ()> = Table::new(TableId::Rollbacks);
@@ -38,10 +38,22 @@ impl<S: Store> Ledger<S> {
         };
         let (fault, audience) = (Fault::Equivocation(Box::new(statements.clone())), Audience::Nobody);
         // One rollback leads to one verdict, so it cannot cause avoidance.
-        let epoch = self.view().find_active_epoch(&statements.bucket())?;
-        let context =
-            epoch.map(|(record, _)| FaultContext { primaries: record.primaries, counts_toward_avoidance: true });
+        let context = self.find_fault_context(statements)?;
         self.issue_verdict(Ruling { case, provider, fault, amount, reward: None, sanction, audience, context })?;
         Ok(())
+    }
+
+    /// Returns the later epoch of `statements`. They count toward avoidance only if both follow its first checkpoint,
+    /// because the primaries of an earlier epoch chose the log up to there.
+    fn find_fault_context(&self, statements: &Equivocation) -> Result<Option<FaultContext>, StoreError> {
+        let positions = match statements {
+            Equivocation::Votes(votes) => votes.values.map(|value| (value.epoch, value.round)),
+            Equivocation::Checkpoints(pair) => pair.checkpoints.map(|checkpoint| (checkpoint.epoch, checkpoint.round)),
+        };
+        let (bucket, epoch) = (statements.bucket(), positions[0].0.max(positions[1].0));
+        let Some((record, record_index)) = self.view().find_epoch(&bucket, epoch)? else { return Ok(None) };
+        let counts_toward_avoidance =
+            positions[0].min(positions[1]) > (epoch, self.view().get_first_round(record_index)?);
+        Ok(Some(FaultContext { bucket, primaries: record.primaries, counts_toward_avoidance }))
     }
 }

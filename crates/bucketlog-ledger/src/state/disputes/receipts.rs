@@ -78,7 +78,8 @@ impl<S: Store> Ledger<S> {
         self.hold_credits(disputer, DISPUTE_DEPOSIT)?;
 
         QUEUE_ENDS.put(&mut self.store, &provider, &queue_end_ms);
-        let remaining_ms = RECEIPT_DEADLINE_MS.saturating_sub(self.count_uptime_ms(start_time_ms..clock.time_ms)?);
+        let remaining_ms =
+            RECEIPT_DEADLINE_MS.saturating_sub(self.view().count_uptime_ms(start_time_ms..clock.time_ms)?);
         let deadline_ms = (clock.uptime_ms + remaining_ms + LAST_ANSWER_MS).max(queue_end_ms + ANSWER_TIMEOUT_MS);
         self.schedule_deadline(deadline_ms, Deadline::Dispute(case));
         let row = DisputeRow {
@@ -201,7 +202,7 @@ impl<S: Store> Ledger<S> {
             reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, amount)),
             sanction,
             audience: self.get_audience(&row)?,
-            context: Some(FaultContext { primaries: row.primaries, counts_toward_avoidance }),
+            context: Some(FaultContext { bucket: row.value.bucket, primaries: row.primaries, counts_toward_avoidance }),
         })?;
         Ok(())
     }
@@ -276,7 +277,7 @@ impl<S: Store> Ledger<S> {
         let Some(root) = root else { return Ok(None) };
         let Some(record_index) = self.view().find_anchor(sender, &root)? else { return Ok(None) };
         let time_ms = get_record(&self.store, record_index)?.time_ms;
-        Ok((self.count_uptime_ms(row.start_time_ms..time_ms)? <= RECEIPT_DEADLINE_MS).then_some(time_ms))
+        Ok((self.view().count_uptime_ms(row.start_time_ms..time_ms)? <= RECEIPT_DEADLINE_MS).then_some(time_ms))
     }
 
     fn has_migrated(&self, row: &DisputeRow) -> Result<bool, StoreError> {
@@ -305,7 +306,7 @@ impl<S: Store> Ledger<S> {
         let start_ms = self.get_exemption_start_ms(row);
         Ok(if self.summary.rules >= RulesVersion::V2 && self.may_lack_proof(row)? {
             Some(Exemption::LostProof)
-        } else if self.count_downtime_ms(start_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
+        } else if self.view().count_downtime_ms(start_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
             Some(Exemption::LedgerOutage)
         } else if self.has_migrated(row)? {
             Some(Exemption::Migration)

@@ -100,6 +100,10 @@ impl AgreementRow {
         self.end_period + count_periods(config, config.grace_period_ms)
     }
 
+    fn get_kept_until_ms(&self, config: &MarketConfig) -> u64 {
+        self.get_kept_period(config).saturating_mul(config.billing_period_ms.get().into())
+    }
+
     /// Includes the current period.
     pub fn count_paid_periods(&self, summary: &Summary) -> u64 {
         self.end_period.saturating_sub(summary.get_billing_period())
@@ -276,7 +280,7 @@ impl<S: Store> View<'_, S> {
             limits: row.get_limits(config),
             prices: row.prices,
             escrow: row.get_escrow(self.summary),
-            kept_until_ms: row.get_kept_period(config).saturating_mul(config.billing_period_ms.get().into()),
+            kept_until_ms: row.get_kept_until_ms(config),
             is_closed: row.is_closed,
             time_ms: self.summary.clock.time_ms,
         }))
@@ -286,11 +290,15 @@ impl<S: Store> View<'_, S> {
         Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| row.payer))
     }
 
-    /// Returns true if `bucket` is open, and its primaries need no longer keep it.
+    /// Returns true if `bucket` is open, and its primaries need no longer keep it. Nobody can pay during an outage of
+    /// the ledger, so each one since the end of the term extends the grace period.
     pub(in crate::state) fn is_expired(&self, bucket: &BucketId) -> Result<bool, StoreError> {
         let Some(mut row) = AGREEMENTS.get(self.store, bucket)?.filter(|row| !row.is_closed) else { return Ok(false) };
         row.end_period = row.end_period.max(RETENTION_PERIODS.get(self.store, bucket)?.unwrap_or(0));
-        Ok(self.summary.get_billing_period() >= row.get_kept_period(&self.summary.market.config))
+        let (config, time_ms) = (&self.summary.market.config, self.summary.clock.time_ms);
+        let Some(overdue_ms) = time_ms.checked_sub(row.get_kept_until_ms(config)) else { return Ok(false) };
+        Ok(self.summary.rules < RulesVersion::V2
+            || overdue_ms >= self.count_downtime_ms(row.get_limits(config).paid_until_ms..time_ms)?)
     }
 
     /// Returns the first `max_count` buckets from `first_bucket` on. Each that is not closed has its [`PaidTerm`].

@@ -216,6 +216,21 @@ impl<S: Store> View<'_, S> {
         }))
     }
 
+    /// Returns true if `provider` is a primary of `bucket` that has not confirmed its copy of the earlier epochs.
+    pub(super) fn is_unconfirmed(&self, bucket: &BucketId, provider: &ProviderId) -> Result<bool, StoreError> {
+        Ok(MIGRATIONS.get(self.store, bucket)?.is_some_and(|row| row.unconfirmed.contains(provider)))
+    }
+
+    /// Returns the round of the first checkpoint of the epoch whose `Record::Bucket` has `record_index`.
+    pub(super) fn get_first_round(&self, record_index: u64) -> Result<u64, StoreError> {
+        Ok(match self.find_record(record_index + 1)?.map(|item| item.record) {
+            Some(Record::Migration(MigrationRecord::Activated { first_checkpoint, .. })) => {
+                first_checkpoint.checkpoint.round
+            }
+            _ => 0,
+        })
+    }
+
     pub(super) fn get_migration_status(&self, active: BucketRecord) -> Result<MigrationStatus, StoreError> {
         let row = MIGRATIONS.get(self.store, &active.bucket)?.unwrap_or_default();
         Ok(MigrationStatus {
