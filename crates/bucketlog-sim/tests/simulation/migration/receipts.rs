@@ -49,3 +49,37 @@ fn one_primary_cannot_cancel_the_receipt_of_a_former_primary() {
     script.check_writes();
     assert!(script.find_candidate(&candidate).is_some());
 }
+
+#[test]
+fn former_primary_stops_forwarding_an_entry_that_the_horizon_covers() {
+    let mut script = Script::start_for_migration();
+    let bucket = script.bucket;
+    script.run_for(2 * SECOND_US);
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    // Only the simulator's delete entries have a time in their write ID.
+    let signed = script.create_delete_entry(bucket, 0..1);
+    let options = WriteOptions { first_provider: Some(A), is_receipt_final: true, ..Default::default() };
+    let request_index = script.start_write(signed.clone(), options);
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Acknowledged);
+    script.start_migration([C, D, E]);
+    script.wait_for_members([C, D, E]);
+    script.run_for(5 * SECOND_US);
+    assert!(script.count_stored_entries(A, &bucket) > 0, "the former primary keeps its copy while it has a receipt");
+
+    // The new primaries get the horizon that a later collapse entry would set.
+    for provider in [C, D, E] {
+        script.cut_power(provider);
+        {
+            let disk = &mut *script.providers[provider].disk.0.borrow_mut();
+            for image in [&mut disk.current, &mut disk.durable] {
+                let horizon = &mut image.buckets.get_mut(&bucket).unwrap().state.info.horizon;
+                horizon.write_time_us = signed.entry.header.write_id.get_time_us();
+            }
+        }
+        script.power_on(provider);
+    }
+    script.heal_network();
+    script.check_quiescence();
+    assert_eq!(script.count_stored_entries(A, &bucket), 0);
+    assert_eq!(script.get_history().find_entry(&signed.entry), None);
+}
