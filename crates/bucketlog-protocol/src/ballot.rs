@@ -86,7 +86,7 @@ impl<V: Copy + Eq> Ballot<V> {
         is_open
     }
 
-    /// Supports a value that a peer offered, and returns the statement to sign, if the rules allow one.
+    /// Supports a value that a peer sent, and returns the statement to sign, if the rules allow one.
     pub fn support(&mut self, tally: &Tally<V>) -> Option<SupportKind> {
         let peers = list_other_indexes(tally.own_index);
         if !peers.iter().any(|&peer| tally.has_current_support(peer)) {

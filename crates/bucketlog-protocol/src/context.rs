@@ -33,8 +33,8 @@ pub(crate) struct Usage {
     pub queued_bytes: usize,
     /// Blob bytes of candidates that came from peers.
     pub candidate_bytes: usize,
-    /// Bytes of unverified offers for rounds that this primary cannot join yet.
-    pub early_offer_bytes: usize,
+    /// Bytes of unverified proposals for rounds that this primary cannot join yet.
+    pub early_proposal_bytes: usize,
     pub attempts: AttemptCounts,
     pub read_ahead_count: usize,
 }
@@ -45,7 +45,7 @@ impl Usage {
         self.queued_entries = self.queued_entries + new.queued_entries - old.queued_entries;
         self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
         self.candidate_bytes = self.candidate_bytes + new.candidate_bytes - old.candidate_bytes;
-        self.early_offer_bytes = self.early_offer_bytes + new.early_offer_bytes - old.early_offer_bytes;
+        self.early_proposal_bytes = self.early_proposal_bytes + new.early_proposal_bytes - old.early_proposal_bytes;
         self.attempts.replace_share(old.attempts, new.attempts);
         self.read_ahead_count = self.read_ahead_count + new.read_ahead_count - old.read_ahead_count;
     }
@@ -59,8 +59,8 @@ pub(crate) struct Context<S> {
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
-    /// Like [`crate::peers::Peer::is_witness`].
-    pub is_ledger_witness: bool,
+    /// Like [`crate::peers::Peer::has_confirmed_disk`].
+    pub has_ledger_confirmed_disk: bool,
     /// When the link to the ledger last came up.
     pub ledger_connected_us: u64,
     pub now: Now,
@@ -93,7 +93,7 @@ impl<S: Storage> Context<S> {
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
-            is_ledger_witness: false,
+            has_ledger_confirmed_disk: false,
             ledger_connected_us: 0,
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),

@@ -11,7 +11,7 @@ pub(crate) struct Peer {
     pub incarnation: u32,
     pub is_connected: bool,
     /// True once a link has come up, which follows the check of this provider's disk. See [`crate::rollback`].
-    pub is_witness: bool,
+    pub has_confirmed_disk: bool,
     /// When the current link came up. Earlier messages may have been lost.
     pub connected_us: u64,
     /// True if the ledger lists the provider as active.

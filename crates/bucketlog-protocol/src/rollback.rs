@@ -1,7 +1,7 @@
 //! Reveals that a provider runs on an old copy of its disk.
 //!
-//! Each signature states the signer's journal position. A **witness**, which is a peer or the ledger, shows the provider
-//! the latest position that it has seen before their link comes up.
+//! Each signature states the signer's journal position. Before a link comes up, the peer or the ledger shows the
+//! provider the latest position that it has seen. It **confirms** the disk if the journal covers that position.
 
 use bucketlog_proof::{BatchPosition, ProviderId, SignedBatch, Statement, StatementSignature};
 
@@ -56,7 +56,7 @@ impl LastBatch {
 /// Returns the signature of the statement that `build_statement` returns.
 fn get_signature(message: &Message) -> Option<&StatementSignature> {
     match message {
-        Message::Propose(offer) => Some(&offer.support.signature),
+        Message::Propose(message) => Some(&message.support.signature),
         Message::Support { support, .. } => Some(&support.signature),
         Message::Commit(commit) => Some(&commit.cosignature),
         Message::Checkpoint(signed) => Some(&signed.signatures[0]),
@@ -67,7 +67,7 @@ fn get_signature(message: &Message) -> Option<&StatementSignature> {
 
 fn build_statement(message: &Message) -> Option<Statement> {
     match message {
-        Message::Propose(offer) => Some(offer.support.kind.to_statement(offer.proposal.to_value())),
+        Message::Propose(message) => Some(message.support.kind.to_statement(message.proposal.to_value())),
         Message::Support { value, support, .. } => Some(support.kind.to_statement(*value)),
         Message::Commit(commit) => Some(Statement::Checkpoint(commit.checkpoint)),
         Message::Checkpoint(signed) => Some(Statement::Checkpoint(signed.checkpoint)),

@@ -1,8 +1,8 @@
 //! Keeps a provider from answering reads until enough others have confirmed that its disk was not rolled back.
 //!
 //! Every round that it took part in was seen by both other primaries of the bucket, or by one of them and the ledger.
-//! So a bucket needs the same witnesses. A peer is one once its link's handshake has passed the rollback check, which
-//! precedes any of its messages.
+//! So a bucket needs the confirmations of one of those pairs. A peer's is the rollback check in its link's handshake,
+//! which precedes any of its messages.
 
 use bucketlog_proof::Primaries;
 use tokio::sync::watch;
@@ -11,9 +11,9 @@ use crate::session::Session;
 
 /// Whether the ledger's record of this provider has passed the rollback check in this session.
 #[derive(Default)]
-pub(crate) struct LedgerWitness(watch::Sender<bool>);
+pub(crate) struct LedgerConfirmation(watch::Sender<bool>);
 
-impl LedgerWitness {
+impl LedgerConfirmation {
     pub fn record_confirmation(&self) {
         self.0.send_replace(true);
     }
@@ -30,7 +30,7 @@ impl LedgerWitness {
 impl Session {
     /// Returns true if the provider may answer for a bucket of `primaries`. A shard applies the same rule to its votes.
     pub fn is_disk_confirmed(&self, primaries: &Primaries) -> bool {
-        self.ledger_witness.is_confirmed()
-            || primaries.0.iter().all(|primary| *primary == self.id() || self.peers.is_witness(primary))
+        self.ledger_confirmation.is_confirmed()
+            || primaries.0.iter().all(|primary| *primary == self.id() || self.peers.has_confirmed_disk(primary))
     }
 }

@@ -29,7 +29,7 @@ pub(crate) enum SessionError {
     #[error("{0}")]
     LostState(String),
     /// The provider has run with another disk. The next session registers a new incarnation, and recovers its buckets
-    /// only if a witness has seen a signature that was made with that disk.
+    /// only if a peer or the ledger has seen a signature that was made with that disk.
     #[error("{0}")]
     Superseded(String),
     /// The next session's store repairs what it can, and reports what it cannot.

@@ -6,6 +6,7 @@
 mod audit;
 mod collapser;
 mod config;
+mod disk_confirmation;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -21,7 +22,6 @@ mod service;
 mod session;
 mod shard;
 mod stuck;
-mod witnesses;
 
 #[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::{self, Audits};
+use crate::disk_confirmation::LedgerConfirmation;
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
@@ -26,7 +27,6 @@ use crate::peer::{self, PeerTable};
 use crate::reader::Reader;
 use crate::service::{self, Clients};
 use crate::shard::{self, ShardRouter};
-use crate::witnesses::LedgerWitness;
 use crate::{RunError, metadata, salvage};
 
 /// How long startup waits for the ledger and for peers that have not yet answered the rollback check.
@@ -43,7 +43,7 @@ pub(crate) struct Session {
     pub reader: Reader,
     pub audits: Audits,
     pub feed: FeedState,
-    pub ledger_witness: LedgerWitness,
+    pub ledger_confirmation: LedgerConfirmation,
     pub position_claim: ledger::PositionClaim,
     pub submissions: SubmissionQueue,
     pub migration_steps: mpsc::Sender<MigrationStep>,
@@ -88,7 +88,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         reader: Reader::default(),
         audits: Audits::default(),
         feed: FeedState::default(),
-        ledger_witness: LedgerWitness::default(),
+        ledger_confirmation: LedgerConfirmation::default(),
         position_claim: ledger::PositionClaim::load(store),
         submissions,
         migration_steps,
@@ -102,7 +102,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     let _stop_guard = StopGuard(session.clone());
     node.monitor.set_session(&session);
 
-    // Every witness that answers in time can reveal a rollback. A bucket then waits for those that it needs.
+    // Each timely answer can reveal a rollback. A bucket then waits for the answers that it needs.
     let (startup_check, mut startup_checks) = mpsc::channel(1);
     for record in metadata::load_providers(store)? {
         peer::register_peer(&session, &record, Some(startup_check.clone()))?;
@@ -125,7 +125,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     }
     let feed_session = session.clone();
     session.spawn_task("feed", async move {
-        feed_session.ledger_witness.wait_for_confirmation().await;
+        feed_session.ledger_confirmation.wait_for_confirmation().await;
         ledger::follow_feed(feed_session).await
     });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
@@ -197,11 +197,11 @@ impl Session {
     }
 
     /// Checks that this disk holds everything that it held when the provider signed at `position`.
-    pub fn check_position(&self, position: &BatchPosition, witness: &str) -> Result<(), SessionError> {
+    pub fn check_position(&self, position: &BatchPosition, observer: &str) -> Result<(), SessionError> {
         if !self.identity.must_cover(position) || self.store.covers_position(position) {
             return Ok(());
         }
-        Err(SessionError::LostState(format!("the disk was rolled back: {witness} has seen {position:?}")))
+        Err(SessionError::LostState(format!("the disk was rolled back: {observer} has seen {position:?}")))
     }
 }
 

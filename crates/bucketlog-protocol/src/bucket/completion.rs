@@ -84,7 +84,7 @@ impl Bucket {
         round.attempt_us + timeout_us
     }
 
-    /// Offers each supported candidate to the peers that may lack it. Any of these messages makes a peer that has
+    /// Sends each supported candidate to the peers that may lack it. Any of these messages makes a peer that has
     /// finished the round answer with its checkpoint.
     fn repeat_messages(&self, context: &mut Context<impl Storage>) {
         let Some(round) = self.phase.round() else { return };
@@ -98,7 +98,7 @@ impl Bucket {
                 if tally.has_current_support(peer_index) {
                     self.send_support(context, index, peer_index, None);
                 } else {
-                    self.send_offer(context, index, peer_index);
+                    self.send_proposal(context, index, peer_index);
                 }
             }
         }

@@ -117,7 +117,7 @@ impl Bucket {
             queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::Moved));
         }
         self.queue.retain(|_, queued| queued.is_promised);
-        self.early_offers.clear();
+        self.early_proposals.clear();
         // A confirmation that still waits for its sync must not outlive the copy.
         context.unsent_steps.retain(|(_, step)| step.bucket() != self.id());
         // Subscribers then read again, and learn that the bucket has moved.

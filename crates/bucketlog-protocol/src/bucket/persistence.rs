@@ -64,7 +64,7 @@ impl Bucket {
             lost_proposal: None,
             leadership: Default::default(),
 
-            early_offers: Vec::new(),
+            early_proposals: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
             handover: None,

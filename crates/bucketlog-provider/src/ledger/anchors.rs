@@ -30,7 +30,7 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
     }
     read_ledger_clock(&session).await;
     session.spawn_task("ledger clock", follow_ledger_clock(session.clone()));
-    session.ledger_witness.record_confirmation();
+    session.ledger_confirmation.record_confirmation();
     drop(startup_check);
     let store = &session.store;
     let mut is_failing = false;

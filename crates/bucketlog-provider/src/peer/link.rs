@@ -119,7 +119,7 @@ async fn start_link(
         session.report_error(error);
         return Err(io::Error::other("this provider lost disk state and is restarting"));
     }
-    peer.is_witness.store(true, Ordering::Release);
+    peer.has_confirmed_disk.store(true, Ordering::Release);
     let outbox = Arc::new(Outbox::default());
     let is_installed = peer.link.send_if_modified(|current| {
         match current {

@@ -56,7 +56,7 @@ struct Peer {
     handshake_slots: Arc<Semaphore>,
     last_batch: Mutex<LastBatch>,
     /// True once a handshake has passed the rollback check in this session.
-    is_witness: AtomicBool,
+    has_confirmed_disk: AtomicBool,
     fetches: PeerFetches,
     audits: PeerAudits,
     vote_sample: Mutex<VoteSample>,
@@ -82,7 +82,7 @@ pub(crate) fn register_peer(
             link: watch::Sender::new(None),
             handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
             last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
-            is_witness: AtomicBool::new(false),
+            has_confirmed_disk: AtomicBool::new(false),
             fetches: PeerFetches::default(),
             audits: PeerAudits::default(),
             vote_sample: Mutex::default(),
@@ -107,8 +107,8 @@ impl PeerTable {
         self.peers.read().get(peer)?.link.borrow().as_ref().map(|link| link.outbox.clone())
     }
 
-    pub fn is_witness(&self, peer: &ProviderId) -> bool {
-        self.peers.read().get(peer).is_some_and(|peer| peer.is_witness.load(Ordering::Acquire))
+    pub fn has_confirmed_disk(&self, peer: &ProviderId) -> bool {
+        self.peers.read().get(peer).is_some_and(|peer| peer.has_confirmed_disk.load(Ordering::Acquire))
     }
 
     /// Returns a sample of the votes that `peer` has sent in this session. They are not verified.

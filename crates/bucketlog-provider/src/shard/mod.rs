@@ -44,14 +44,14 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         session.counters.step_inputs.add(delivery.inputs.len());
         session.counters.steps.add(1);
         shard.set_ledger_late(session.feed.is_late(step_time));
+        let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
         if next_step_time.is_some() {
             // All of a paced step's statements share one signature, and one packet per peer, after its sync.
-            let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
             let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
             block_until_complete(sync, node.config.max_step_interval);
         }
         durable_sequence.mark_unchanged();
-        shard.step(&mut delivery.inputs, read_clocks(origin.elapsed()))?;
+        shard.finish_step(read_clocks(origin.elapsed()))?;
         delivery.release_senders();
         if !is_position_claimed && shard.get_statistics().signed_batch_count > 0 {
             session.position_claim.wait_until_claimed().await;

@@ -108,7 +108,7 @@ impl Bucket {
             return self.send_checkpoint(context, sender_index);
         }
         if let Some(index) = self.phase.round().and_then(|round| round.find_candidate(&value)) {
-            self.send_offer(context, index, sender_index);
+            self.send_proposal(context, index, sender_index);
         }
         Ok(())
     }
@@ -136,14 +136,17 @@ impl Bucket {
                 catch_up.extend_deadline(context);
             } else {
                 self.catch_up = None;
-                self.early_offers.clear();
+                self.early_proposals.clear();
             }
         }
         // Writes wait for the tail, and the sources that an earlier attempt has given up on may have it now.
         let is_seal_known = self.is_seal_known();
         self.catch_up.take_if(|catch_up| is_seal_known && !catch_up.is_after_seal);
         let needs_entries = self.needs_entries();
-        if !needs_entries && !self.is_recovering(context) && !self.needs_confirmation() && self.early_offers.is_empty()
+        if !needs_entries
+            && !self.is_recovering(context)
+            && !self.needs_confirmation()
+            && self.early_proposals.is_empty()
         {
             self.catch_up = None;
             return Ok(());
@@ -154,7 +157,7 @@ impl Bucket {
             let is_limited = (needs_entries || self.is_recovering(context)) && !self.is_seal_known();
             if is_limited && !context.may_start_attempt(AttemptClass::Urgent) {
                 // Their senders repeat them, and only the end of an attempt would free them.
-                self.early_offers.clear();
+                self.early_proposals.clear();
             } else {
                 self.start_catch_up(context, AttemptClass::Urgent)?;
                 self.request_decided_proposal(context);
@@ -174,7 +177,7 @@ impl Bucket {
         Ok(())
     }
 
-    /// Returns true if a peer probably has a later checkpoint. Offers and readers are unverified hints.
+    /// Returns true if a peer probably has a later checkpoint. Early proposals and readers are unverified hints.
     fn needs_entries(&self) -> bool {
         let next_round = self.get_next_round();
         let round = self.phase.round();
@@ -188,9 +191,9 @@ impl Bucket {
             || self.is_copying()
             || is_excluded
             || self.decision.is_some_and(|value| value.round > next_round || !is_finishing)
-            || self.early_offers.iter().any(|(_, offer)| {
-                offer.proposal.epoch == self.get_source().epoch
-                    && offer.proposal.round > next_round + u64::from(is_finishing)
+            || self.early_proposals.iter().any(|(_, message)| {
+                message.proposal.epoch == self.get_source().epoch
+                    && message.proposal.round > next_round + u64::from(is_finishing)
             })
             || self.read_waiters.iter().any(|waiter| waiter.min_round >= next_round + u64::from(is_joined))
     }
