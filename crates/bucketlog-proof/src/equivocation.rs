@@ -72,10 +72,16 @@ impl Equivocation {
 
     /// Returns true if no fault of others can make an honest provider sign both statements.
     ///
-    /// In one start of its process and one epoch, it remembers what it has signed. A crash can erase its latest
+    /// A conflict that needs a [`PrefixProof`] never qualifies. A primary that copies a collapsed run across the size
+    /// that it co-signed lacks the hashes to detect it, and the two colluders that forged the run have them.
+    pub fn is_attributable(&self) -> bool {
+        self.is_of_one_start_and_epoch() && !matches!(self, Self::Checkpoints(pair) if pair.prefix.is_some())
+    }
+
+    /// In one start of its process and one epoch, a provider remembers what it has signed. A crash can erase its latest
     /// co-signature, a rollback any statement, and a release from the bucket the whole log. Two colluding primaries can
     /// then have it sign on a fork.
-    pub fn is_attributable(&self) -> bool {
+    pub fn is_of_one_start_and_epoch(&self) -> bool {
         let [first, second] = self.signatures().each_ref().map(|signature| signature.position);
         let is_same_epoch = match self {
             Self::Votes(_) => true,

@@ -8,15 +8,14 @@ use std::ops::Range;
 use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_proof::limits::{MAX_COLLAPSE_RUNS, MAX_DELETION_SEQUENCES};
 use bucketlog_proof::{
-    BucketId, Checkpoint, Collapse, CollapsedRun, Deletion, EntryKind, Frontier, Horizon, LogPosition, RunBounds,
+    BucketId, Checkpoint, Collapse, CollapsedRun, Deletion, Entry, EntryKind, Frontier, Horizon, LogPosition,
+    ProviderId, RunBounds,
 };
 
-use crate::storage::StoredEntry;
-use crate::{LogReader, StorageError};
+use crate::storage::{BucketState, Role, StoredEntry};
+use crate::{LogReader, ShardConfig, StorageError};
 
-/// The fewest entries that a collapse entry removes, so that collapse entries cannot make a log grow.
-pub const MIN_REMOVED_COUNT: u64 = 32;
-/// The most entries that it removes, and the most sequence numbers in their delete entries. A voter reads them all.
+/// The most entries that a collapse entry removes, and the most sequence numbers in their delete entries. A voter reads them all.
 pub const MAX_REMOVED_COUNT: u64 = 1024;
 const MAX_TARGET_COUNT: usize = 4 * MAX_DELETION_SEQUENCES;
 const SCAN_PAGE_LENGTH: u64 = 1024;
@@ -26,6 +25,31 @@ pub struct CollapseRules<'a, R> {
     pub reader: &'a R,
     pub checkpoint: &'a Checkpoint,
     pub horizon: Horizon,
+    /// [`ShardConfig::min_collapsed_count`].
+    pub min_removed_count: u64,
+}
+
+/// Returns the next collapse entry that primary `writer` should append at Unix time `now_us`, and the sequence number at
+/// which the search, which starts at `first_sequence`, continues once that entry is saved.
+pub fn plan_entry(
+    reader: &impl LogReader,
+    config: &ShardConfig,
+    BucketState { info, checkpoint, .. }: &BucketState,
+    writer: ProviderId,
+    (first_sequence, now_us): (u64, u64),
+) -> Result<Option<(Entry, u64)>, StorageError> {
+    if !matches!(info.role, Role::Active { successor: None, .. }) || checkpoint.count_dead_bytes() == 0 {
+        return Ok(None);
+    }
+    // The margin allows for voters whose clocks are behind.
+    let age = config.collapse_delay + config.collapse_delay / 8;
+    let write_time_us = now_us.saturating_sub(age.as_micros() as u64).max(info.horizon.write_time_us);
+    let horizon = Horizon { write_time_us, collapse_count: info.horizon.collapse_count + 1 };
+    let rules = CollapseRules { reader, checkpoint, horizon, min_removed_count: config.min_collapsed_count };
+    Ok(rules.plan_collapse(first_sequence, now_us)?.map(|(collapse, next_sequence)| {
+        let entry = collapse.to_entry(checkpoint.bucket, writer, horizon);
+        (entry.expect("a collapse is below the blob limit"), next_sequence)
+    }))
 }
 
 /// The entries that a plan has selected.
@@ -45,7 +69,7 @@ impl<R: LogReader> CollapseRules<'_, R> {
         };
         let removed_count: u64 = removed.iter().map(|range| range.end - range.start).sum();
         let ranges: Vec<_> = collapse.runs.iter().map(|run| run.sequences.clone()).collect();
-        if !(MIN_REMOVED_COUNT..=MAX_REMOVED_COUNT).contains(&removed_count)
+        if !(self.min_removed_count..=MAX_REMOVED_COUNT).contains(&removed_count)
             || self.build_collapse(&ranges)? != *collapse
         {
             return Ok(false);
@@ -89,7 +113,7 @@ impl<R: LogReader> CollapseRules<'_, R> {
                     if self.horizon.covers(&stored.entry.header)
                         && !self.select_entry(&mut selection, sequence, &stored, &runs)?
                     {
-                        if selection.removed_count >= MIN_REMOVED_COUNT {
+                        if selection.removed_count >= self.min_removed_count {
                             break 'scan;
                         }
                         selection = Selection::default();
@@ -98,7 +122,7 @@ impl<R: LogReader> CollapseRules<'_, R> {
             }
             sequence = runs.iter().find(|run| run.contains(&page.end)).map_or(page.end, |run| run.end);
         }
-        let is_worthwhile = selection.removed_count >= MIN_REMOVED_COUNT;
+        let is_worthwhile = selection.removed_count >= self.min_removed_count;
         is_worthwhile.then(|| Ok((self.build_collapse(&selection.ranges)?, sequence))).transpose()
     }
 

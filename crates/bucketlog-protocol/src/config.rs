@@ -54,6 +54,9 @@ pub struct ShardConfig {
     pub retry_interval: Duration,
     /// The lowest age of a collapse entry's horizon. It must exceed the dispute window, and be equal on all providers.
     pub collapse_delay: Duration,
+    /// The fewest entries that a collapse entry removes, so that it cannot make a log grow. It must be equal on all
+    /// providers. Only the simulator, whose logs are short, lowers it.
+    pub min_collapsed_count: u64,
     /// The number of idle buckets that stay in memory. A small number keeps their allocations in the CPU cache.
     pub cached_bucket_count: usize,
     /// The most entries that wait to be saved. Further appends are refused.
@@ -73,6 +76,7 @@ impl Default for ShardConfig {
             vote_timeout: Duration::from_micros(crate::timing::MIN_VOTE_TIMEOUT_US),
             retry_interval: Duration::from_micros(crate::timing::MIN_RETRY_INTERVAL_US),
             collapse_delay: Duration::from_hours(7 * 24),
+            min_collapsed_count: 32,
             cached_bucket_count: 256,
             max_queued_entries: 8192,
             max_queued_bytes: 64 << 20,

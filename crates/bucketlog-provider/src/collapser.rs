@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::{BucketId, Horizon, SignedEntry};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::collapse::CollapseRules;
-use bucketlog_protocol::storage::{BucketState, Role};
-use bucketlog_protocol::{Input, RequestToken};
+use bucketlog_protocol::collapse::plan_entry;
+use bucketlog_protocol::storage::BucketState;
+use bucketlog_protocol::{Input, RequestToken, ShardConfig};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -52,7 +52,7 @@ pub(crate) async fn collapse_logs(session: Arc<Session>) -> Result<(), SessionEr
 async fn collapse_log(session: &Arc<Session>, bucket: BucketId, pass_index: u64) -> Result<(), ReadError> {
     let (threads, mut first_sequence) = (&session.reader.background_threads, 0);
     loop {
-        let plan = move |session: &Session, state| plan_entry(session, &state, pass_index, first_sequence);
+        let plan = move |session: &Session, state| sign_next_entry(session, &state, pass_index, first_sequence);
         let Some((entry, next_sequence)) = threads.read_bucket(session, bucket, plan).await? else { return Ok(()) };
         let expected = Horizon::from_header(&entry.entry.header);
         session.shards.send_inputs(vec![Input::Append { token: TOKEN, entry }], 0).await;
@@ -68,32 +68,23 @@ async fn collapse_log(session: &Arc<Session>, bucket: BucketId, pass_index: u64)
 }
 
 /// Returns the next collapse entry and where its search ended, if the pass assigns the bucket to this primary. Blocks.
-fn plan_entry(
+fn sign_next_entry(
     session: &Session,
-    BucketState { info, checkpoint, .. }: &BucketState,
+    state: &BucketState,
     pass_index: u64,
     first_sequence: u64,
 ) -> Result<Option<(SignedEntry, u64)>, ReadError> {
+    let checkpoint = &state.checkpoint;
     let primary_index = (pass_index + u64::from(checkpoint.bucket.0[0])) % 3;
-    if info.record.primaries.0[primary_index as usize] != session.id()
-        || !matches!(info.role, Role::Active { successor: None, .. })
-        || checkpoint.count_dead_bytes() == 0
+    // An import dates its entries by their sequence numbers, and an entry in between would end it.
+    if state.info.record.primaries.0[primary_index as usize] != session.id()
+        || session.store.get_max_write_time_us(&checkpoint.bucket)? <= checkpoint.size
     {
         return Ok(None);
     }
-    // The margin allows for voters whose clocks are behind.
-    let (now_us, retention) = (get_unix_us(), session.node.config.dispute_retention);
-    let age = retention + retention / PASSES_PER_RETENTION;
-    let write_time_us = now_us.saturating_sub(age.as_micros() as u64).max(info.horizon.write_time_us);
-    let horizon = Horizon { write_time_us, collapse_count: info.horizon.collapse_count + 1 };
-    // An import dates its entries by their sequence numbers, and an entry in between would end it.
-    if session.store.get_max_write_time_us(&checkpoint.bucket)? <= checkpoint.size {
-        return Ok(None);
-    }
-    let rules = CollapseRules { reader: &session.store, checkpoint, horizon };
-    let Some((collapse, next_sequence)) = rules.plan_collapse(first_sequence, now_us)? else { return Ok(None) };
-    let entry =
-        collapse.to_entry(checkpoint.bucket, session.id(), horizon).expect("a collapse is below the blob limit");
+    let config = ShardConfig { collapse_delay: session.node.config.dispute_retention, ..ShardConfig::default() };
+    let planned = plan_entry(&session.store, &config, state, session.id(), (first_sequence, get_unix_us()))?;
+    let Some((entry, next_sequence)) = planned else { return Ok(None) };
     let signed = SignedEntry::sign_entries(vec![entry], &session.identity.key, &session.identity.network).pop();
     Ok(signed.map(|entry| (entry, next_sequence)))
 }

@@ -186,6 +186,8 @@ pub struct Disk {
     pub requested_sequence: JournalSequence,
     /// The checkpoints that were written since the checker last took them.
     pub new_checkpoints: Vec<SignedCheckpoint>,
+    /// The number of runs that have extended a log.
+    pub copied_run_count: u64,
     unsynced: VecDeque<JournalRecord>,
 }
 
@@ -207,7 +209,13 @@ impl Disk {
     /// Replaces the disk's contents with `image`, as a restart finds them.
     pub fn load_image(&mut self, mut image: Image) {
         image.drop_unreferenced_entries();
-        *self = Self { current: image.clone(), durable: image, is_full: self.is_full, ..Self::default() };
+        *self = Self {
+            current: image.clone(),
+            durable: image,
+            is_full: self.is_full,
+            copied_run_count: self.copied_run_count,
+            ..Self::default()
+        };
     }
 }
 
@@ -332,6 +340,8 @@ impl Storage for SharedDisk {
         run: &CollapsedRun,
         collapsed_by: u64,
     ) -> Result<(), StorageError> {
+        let size = self.read_bucket(bucket, |stored| Some(stored.entries.len() as u64));
+        self.0.borrow_mut().copied_run_count += u64::from(Some(run.bounds.sequences.end) > size);
         let record = JournalRecord::Run { bucket: *bucket, start: start.clone(), run: run.clone(), collapsed_by };
         self.0.borrow_mut().append_record(record);
         Ok(())

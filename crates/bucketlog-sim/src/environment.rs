@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bucketlog_proof::CachingVerifier;
+use bucketlog_protocol::ShardConfig;
 
 use crate::adversary::StatementLog;
 use crate::checker::Checker;
@@ -15,7 +16,7 @@ use crate::topology::Topology;
 use crate::transcript::Transcript;
 
 /// The correct wall-clock time at the start of a simulation.
-const START_UNIX_MS: u64 = 1_800_000_000_000;
+pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 #[derive(Debug)]
 pub(crate) enum Event {
@@ -55,6 +56,8 @@ pub struct Environment {
     /// Shared by all nodes, so that each signature is verified at most once.
     pub verifier: Arc<CachingVerifier>,
     pub is_tracing: bool,
+    /// The providers' settings, in a run in which they collapse logs.
+    pub(crate) collapse_config: Option<ShardConfig>,
     /// By the indexes of an honest signer and of its witness.
     pub(crate) last_batches: BTreeMap<(usize, usize), bucketlog_protocol::rollback::LastBatch>,
     /// Keyed by time and then by insertion order.
@@ -75,6 +78,7 @@ impl Environment {
             statement_log: StatementLog::default(),
             verifier: Arc::new(CachingVerifier::new(1 << 16)),
             is_tracing: false,
+            collapse_config: None,
             last_batches: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled_count: 0,

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
-use bucketlog_sim::{Summary, run_migration_seed, run_seed};
+use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed};
 use clap::Parser;
 
 #[global_allocator]
@@ -29,16 +29,14 @@ enum Command {
         /// Stops after this many failures.
         #[arg(long, default_value_t = 10)]
         max_failures: u64,
-        /// Adds migrations and repairs.
-        #[arg(long)]
-        migrations: bool,
+        #[command(flatten)]
+        scenario: Scenario,
     },
     /// Runs one seed, and prints every packet, fault and ledger record.
     Trace {
         seed: u64,
-        /// Adds migrations and repairs.
-        #[arg(long)]
-        migrations: bool,
+        #[command(flatten)]
+        scenario: Scenario,
     },
     /// Explores every state of the model of the voting rules.
     Model {
@@ -61,12 +59,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_passed = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads, max_failures, migrations } => {
+        Command::Run { first_seed, seed_count, threads, max_failures, scenario } => {
             let seeds = first_seed..first_seed.saturating_add(seed_count);
-            run_seeds(select_scenario(migrations), seeds, get_thread_count(threads), max_failures)
+            run_seeds(scenario, seeds, get_thread_count(threads), max_failures)
         }
-        Command::Trace { seed, migrations } => {
-            println!("{:?}", select_scenario(migrations)(seed, true));
+        Command::Trace { seed, scenario } => {
+            println!("{:?}", scenario.run_seed(seed, true));
             true
         }
         Command::Model { model, threads } => check_model(model, || model.check_states(get_thread_count(threads))),
@@ -75,10 +73,24 @@ fn main() -> ExitCode {
     if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-type Scenario = fn(u64, bool) -> Summary;
+#[derive(Clone, Copy, clap::Args)]
+struct Scenario {
+    /// Adds migrations and repairs.
+    #[arg(long)]
+    migrations: bool,
+    /// Adds deletions and collapse entries.
+    #[arg(long)]
+    collapses: bool,
+}
 
-fn select_scenario(has_migrations: bool) -> Scenario {
-    if has_migrations { run_migration_seed } else { run_seed }
+impl Scenario {
+    fn run_seed(self, seed: u64, is_tracing: bool) -> Summary {
+        match self {
+            Self { collapses: true, migrations } => run_collapse_seed(seed, migrations, is_tracing),
+            Self { migrations: true, .. } => run_migration_seed(seed, is_tracing),
+            Self { .. } => run_seed(seed, is_tracing),
+        }
+    }
 }
 
 fn get_thread_count(threads: Option<NonZeroUsize>) -> usize {
@@ -97,7 +109,7 @@ fn check_model(model: impl std::fmt::Debug, check_states: impl FnOnce() -> Resul
 }
 
 /// Returns true if all seeds pass.
-fn run_seeds(run_scenario: Scenario, seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64) -> bool {
+fn run_seeds(scenario: Scenario, seeds: std::ops::Range<u64>, thread_count: usize, max_failures: u64) -> bool {
     // Each failure is printed with its seed instead.
     panic::set_hook(Box::new(|_| ()));
     let start = Instant::now();
@@ -106,7 +118,7 @@ fn run_seeds(run_scenario: Scenario, seeds: std::ops::Range<u64>, thread_count: 
     let take_seed = || seeds.lock().ok()?.next().filter(|_| failure_count.load(Ordering::Relaxed) < max_failures);
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            match panic::catch_unwind(|| run_scenario(seed, false)) {
+            match panic::catch_unwind(|| scenario.run_seed(seed, false)) {
                 Ok(summary) => {
                     *total.lock().expect("no holder of the lock panics") += summary;
                     pass_count.fetch_add(1, Ordering::Relaxed);

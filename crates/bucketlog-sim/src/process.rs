@@ -278,6 +278,7 @@ impl Process {
     fn convert_output(&mut self, output: Output, env: &mut Environment) -> Option<(Node, Packet, u64)> {
         let get_client = |token: RequestToken| Node::Client(token.connection_id as usize);
         match output {
+            Output::Reply { token: crate::collapse::COLLAPSER_TOKEN, .. } => None,
             Output::Reply { token, reply } => {
                 Some((get_client(token), Packet::AppendReply { request_id: token.request_id, reply }, 0))
             }

@@ -60,7 +60,7 @@ impl Cluster {
         Some(format!("{kind} {index} of bucket {:.4}", request.bucket))
     }
 
-    /// A receipt may lapse if its signer has lost disk state since, or if the policy no longer allows its writer.
+    /// A receipt may lapse if its signer has lost disk state since, or if the policy or the horizon forbids its entry.
     fn find_unbacked_receipt(&self, buckets: &[BucketId]) -> Option<String> {
         let topology = &self.env.topology;
         self.clients.requests.iter().filter(|request| buckets.contains(&request.bucket)).find_map(|request| {
@@ -73,9 +73,11 @@ impl Cluster {
                 let process = self.providers[index].process.as_ref();
                 self.is_honest(index) && process.is_some_and(|process| has_kept_disk || process.boot_id == *boot_id)
             })?;
-            let is_saved = self.env.checker.get_history(&request.bucket).find_entry(entry).is_some();
-            (!is_saved && entry.header.writer == topology.owner_key.public_key())
-                .then(|| format!("{signer:.4} acknowledged {:?}", entry.header.id()))
+            let history = self.env.checker.get_history(&request.bucket);
+            (history.find_entry(entry).is_none()
+                && !history.is_expired(&entry.header)
+                && entry.header.writer == topology.owner_key.public_key())
+            .then(|| format!("{signer:.4} acknowledged {:?}", entry.header.id()))
         })
     }
 

@@ -2,13 +2,14 @@
 
 use bucketlog_proof::Receipt;
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
+use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::MAX_KNOWN_SIZES;
 
 use super::operation::{PendingOperation, Purpose};
 use super::{ClientCore, Completion};
 use crate::{
-    Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, OperationError, OperationId, Query, Saved, Target, Task,
-    VerifiedTree,
+    Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, Operation, OperationError, OperationId, Query, Saved,
+    Target, Task, VerifiedTree,
 };
 
 /// The number of unlinked checkpoints at which an append starts a read to link them.
@@ -23,6 +24,8 @@ pub(super) struct Overlap {
     /// One more than the highest sequence number in `appends`.
     pub end_sequence: u64,
     appends: Vec<(OperationId, Saved)>,
+    /// The read that checks them.
+    request: Operation,
 }
 
 impl ClientCore {
@@ -51,7 +54,7 @@ impl ClientCore {
         let running_check = check_id.and_then(|id| self.operations.get_mut(&id)).map(|check| &mut check.purpose);
         let Some(known) = known else {
             if unlinked_count >= LINK_THRESHOLD && running_check.is_none() {
-                self.start_consistency_check(operation, None);
+                self.start_consistency_check(build_check(operation), None);
             }
             let (result, update) = self.record_checkpoint(operation, saved.checkpoint.signed(), tree);
             return Completion { result: result.map(|()| Answer::Saved(saved)).map_err(Into::into), update };
@@ -64,8 +67,9 @@ impl ClientCore {
                 overlap.appends.push(append);
             }
             _ => {
-                let overlap = Overlap { known, received, end_sequence, appends: vec![append] };
-                self.start_consistency_check(operation, Some(Box::new(overlap)));
+                let overlap =
+                    Overlap { known, received, end_sequence, appends: vec![append], request: build_check(operation) };
+                self.start_consistency_check(build_check(operation), Some(Box::new(overlap)));
             }
         }
         // The check now reports the result to the application.
@@ -75,10 +79,24 @@ impl ClientCore {
 
     pub(super) fn finish_overlapping_appends(
         &mut self,
-        Overlap { known, received, appends, .. }: Overlap,
+        Overlap { request, known, received, end_sequence, mut appends }: Overlap,
         result: Result<Answer, OperationError>,
         update: Option<CheckpointUpdate>,
     ) {
+        if matches!(result, Err(OperationError::Refused(Refusal::Expired { .. }))) {
+            // Only the last append is known to be collapsed, so the others need another check.
+            let earlier = Vec::from_iter(appends.extract_if(.., |(_, saved)| saved.sequence + 1 < end_sequence));
+            if let Some(end_sequence) = earlier.iter().map(|(_, saved)| saved.sequence + 1).max() {
+                let overlap = Overlap {
+                    known: known.clone(),
+                    received: received.clone(),
+                    end_sequence,
+                    appends: earlier,
+                    request: request.clone(),
+                };
+                self.start_consistency_check(request, Some(Box::new(overlap)));
+            }
+        }
         let result = match result {
             // Two primaries cannot prove that two co-signed checkpoints are of one log, and an honest one could.
             Err(OperationError::Invalid(_)) => {
@@ -91,10 +109,13 @@ impl ClientCore {
         }
     }
 
-    fn start_consistency_check(&mut self, operation: &PendingOperation, overlap: Option<Box<Overlap>>) {
+    fn start_consistency_check(&mut self, request: Operation, overlap: Option<Box<Overlap>>) {
         let id = self.allocate_internal_id();
-        operation.request.bucket.lock().consistency_check = Some(id);
-        let request = operation.derive_request(Task::Read(Query::default()), Target::Primaries);
+        request.bucket.lock().consistency_check = Some(id);
         self.insert_operation(id, request, Purpose::Consistency(overlap));
     }
+}
+
+fn build_check(append: &PendingOperation) -> Operation {
+    append.derive_request(Task::Read(Query::default()), Target::Primaries)
 }

@@ -164,21 +164,29 @@ fn report_of_undelivered_bytes_does_not_let_an_adversary_outwait_a_challenge() {
 
 #[test]
 fn cosignatures_of_a_fork_are_slashed_only_within_one_epoch_and_one_start() {
-    for (epoch, (incarnation, boot_id), expected) in [
-        (0, (1, 1), Sanction::Eviction),
-        (1, (1, 1), Sanction::None),
-        (0, (1, 2), Sanction::None),
-        (0, (2, 1), Sanction::None),
+    for (epoch, (incarnation, boot_id), is_larger, expected) in [
+        (0, (1, 1), false, Sanction::Eviction),
+        (0, (1, 1), true, Sanction::None),
+        (1, (1, 1), false, Sanction::None),
+        (0, (1, 2), false, Sanction::None),
+        (0, (2, 1), false, Sanction::None),
     ] {
         let mut harness = Harness::new();
         let first = harness.save_entry(&harness.create_entry()).checkpoint.checkpoint;
-        let second = Checkpoint { epoch, round: 5, root: Digest([9; 32]), ..first };
+        let hash = Digest([9; 32]);
+        let prefix = is_larger.then(|| bucketlog_proof::equivocation::PrefixProof { root: hash, path: vec![hash] });
+        let (size, root) = if is_larger {
+            (2 * first.size, bucketlog_proof::mmr::hash_node(&hash, &hash))
+        } else {
+            (first.size, hash)
+        };
+        let second = Checkpoint { epoch, round: 5, size, root, ..first };
         let signatures = [(first, 1, 1), (second, incarnation, boot_id)].map(|(checkpoint, incarnation, boot_id)| {
             let (key, statements) = (harness.parties.get_provider(ACCUSED), [Statement::Checkpoint(checkpoint)]);
             let position = BatchPosition { incarnation, boot_id, journal_sequence: 1 };
             StatementSignature::sign_statements(statements.iter(), key, &harness.parties.network, position).remove(0)
         });
-        let pair = ConflictingCheckpoints { checkpoints: [first, second], signatures, prefix: None };
+        let pair = ConflictingCheckpoints { checkpoints: [first, second], signatures, prefix };
         let operation = DisputeOperation::ReportEquivocation(Box::new(Equivocation::Checkpoints(pair)));
         harness.execute_operation(&harness.disputer.clone(), operation).remove(0).unwrap();
         let record = harness.get_case_record(&Equivocation::get_case_id(&harness.get_id(ACCUSED)));

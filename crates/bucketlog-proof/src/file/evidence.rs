@@ -175,10 +175,16 @@ impl EquivocationEvidence {
                 )
             }
         });
-        if !statements.is_attributable() {
+        if !statements.is_of_one_start_and_epoch() {
             description.push(
                 "It restarted or the bucket migrated between the two, so it may have lost the first and been misled by \
                  the other primaries. This does not show that it is to blame."
+                    .into(),
+            );
+        } else if !statements.is_attributable() {
+            description.push(
+                "The other primaries may have hidden the fork from it in a collapsed run. This alone does not show that \
+                 it is to blame."
                     .into(),
             );
         }

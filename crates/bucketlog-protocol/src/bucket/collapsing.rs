@@ -43,7 +43,9 @@ impl Bucket {
         let Some(horizon) = Horizon::from_header(&entry.header) else { return Ok(false) };
         let max_time_ms = context.get_ledger_time_ms().saturating_sub(context.config.collapse_delay.as_millis() as u64);
         let collapse = Collapse::from_entry(entry).filter(|_| horizon.write_time_us / 1000 <= max_time_ms);
-        let rules = CollapseRules { reader: &context.storage, checkpoint: &self.checkpoint, horizon };
+        let min_removed_count = context.config.min_collapsed_count;
+        let rules =
+            CollapseRules { reader: &context.storage, checkpoint: &self.checkpoint, horizon, min_removed_count };
         match collapse.map_or(Ok(false), |collapse| rules.is_valid(&collapse)) {
             Err(StorageError::DamagedEntry { .. }) => Ok(true),
             result => result.map(|is_valid| !is_valid),

@@ -2,7 +2,7 @@
 //!
 //! Roots come from the recursive definition in RFC 6962, not from the product's MMR.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::{BucketRecord, Checkpoint, Digest, Entry, EntryKind, Leaf, Policy, Proposal, PublicKey};
 use sha2::{Digest as _, Sha256};
@@ -21,6 +21,7 @@ pub struct History {
     /// The target of the open migration.
     pub target: Option<BucketRecord>,
     pub latest_epoch: u32,
+    pub(super) collapsed_indexes: BTreeSet<usize>,
     policy: Policy,
 }
 
@@ -111,6 +112,11 @@ impl History {
     fn append_entry(&mut self, entry: &Entry, owner: &PublicKey) {
         let header = &entry.header;
         assert!(self.find_entry(entry).is_none(), "duplicate: the log contains {header:?} twice");
+        if header.kind == EntryKind::Collapse {
+            self.record_collapse(entry);
+            return self.entries.push(entry.clone());
+        }
+        assert!(!self.is_expired(header), "invalid entry: {header:?} is dated before the horizon");
         let is_guest_allowed = self.policy.writers.contains(&header.writer)
             && (header.kind == EntryKind::Blob
                 || header.kind == EntryKind::Delete && self.policy.deleters.contains(&header.writer));

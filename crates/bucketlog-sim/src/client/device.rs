@@ -238,7 +238,8 @@ impl Device {
     ) {
         let (Some(link), Response::Read(response)) = (self.links.get_mut(&connection), response) else { return };
         let Some(Subscription { query, credit }) = link.subscriptions.get_mut(&id) else { return };
-        query.first_sequence += response.range.as_ref().map_or(0, |range| range.entries.len() as u64);
+        let sequences = query.first_sequence..query.first_sequence + query.max_count;
+        query.first_sequence += response.range.as_ref().map_or(0, |range| range.count_entries(sequences));
         query.known_sizes = vec![response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size)];
         query.min_round = response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.round);
         *credit -= 1;

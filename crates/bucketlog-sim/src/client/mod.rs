@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketlog_client_core::{
     Answer, BucketState, Event, KnownCheckpoints, LogEntry, OperationError, OperationId, Query, Target, Task,
 };
-use bucketlog_proof::{BucketId, Checkpoint, ProviderId, SignedCheckpoint, SignedEntry, VerifiedCheckpoint};
+use bucketlog_proof::{BucketId, Checkpoint, Entry, ProviderId, SignedCheckpoint, SignedEntry, VerifiedCheckpoint};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 
 use self::device::{COUNTER_BITS, Device, get_now};
@@ -47,6 +47,8 @@ pub enum Outcome {
     Unauthorized,
     /// Two primaries refused the entry because of the bucket's paid limits.
     OverLimit,
+    /// Two primaries refused the entry because the horizon covers it.
+    Expired,
     Read {
         size: u64,
     },
@@ -283,6 +285,11 @@ impl Request {
             }
             (Err(OperationError::Refused(Refusal::Unauthorized)), Operation::Write(_)) => Some(Outcome::Unauthorized),
             (Err(OperationError::Refused(Refusal::Limit(_))), Operation::Write(_)) => Some(Outcome::OverLimit),
+            (Err(OperationError::Refused(Refusal::Expired { .. })), Operation::Write(write))
+                if is_expired(&write.entry.entry, env) =>
+            {
+                Some(Outcome::Expired)
+            }
             (Err(OperationError::Timeout(_) | OperationError::Refused(Refusal::UnknownBucket)), _) => None,
             (result, _) => panic!("invalid reply: one faulty primary caused the result {result:?}"),
         }
@@ -294,9 +301,12 @@ impl Request {
             unreachable!("only a subscription yields entries")
         };
         for entry in entries {
-            let expected = &env.checker.get_history(&self.bucket).entries[*next_sequence as usize];
-            let is_intact =
-                entry.header == expected.header && (entry.deleted_by.is_some() || entry.blob == expected.blob);
+            let (history, index) = (env.checker.get_history(&self.bucket), *next_sequence as usize);
+            let expected = &history.entries[index];
+            let is_intact = match entry.collapsed_run {
+                Some(_) => history.is_collapsed(index),
+                None => entry.header == expected.header && (entry.deleted_by.is_some() || entry.blob == expected.blob),
+            };
             assert!(entry.sequence == *next_sequence && is_intact, "stale read: entry {next_sequence} is {entry:?}");
             *next_sequence += 1;
         }
@@ -322,10 +332,17 @@ impl Request {
             }
             AppendReply::Refused(Refusal::Unauthorized) if entry.header.writer != topology.owner_key.public_key() => {}
             AppendReply::Refused(Refusal::Unauthorized | Refusal::Invalid(_)) => return None,
+            AppendReply::Refused(Refusal::Expired { .. }) if !is_expired(entry, env) => return None,
             AppendReply::Refused(_) => {}
         }
         Some(())
     }
+}
+
+/// Returns true if `entry` can no longer be appended, and the log does not hold it.
+fn is_expired(entry: &Entry, env: &Environment) -> bool {
+    let history = env.checker.get_history(&entry.header.bucket);
+    history.is_expired(&entry.header) && history.find_entry(entry).is_none_or(|index| history.is_collapsed(index))
 }
 
 /// Returns `None` unless two primaries of an activated epoch have signed.

@@ -80,7 +80,7 @@ fn wrong_clock_does_not_backdate_a_receipt() {
 fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
     let mut total = CollusionSummary::default();
     for seed in seeds {
-        run_collusion_seed(seed, &mut total);
+        run_collusion_seed(seed, false, &mut total);
     }
     println!("{total:?}");
     let CollusionSummary {
@@ -90,6 +90,7 @@ fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
         cosignature_count,
         later_epoch_count,
         unlocked_count,
+        ..
     } = total;
     assert!(
         [answer_count, partial_count, later_deletion_count, cosignature_count, later_epoch_count, unlocked_count]
@@ -102,11 +103,32 @@ fn run_collusion_seeds(seeds: std::ops::Range<u64>) {
 fn two_colluding_primaries_and_the_owner_cannot_frame_the_third() {
     run_collusion_seeds(0..1000);
     // The colluders activate an epoch whose first checkpoint the primary refuses.
-    run_collusion_seed(3928, &mut CollusionSummary::default());
+    run_collusion_seed(3928, false, &mut CollusionSummary::default());
 }
 
 #[test]
 #[ignore = "takes several minutes"]
 fn two_colluding_primaries_cannot_frame_the_third_in_50_000_seeds() {
     run_collusion_seeds(0..50_000);
+}
+
+fn run_forged_run_seeds(seeds: std::ops::Range<u64>) {
+    let mut total = CollusionSummary::default();
+    seeds.for_each(|seed| {
+        println!("seed {seed}");
+        run_collusion_seed(seed, true, &mut total);
+    });
+    println!("{total:?}");
+    assert!(total.copied_run_count > 500 && total.hidden_fork_count > 0, "{total:?}");
+}
+
+#[test]
+fn two_colluding_primaries_cannot_frame_the_third_with_forged_runs() {
+    run_forged_run_seeds(0..1000);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn two_colluding_primaries_cannot_frame_the_third_with_forged_runs_in_50_000_seeds() {
+    run_forged_run_seeds(0..50_000);
 }

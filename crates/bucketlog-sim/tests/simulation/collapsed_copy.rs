@@ -45,7 +45,7 @@ impl Source {
     fn draw_entries(&self, state: &BucketState, random: &mut Random) -> Vec<Entry> {
         let (BucketRecord { bucket, owner, .. }, size) = (self.record, state.checkpoint.size);
         let horizon = Horizon { write_time_us: size, collapse_count: state.info.horizon.collapse_count + 1 };
-        let rules = CollapseRules { reader: &self.disk, checkpoint: &state.checkpoint, horizon };
+        let rules = CollapseRules { reader: &self.disk, checkpoint: &state.checkpoint, horizon, min_removed_count: 32 };
         if let Some((collapse, _)) = rules.plan_collapse(0, 0).unwrap() {
             assert!(rules.is_valid(&collapse).unwrap());
             return vec![collapse.to_entry(bucket, owner, horizon).unwrap()];

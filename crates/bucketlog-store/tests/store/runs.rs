@@ -38,7 +38,7 @@ impl ModelBucket {
     fn get_rules<'a>(&'a self, store: &'a Store) -> CollapseRules<'a, Store> {
         let collapse_count = self.state.info.horizon.collapse_count + 1;
         let horizon = Horizon { write_time_us: self.entries.len() as u64, collapse_count };
-        CollapseRules { reader: store, checkpoint: &self.state.checkpoint, horizon }
+        CollapseRules { reader: store, checkpoint: &self.state.checkpoint, horizon, min_removed_count: 32 }
     }
 
     /// Votes for the next collapse entry, and returns false if none is due.

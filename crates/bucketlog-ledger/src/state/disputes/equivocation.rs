@@ -9,7 +9,7 @@ use crate::state::faults::FaultContext;
 use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
-use crate::state::{ApplyError, Audience, Ledger, Store, StoreError};
+use crate::state::{ApplyError, Audience, Ledger, RulesVersion, Store, StoreError};
 
 /// The pairs of a provider's boot IDs for whose conflicting statements it has a verdict without a penalty.
 const ROLLBACKS: Table<(ProviderId, [u32; 2]), ()> = Table::new(TableId::Rollbacks);
@@ -24,7 +24,12 @@ impl<S: Store> Ledger<S> {
         }
         let mut boot_ids = statements.signatures().each_ref().map(|signature| signature.position.boot_id);
         boot_ids.sort_unstable();
-        let (amount, sanction) = match (!statements.is_attributable()).then_some(boot_ids) {
+        // Logs of version 1 had no collapsed runs.
+        let is_attributable = match self.summary.rules < RulesVersion::V2 {
+            true => statements.is_of_one_start_and_epoch(),
+            false => statements.is_attributable(),
+        };
+        let (amount, sanction) = match (!is_attributable).then_some(boot_ids) {
             None => (self.slash_stake(&provider, self.view().get_stake(&provider)?)?, Sanction::Eviction),
             Some(boot_ids) if ROLLBACKS.get(&self.store, &(provider, boot_ids))?.is_some() => return Ok(()),
             Some(boot_ids) => {
