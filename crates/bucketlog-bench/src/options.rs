@@ -133,6 +133,9 @@ pub struct RunOptions {
     /// Number of migrations to random providers, evenly spaced over --duration
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(0..=i64::from(MAX_BUCKET_COUNT)))]
     pub migrations: u32,
+    /// After --warm-up, a manager moves N buckets to cheaper providers, renews all buckets, and ends the load
+    #[arg(long, value_name = "N", conflicts_with = "migrations")]
+    pub manager_moves: Option<usize>,
     /// CSV bucket,providers. Other buckets are placed at random
     #[arg(long, value_name = "FILE")]
     pub placement: Option<PathBuf>,

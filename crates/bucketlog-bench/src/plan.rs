@@ -19,6 +19,7 @@ use crate::faults::schedule::{Fault, read_schedule, sort_schedule};
 use crate::load::trace::{Placement, read_placement, read_trace};
 use crate::load::workload::{Arrival, OperationMix, Workload};
 use crate::migration::MigrationPlan;
+use crate::migration::manager::{ManagerPlan, ManagerTask};
 use crate::options::{CommonOptions, MAX_BUCKET_COUNT, RunOptions};
 
 const DEFAULT_BUCKET_COUNT: u32 = 1000;
@@ -90,8 +91,11 @@ impl Plan {
         ensure!(warm_up_us <= workload.get_duration_us(), "--warm-up is longer than the trace");
 
         let period_us = warm_up_us..workload.get_duration_us();
-        let migrations =
+        let mut migrations =
             MigrationPlan::generate(options.migrations, bucket_numbers.len() as u32, period_us, options.common.seed);
+        migrations.manager = options
+            .manager_moves
+            .map(|move_count| ManagerPlan { start_delay: options.warm_up, task: ManagerTask::Maintain { move_count } });
 
         let nodes = list_node_names(provider_count, &options.common);
         let mut faults = match &options.faults {

@@ -56,7 +56,7 @@ pub struct RunDetails {
 }
 
 /// Counts and exact percentiles. A percentile of no operations is 0.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Latencies {
     pub saved_count: usize,
     pub unsaved_count: usize,

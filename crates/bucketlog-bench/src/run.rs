@@ -212,7 +212,7 @@ async fn run_phases(
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,
         repair,
-        manager,
+        manager: manager.map(|report| report.add_latencies(&operations)),
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })

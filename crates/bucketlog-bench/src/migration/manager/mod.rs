@@ -3,6 +3,7 @@
 mod evasion;
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -14,9 +15,11 @@ use tokio::time::sleep_until;
 
 pub use self::evasion::EvasionReport;
 use crate::cluster::TestCluster;
+use crate::history::Operation;
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
 use crate::progress::{create_progress_bar, report_progress};
+use crate::report::Latencies;
 
 /// The load continues for this long after the manager has finished.
 const TAIL_US: u64 = 2_000_000;
@@ -44,8 +47,17 @@ pub struct ManagerReport {
     /// What the moved buckets cost before and after.
     pub old_monthly_cost: Credits,
     pub new_monthly_cost: Credits,
+    /// The p99 of the writes in the second half of the load before the moves.
+    pub before_p99_ms: f64,
+    /// The writes during the moves, to the buckets that move and to the others.
+    pub moved_buckets: Latencies,
+    pub other_buckets: Latencies,
     pub renewal: Option<RenewalReport>,
     pub evasion: Option<EvasionReport>,
+    #[serde(skip)]
+    period_us: Range<u64>,
+    #[serde(skip)]
+    moved_indexes: HashSet<u32>,
 }
 
 #[derive(Debug, Serialize)]
@@ -54,6 +66,25 @@ pub struct RenewalReport {
     /// It includes the listing.
     pub seconds: f64,
     pub listing_seconds: f64,
+    /// The writes during `seconds`.
+    pub writes: Latencies,
+}
+
+impl ManagerReport {
+    pub fn add_latencies(mut self, operations: &[Operation]) -> Self {
+        let list_writes =
+            |period_us: Range<u64>| operations.iter().filter(move |item| period_us.contains(&item.start_us));
+        let Range { start, end } = self.period_us;
+        self.before_p99_ms = Latencies::from_operations(list_writes(start / 2..start)).saved_p99_ms;
+        [self.moved_buckets, self.other_buckets] = [true, false].map(|is_moved| {
+            let is_counted = |item: &&Operation| self.moved_indexes.contains(&item.bucket_index) == is_moved;
+            Latencies::from_operations(list_writes(start..end).filter(is_counted))
+        });
+        if let Some(renewal) = &mut self.renewal {
+            renewal.writes = Latencies::from_operations(list_writes(end..end + (renewal.seconds * 1e6) as u64));
+        }
+        self
+    }
 }
 
 pub struct Manager<'a> {
@@ -97,14 +128,15 @@ impl Manager<'_> {
         is_expected: impl Fn(&Move) -> bool,
     ) -> Result<ManagerReport> {
         let (client, key, start) = (self.buckets.client(), self.buckets.payer(), Instant::now());
+        let start_us = self.generator.recorder.get_elapsed_us();
         let plan = client.plan_rebalance(key.public_key(), options, || ()).await?;
         ensure!(plan.stuck_buckets.is_empty(), "buckets cannot move, such as {:?}", plan.stuck_buckets[0]);
         let unexpected = plan.moves.iter().find(|item| !is_expected(item));
         ensure!(unexpected.is_none(), "the plan has the move {unexpected:?}");
         let ids: HashSet<_> = plan.moves.iter().map(|item| item.bucket).collect();
-        for index in (0..self.buckets.get_count()).filter(|index| ids.contains(&self.buckets.get_bucket_id(*index))) {
-            self.generator.recorder.moved_buckets.insert_bucket(index);
-        }
+        let moved_indexes: HashSet<u32> =
+            (0..self.buckets.get_count()).filter(|index| ids.contains(&self.buckets.get_bucket_id(*index))).collect();
+        moved_indexes.iter().for_each(|index| self.generator.recorder.moved_buckets.insert_bucket(*index));
         self.report_step(&format!("moving {} buckets", plan.moves.len()));
         let (progress, mut report, mut failures) =
             (create_progress_bar("moving", plan.moves.len()), ManagerReport::default(), Vec::new());
@@ -122,7 +154,8 @@ impl Manager<'_> {
         };
         client.execute_moves(key, &plan.moves, MoveOptions::default(), add_outcome).await?;
         ensure!(failures.is_empty(), "{} moves did not complete, such as {:?}", failures.len(), failures[0]);
-        Ok(ManagerReport { rebalance_seconds: start.elapsed().as_secs_f64(), ..report })
+        let period_us = start_us..self.generator.recorder.get_elapsed_us();
+        Ok(ManagerReport { rebalance_seconds: start.elapsed().as_secs_f64(), period_us, moved_indexes, ..report })
     }
 
     async fn renew_buckets(&self) -> Result<RenewalReport> {
@@ -143,7 +176,7 @@ impl Manager<'_> {
             (renewed_count, unpaid_count) == (bucket_count, 0),
             "{renewed_count} of {bucket_count} buckets were renewed, and {unpaid_count} still expire earlier"
         );
-        Ok(RenewalReport { renewed_count, seconds, listing_seconds })
+        Ok(RenewalReport { renewed_count, seconds, listing_seconds, writes: Latencies::default() })
     }
 
     fn report_step(&self, text: &str) {
