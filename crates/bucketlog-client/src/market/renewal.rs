@@ -1,9 +1,16 @@
 //! Renews any number of buckets, each of which succeeds or fails alone.
 
-use bucketlog_proof::market::{MarketAction, MarketAnswer, MarketQuery, Renewal, RenewalQuote};
-use bucketlog_proof::{BucketId, Credits, PublicKey, SigningKey};
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bucketlog_proof::market::{
+    MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase, RENEWAL_NONCE_WINDOW, Renewal, RenewalQuote,
+};
+use bucketlog_proof::random::generate_u64;
+use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey};
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use super::select_buckets;
 use crate::transaction::report_mismatch;
@@ -11,8 +18,14 @@ use crate::{Client, Error};
 
 /// The buckets in one transaction. The ledger decides no round while it applies one, so this is below its limit.
 const CHUNK_LENGTH: usize = 1024;
+/// The quotes, and the transactions, that are in flight.
+const PIPELINE_DEPTH: usize = 8;
+
+const _: () = assert!(PIPELINE_DEPTH as u64 <= RENEWAL_NONCE_WINDOW);
 
 type Quotes = Vec<Result<RenewalQuote, String>>;
+/// Buckets with their results.
+type Chunk = (Vec<BucketId>, Quotes);
 
 impl Client {
     /// Passes to `report_result` what `renewal` would do to each of its buckets. It ignores `max_cost`.
@@ -22,8 +35,9 @@ impl Client {
         renewal: &Renewal,
         mut report_result: impl FnMut(BucketId, Result<RenewalQuote, Error>),
     ) -> Result<(), Error> {
-        for buckets in renewal.purchase.buckets.chunks(CHUNK_LENGTH) {
-            report_quotes(buckets, self.quote_buckets(sender, renewal, buckets).await?, &mut report_result);
+        let mut chunks = pin!(self.stream_quotes(sender, renewal));
+        while let Some((buckets, quotes)) = chunks.try_next().await? {
+            report_quotes(buckets, quotes, &mut report_result);
         }
         Ok(())
     }
@@ -37,47 +51,69 @@ impl Client {
         renewal: &Renewal,
         mut report_result: impl FnMut(BucketId, Result<RenewalQuote, Error>),
     ) -> Result<(), Error> {
-        let (mut chunks, mut budget) = (renewal.purchase.buckets.chunks(CHUNK_LENGTH), renewal.purchase.max_cost);
-        let mut buckets = chunks.next().unwrap_or_default();
-        let mut quotes = self.quote_buckets(sender.public_key(), renewal, buckets).await?;
-        while !buckets.is_empty() {
-            let next_buckets = chunks.next().unwrap_or_default();
-            let (results, next_quotes) = tokio::join!(
-                self.renew_chunk(sender, renewal, buckets, quotes, &mut budget),
-                self.quote_buckets(sender.public_key(), renewal, next_buckets),
-            );
-            report_quotes(buckets, results?, &mut report_result);
-            (buckets, quotes) = (next_buckets, next_quotes?);
+        let next_nonce = AtomicU64::new(self.get_account(sender.public_key()).await?.nonce);
+        let mut budget = renewal.purchase.max_cost;
+        let renewals = self.stream_quotes(sender.public_key(), renewal).map_ok(|(buckets, quotes)| {
+            let max_cost = quotes.iter().flatten().map(|quote| quote.cost).sum::<Credits>().min(budget);
+            budget -= max_cost;
+            let chunk = Renewal { purchase: Purchase { buckets, max_cost, ..renewal.purchase }, ..*renewal };
+            self.renew_chunk(sender, chunk, quotes, &next_nonce)
+        });
+        let mut chunks = pin!(renewals.try_buffered(PIPELINE_DEPTH));
+        while let Some((buckets, results)) = chunks.try_next().await? {
+            report_quotes(buckets, results, &mut report_result);
         }
         Ok(())
     }
 
-    /// Renews those of `buckets` that change according to `quotes`, and subtracts the most that this costs from `budget`.
+    fn stream_quotes(&self, sender: PublicKey, renewal: &Renewal) -> impl Stream<Item = Result<Chunk, Error>> {
+        let quote_chunk = move |buckets: Vec<BucketId>| async move {
+            self.quote_buckets(sender, renewal, &buckets).await.map(|quotes| (buckets, quotes))
+        };
+        stream::iter(renewal.purchase.buckets.clone()).chunks(CHUNK_LENGTH).map(quote_chunk).buffered(PIPELINE_DEPTH)
+    }
+
+    /// Sends `renewal` with `next_nonce`. If another process has used that, it takes turns like any other action.
+    async fn submit_renewal(
+        &self,
+        sender: &SigningKey,
+        renewal: Renewal,
+        next_nonce: &AtomicU64,
+    ) -> Result<Outcome, Error> {
+        let (nonce, action) = (next_nonce.fetch_add(1, Ordering::Relaxed), MarketAction::Renew(renewal));
+        let operation = MarketOperation { nonce, request_id: generate_u64(), action: action.clone() };
+        match self.submit_operation(Operation::Market(operation), sender).await {
+            Err(LedgerError::Rejected(_)) => {
+                next_nonce.fetch_max(self.get_account(sender.public_key()).await?.nonce + 1, Ordering::Relaxed);
+                self.submit_action(sender, action).await
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Renews those buckets of `renewal` that change according to `quotes`.
     async fn renew_chunk(
         &self,
         sender: &SigningKey,
-        renewal: &Renewal,
-        buckets: &[BucketId],
+        renewal: Renewal,
         mut quotes: Quotes,
-        budget: &mut Credits,
-    ) -> Result<Quotes, Error> {
+        next_nonce: &AtomicU64,
+    ) -> Result<Chunk, Error> {
         let is_changed = |index: &usize| quotes[*index].as_ref().is_ok_and(|quote| quote.is_changed);
-        let indexes: Vec<usize> = (0..buckets.len()).filter(is_changed).collect();
+        let indexes: Vec<usize> = (0..quotes.len()).filter(is_changed).collect();
         if indexes.is_empty() {
-            return Ok(quotes);
+            return Ok((renewal.purchase.buckets, quotes));
         }
-        let changed_buckets: Vec<BucketId> = indexes.iter().map(|index| buckets[*index]).collect();
-        let mut chunk = Renewal { purchase: select_buckets(&renewal.purchase, &changed_buckets), ..*renewal };
-        chunk.purchase.max_cost = quotes.iter().flatten().map(|quote| quote.cost).sum::<Credits>().min(*budget);
-        *budget -= chunk.purchase.max_cost;
-        let results = match self.submit_action(sender, MarketAction::Renew(chunk)).await? {
+        let changed_buckets: Vec<BucketId> = indexes.iter().map(|index| renewal.purchase.buckets[*index]).collect();
+        let changes = Renewal { purchase: select_buckets(&renewal.purchase, &changed_buckets), ..renewal };
+        let results = match self.submit_renewal(sender, changes, next_nonce).await? {
             Outcome::Items(results) if results.len() == indexes.len() => results,
             Outcome::Applied => {
                 let check_renewed = |quote: RenewalQuote| match quote.is_changed {
                     true => Err("the account's balance or max_cost is too low".to_owned()),
                     false => Ok(()),
                 };
-                let new_quotes = self.quote_buckets(sender.public_key(), renewal, &changed_buckets).await?;
+                let new_quotes = self.quote_buckets(sender.public_key(), &renewal, &changed_buckets).await?;
                 new_quotes.into_iter().map(|quote| quote.and_then(check_renewed)).collect()
             }
             _ => return Err(report_mismatch()),
@@ -87,13 +123,10 @@ impl Client {
                 quotes[index] = Err(reason);
             }
         }
-        Ok(quotes)
+        Ok((renewal.purchase.buckets, quotes))
     }
 
     async fn quote_buckets(&self, sender: PublicKey, renewal: &Renewal, buckets: &[BucketId]) -> Result<Quotes, Error> {
-        if buckets.is_empty() {
-            return Ok(Vec::new());
-        }
         let chunk = Renewal { purchase: select_buckets(&renewal.purchase, buckets), ..*renewal };
         match self.ledger().query_market(&MarketQuery::Renewal(sender, chunk)).await? {
             MarketAnswer::Renewal(quotes) if quotes.len() == buckets.len() => Ok(quotes),
@@ -103,7 +136,7 @@ impl Client {
 }
 
 fn report_quotes(
-    buckets: &[BucketId],
+    buckets: Vec<BucketId>,
     quotes: Quotes,
     report_result: &mut impl FnMut(BucketId, Result<RenewalQuote, Error>),
 ) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::{CachingVerifier, NetworkId, Transaction};
+use bucketlog_proof::{CachingVerifier, NetworkId, Operation, Transaction};
 use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, OverloadCause};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,6 +35,8 @@ const MAX_THREAD_COUNT: usize = 8;
 const READ_COST: Duration = Duration::from_micros(100);
 const TRANSACTION_COST: Duration = Duration::from_micros(200);
 const ITEM_COST: Duration = Duration::from_micros(40);
+/// A bucket of a market operation has no signature of its own.
+const MARKET_ITEM_COST: Duration = Duration::from_micros(10);
 const SIGNATURE_CACHE_CAPACITY: usize = 65_536;
 
 /// A read of the state.
@@ -112,7 +114,9 @@ impl Admission {
         let (class, item_count) = TransactionClass::classify_operation(&transaction.operation);
         let is_provider = budget.is_none_or(|budget| budget.source().class() == CallerClass::Provider);
         let class = if is_provider || class == TransactionClass::Bulk { class } else { TransactionClass::Client };
-        admit_work(budget, TRANSACTION_COST + ITEM_COST * item_count as u32).await?;
+        let item_cost =
+            if matches!(transaction.operation, Operation::Market(_)) { MARKET_ITEM_COST } else { ITEM_COST };
+        admit_work(budget, TRANSACTION_COST + item_cost * item_count as u32).await?;
         let (queue, limits) = (&self.transaction_queues[class as usize], class.get_limits());
         // A transaction that is larger than its class's share takes all of it. Verification enforces its own limit.
         let item_count = item_count.clamp(1, limits.active_item_count) as u32;
@@ -195,7 +199,7 @@ async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemapho
 mod tests {
     use bucketlog_proof::audit::AuditOperation;
     use bucketlog_proof::dispute::DisputeOperation;
-    use bucketlog_proof::{MigrationOperation, Operation, SigningKey};
+    use bucketlog_proof::{MigrationOperation, SigningKey};
 
     use super::*;
 

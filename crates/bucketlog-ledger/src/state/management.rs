@@ -1,6 +1,7 @@
 //! Each bucket's delegation, and the queries with which a payer or a manager lists its buckets.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -154,7 +155,13 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_delegation(&self, bucket: &BucketId) -> Result<Option<Delegation>, StoreError> {
         let digest = MANAGERS.get(self.store, bucket)?.and_then(|row| row.delegation);
-        digest.map(|digest| Ok(DELEGATIONS.get_required(self.store, &digest)?.0)).transpose()
+        digest.map(|digest| self.load_delegation(&digest)).transpose()
+    }
+
+    /// Returns the delegation with `digest`, with the current key of its manager.
+    fn load_delegation(&self, digest: &Digest) -> Result<Delegation, StoreError> {
+        let (delegation, _) = DELEGATIONS.get_required(self.store, digest)?;
+        Ok(Delegation { manager: self.get_current_key(&delegation.manager)?, ..delegation })
     }
 
     /// Scans the agreements from `first_bucket` on. An index by account would add a row to every bucket, and save
@@ -167,16 +174,20 @@ impl<S: Store> View<'_, S> {
         let mut rows = self.list_paid_terms(first_bucket, PAGE_BUCKET_COUNT + 1)?;
         let next_bucket = rows.split_off(rows.len().min(PAGE_BUCKET_COUNT)).first().map(|row| row.0);
         let (mut digests, last_bucket) = (BTreeMap::new(), rows.last().map_or(*first_bucket, |row| row.0));
-        MANAGERS.scan_entries(self.store, first_bucket, &last_bucket, |bucket, row| {
+        MANAGERS.scan_rows(self.store, first_bucket, &last_bucket, |bucket, row| {
             digests.extend(row.delegation.map(|digest| (bucket, digest)));
             ControlFlow::Continue(())
         })?;
-        let (mut buckets, mut managers) = (Vec::new(), BTreeMap::new());
+        let (mut buckets, mut payers, mut managers) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (bucket, term) in rows {
             let Some((payer, paid_until_ms)) = term else { continue };
+            let payer = match payers.entry(payer) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => *entry.insert(self.get_current_key(&payer)?),
+            };
             let digest = digests.get(&bucket);
             if let Some(digest) = digest.filter(|digest| !managers.contains_key(*digest)) {
-                managers.insert(*digest, DELEGATIONS.get_required(self.store, digest)?.0.manager);
+                managers.insert(*digest, self.load_delegation(digest)?.manager);
             }
             let has_provider = |provider| {
                 let epoch = self.find_active_epoch(&bucket)?;
@@ -202,7 +213,7 @@ impl<S: Store> View<'_, S> {
             let row = MANAGERS.get(self.store, bucket)?.unwrap_or_default();
             if let Some(digest) = row.delegation.filter(|digest| !indexes.contains_key(digest)) {
                 indexes.insert(digest, answer.delegations.len() as u32);
-                answer.delegations.push(DELEGATIONS.get_required(self.store, &digest)?.0);
+                answer.delegations.push(self.load_delegation(&digest)?);
             }
             let summary = BucketSummary {
                 record: entry.record,

@@ -115,6 +115,9 @@ pub(crate) enum TableId {
     Agreements = 205,
     LatestVerdicts = 206,
     MarketOperations = 207,
+    Successors = 208,
+    FirstKeys = 209,
+    CurrentKeys = 210,
 }
 
 /// An integer key whose encoding sorts in numeric order.
@@ -160,22 +163,6 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     ) -> Result<(), StoreError> {
         store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |_, value| {
             self.decode_value(value).map(&mut visit_value)
-        })
-    }
-
-    /// Like [`Self::scan`], but also decodes the keys.
-    pub fn scan_entries(
-        &self,
-        store: &impl Store,
-        first_key: &K,
-        last_key: &K,
-        mut visit_entry: impl FnMut(K, V) -> ControlFlow<()>,
-    ) -> Result<(), StoreError>
-    where
-        K: BorshDeserialize,
-    {
-        store.scan(&self.encode_key(first_key), &self.encode_key(last_key), &mut |key, value| {
-            Ok(visit_entry(self.decode_value(&key[1..])?, self.decode_value(value)?))
         })
     }
 

@@ -11,3 +11,4 @@ mod management;
 mod migration;
 mod payer;
 mod repair_timeouts;
+mod rotation;

@@ -36,13 +36,13 @@ impl Harness {
     }
 
     /// Requests the next epoch of bucket 0, or without `indexes` cancels the latest.
-    fn request_as(&mut self, signer: PublicKey, indexes: Option<[u8; 3]>) -> Result<u32, String> {
+    pub fn request_as(&mut self, signer: PublicKey, indexes: Option<[u8; 3]>) -> Result<u32, String> {
         let epoch = self.get_entry(0).migration.latest_epoch + u32::from(indexes.is_some());
         let primaries = indexes.map(get_primaries);
         self.submit_request(VerifiedMigrationRequest { owner: signer, bucket: get_bucket_id(0), epoch, primaries })
     }
 
-    fn list_buckets(&self, filter: BucketFilter) -> Vec<BucketId> {
+    pub fn list_buckets(&self, filter: BucketFilter) -> Vec<BucketId> {
         let (mut buckets, mut next_bucket) = (Vec::new(), Some(BucketId([0; 32])));
         while let Some(first_bucket) = next_bucket {
             let answer = self.view().answer_market_query(&MarketQuery::AccountBuckets(filter, first_bucket));

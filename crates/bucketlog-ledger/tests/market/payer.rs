@@ -1,8 +1,9 @@
 //! Nobody else can raise what a payer pays.
 
-use bucketlog_ledger::state::{MarketRejection, Outcome, VerifiedMigrationRequest};
+use bucketlog_ledger::state::{Command, MarketRejection, Outcome, VerifiedMigrationRequest};
 use bucketlog_proof::Credits;
 use bucketlog_proof::market::{DAY_MS, MarketAction, Purchase, Renewal};
+use bucketlog_proof::market::{MarketOperation, RENEWAL_NONCE_WINDOW};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -130,4 +131,27 @@ fn each_bucket_of_a_renewal_fails_alone() {
         );
     }
     assert_eq!([0, 1, 2, 3, 4].map(|index| harness.get_end_day(index)), [31, 61, 61, 31, 31]);
+}
+
+#[test]
+fn renewals_take_effect_once_in_any_order_within_the_nonce_window() {
+    let mut harness = Harness::with_offers();
+    harness.create_buckets(PAYER, 0..4, [0, 1, 2]);
+    harness.apply_command(&Command::SetRetention { retention_ms: 1000 }).unwrap();
+    let renew_bucket = |harness: &mut Harness, nonce, index| {
+        let action = MarketAction::Renew(Renewal { purchase: create_purchase(index, 0, 90), max_monthly_cost: None });
+        let operation = MarketOperation { nonce, request_id: 0, action };
+        harness.apply_command(&Command::Market { sender: PAYER, operation }).ok()
+    };
+    let renewed = Some(Outcome::Items(vec![Ok(())]));
+    assert_eq!(renew_bucket(&mut harness, RENEWAL_NONCE_WINDOW, 3), None);
+    assert_eq!(renew_bucket(&mut harness, 2, 2), renewed);
+    harness.run_heartbeats(3000, &[]);
+    assert_eq!(renew_bucket(&mut harness, 2, 2), Some(Outcome::Applied));
+    assert_eq!(renew_bucket(&mut harness, 2, 3), None);
+    assert_eq!(renew_bucket(&mut harness, 0, 0), renewed);
+    assert_eq!(renew_bucket(&mut harness, 1, 1), renewed);
+    harness.run_heartbeats(3000, &[]);
+    assert_eq!(renew_bucket(&mut harness, 2, 2), None);
+    assert_eq!(renew_bucket(&mut harness, 3, 3), renewed);
 }

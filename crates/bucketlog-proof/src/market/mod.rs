@@ -30,6 +30,10 @@ pub const MAX_TERM_MS: u64 = 120 * MONTH_MS;
 /// The largest quota, and the largest monthly write allowance: 1 PiB.
 pub const MAX_PLAN_BYTES: u64 = 1 << 50;
 
+/// A [`MarketAction::Renew`] may take any unused one of its account's next this many nonces, so that several can be in
+/// flight.
+pub const RENEWAL_NONCE_WINDOW: u64 = 16;
+
 /// The economic parameters in the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -238,6 +242,14 @@ pub enum MarketAction {
         buckets: Vec<BucketId>,
     },
     Renew(Renewal),
+    /// Lets `successor` take over the sender's account. It cannot be changed, so a stolen key cannot prevent that.
+    NameSuccessor {
+        successor: PublicKey,
+    },
+    /// Gives the sender the balance of `predecessor`, and its role as the payer or manager of every bucket.
+    TakeOver {
+        predecessor: PublicKey,
+    },
 }
 
 impl MarketAction {
@@ -252,6 +264,7 @@ impl MarketAction {
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
             Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) => None,
+            Self::NameSuccessor { .. } | Self::TakeOver { .. } => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }
             | Self::Unstake { provider }

@@ -112,6 +112,10 @@ pub struct Account {
     pub balance: Credits,
     /// The nonce of the account's next market operation.
     pub nonce: u64,
+    /// The key that may take over the account, or has done so.
+    pub successor: Option<PublicKey>,
+    /// True once `successor` has taken over.
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

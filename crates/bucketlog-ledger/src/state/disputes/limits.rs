@@ -12,12 +12,16 @@ use crate::state::{Ledger, Store, StoreError};
 const FORMER_LIMITS: Table<(BucketId, OrderedIndex), Limits> = Table::new(TableId::FormerLimits);
 
 impl<S: Store> Ledger<S> {
-    /// Records the limits of `bucket`, which the caller is about to raise.
-    pub(in crate::state) fn record_former_limits(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
-        let time_ms = self.summary.clock.time_ms;
-        // After an earlier purchase in the same millisecond, this finds the limits from before that one.
-        if let Some(limits) = self.find_limits_at(bucket, time_ms)? {
-            FORMER_LIMITS.put(&mut self.store, &(*bucket, time_ms.to_be_bytes()), &limits);
+    /// Records the `limits` of `bucket`, which the caller is about to raise.
+    pub(in crate::state) fn record_former_limits(
+        &mut self,
+        bucket: &BucketId,
+        limits: &Limits,
+    ) -> Result<(), StoreError> {
+        let key = (*bucket, self.summary.clock.time_ms.to_be_bytes());
+        // An earlier purchase in the same millisecond has recorded lower limits.
+        if FORMER_LIMITS.get(&self.store, &key)?.is_none() {
+            FORMER_LIMITS.put(&mut self.store, &key, limits);
         }
         Ok(())
     }

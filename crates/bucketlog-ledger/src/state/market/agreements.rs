@@ -50,12 +50,13 @@ pub(super) struct AgreementRow {
     is_closed: bool,
 }
 
-/// A bucket's payer, and the ledger time at which its paid term ends.
+/// A current or retired key of a bucket's payer, and the ledger time at which its paid term ends.
 type PaidTerm = (PublicKey, u64);
 
 /// The agreements of one `CreateBuckets` command.
 pub(in crate::state) struct InitialPurchase {
     payer: PublicKey,
+    current_key: PublicKey,
     balance: Credits,
     batch: EscrowBatch,
 }
@@ -128,7 +129,8 @@ impl AgreementRow {
 
 impl<S: Store> Ledger<S> {
     pub(in crate::state) fn start_initial_purchase(&self, payer: &PublicKey) -> Result<InitialPurchase, StoreError> {
-        Ok(InitialPurchase { payer: *payer, balance: self.view().get_balance(payer)?, batch: EscrowBatch::default() })
+        let (current_key, balance) = (self.view().get_current_key(payer)?, self.view().get_balance(payer)?);
+        Ok(InitialPurchase { payer: *payer, current_key, balance, batch: EscrowBatch::default() })
     }
 
     /// Adds the network's initial plan for a new bucket to `purchase`.
@@ -137,7 +139,11 @@ impl<S: Store> Ledger<S> {
         purchase: &mut InitialPurchase,
         record: &BucketRecord,
     ) -> Result<(), ApplyError> {
-        let InitialPurchase { payer, balance, batch } = purchase;
+        let InitialPurchase { payer, current_key, balance, batch } = purchase;
+        // The successor's renewals would pay for the bucket.
+        if payer != current_key {
+            return Err(MarketRejection::RetiredKey { current: *current_key }.into());
+        }
         let config = &self.summary.market.config;
         let plan = config.initial_plan;
         let prices = map_primaries(&record.primaries, |provider| self.quote_prices(batch, provider, &plan))?;
@@ -274,7 +280,8 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
         let config = &self.summary.market.config;
-        Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| Agreement {
+        let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.resolve_payer(row)).transpose()?;
+        Ok(row.map(|row| Agreement {
             payer: row.payer,
             plan: row.plan,
             limits: row.get_limits(config),
@@ -287,7 +294,12 @@ impl<S: Store> View<'_, S> {
     }
 
     pub fn get_payer(&self, bucket: &BucketId) -> Result<Option<PublicKey>, StoreError> {
-        Ok(AGREEMENTS.get(self.store, bucket)?.map(|row| row.payer))
+        Ok(self.get_agreement(bucket)?.map(|agreement| agreement.payer))
+    }
+
+    /// Gives `row` the current key of its payer.
+    pub(super) fn resolve_payer(&self, row: AgreementRow) -> Result<AgreementRow, StoreError> {
+        Ok(AgreementRow { payer: self.get_current_key(&row.payer)?, ..row })
     }
 
     /// Returns true if `bucket` is open, and its primaries need no longer keep it. Nobody can pay during an outage of
@@ -308,7 +320,7 @@ impl<S: Store> View<'_, S> {
         max_count: usize,
     ) -> Result<Vec<(BucketId, Option<PaidTerm>)>, StoreError> {
         let (mut terms, config) = (Vec::new(), &self.summary.market.config);
-        AGREEMENTS.scan_entries(self.store, first_bucket, &BucketId([u8::MAX; 32]), |bucket, row| {
+        AGREEMENTS.scan_rows(self.store, first_bucket, &BucketId([u8::MAX; 32]), |bucket, row| {
             terms.push((bucket, (!row.is_closed).then(|| (row.payer, row.get_limits(config).paid_until_ms))));
             if terms.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -318,7 +330,8 @@ impl<S: Store> View<'_, S> {
     /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its
     /// escrow.
     fn reopen_agreement(&self, record: &BucketRecord) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
-        let (mut batch, row) = (EscrowBatch::default(), AGREEMENTS.get_required(self.store, &record.bucket)?);
+        let row = self.resolve_payer(AGREEMENTS.get_required(self.store, &record.bucket)?)?;
+        let mut batch = EscrowBatch::default();
         let escrow = batch.remove_agreement(self, &record.primaries, &row)?;
         Ok((batch, row, escrow))
     }

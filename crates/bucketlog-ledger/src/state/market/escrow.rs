@@ -16,7 +16,8 @@ use crate::state::{Audience, Ledger, Store, StoreError, View};
 #[derive(Default)]
 pub(in crate::state) struct EscrowBatch {
     listings: BTreeMap<ProviderId, SettledListing>,
-    expiries: BTreeMap<(ProviderId, u64), Load>,
+    /// What to add to each row of [`EXPIRIES`], and what to subtract. A quote reads none of those rows.
+    expiries: BTreeMap<(ProviderId, u64), [Load; 2]>,
     agreements: Vec<(BucketId, Primaries, AgreementRow)>,
     /// What each payer gets back from agreements whose escrow shrank.
     refunds: BTreeMap<PublicKey, Credits>,
@@ -48,7 +49,7 @@ impl EscrowBatch {
         row: AgreementRow,
         old_escrow: Credits,
     ) -> Result<(), StoreError> {
-        self.change_loads(view, &primaries, &row, Load::add)?;
+        self.change_loads(view, &primaries, &row, true)?;
         let escrow = row.get_escrow(view.summary);
         self.cost += escrow.saturating_sub(old_escrow);
         self.add_refund(row.payer, old_escrow.saturating_sub(escrow));
@@ -70,7 +71,7 @@ impl EscrowBatch {
         primaries: &Primaries,
         row: &AgreementRow,
     ) -> Result<Credits, StoreError> {
-        self.change_loads(view, primaries, row, Load::subtract)?;
+        self.change_loads(view, primaries, row, false)?;
         Ok(row.get_escrow(view.summary))
     }
 
@@ -79,22 +80,17 @@ impl EscrowBatch {
         view: &View<'_, impl Store>,
         primaries: &Primaries,
         row: &AgreementRow,
-        change: fn(&mut Load, Load),
+        is_added: bool,
     ) -> Result<(), StoreError> {
         let current_period = view.summary.get_billing_period();
         for (provider, end_period, load) in row.list_loads(&view.summary.market.config, primaries) {
             if end_period <= current_period {
                 continue;
             }
+            let change = if is_added { Load::add } else { Load::subtract };
             change(&mut self.load_listing(view, &provider)?.load, load);
-            let expiry = match self.expiries.entry((provider, end_period)) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let stored = EXPIRIES.get(view.store, &(provider, end_period.to_be_bytes()))?;
-                    entry.insert(stored.unwrap_or_default().1)
-                }
-            };
-            change(expiry, load);
+            let [added, subtracted] = self.expiries.entry((provider, end_period)).or_default();
+            if is_added { added } else { subtracted }.add(load);
         }
         Ok(())
     }
@@ -112,8 +108,11 @@ impl<S: Store> Ledger<S> {
         for (provider, listing) in batch.listings {
             self.save_listing(&provider, listing)?;
         }
-        for ((provider, period), load) in batch.expiries {
+        for ((provider, period), [added, subtracted]) in batch.expiries {
             let key = (provider, period.to_be_bytes());
+            let (_, mut load) = EXPIRIES.get(&self.store, &key)?.unwrap_or_default();
+            load.add(added);
+            load.subtract(subtracted);
             if load.rate == Credits::ZERO && load.reserved_bytes == 0 {
                 EXPIRIES.delete(&mut self.store, &key);
             } else {

@@ -7,6 +7,7 @@ mod agreements;
 mod escrow;
 mod listings;
 mod purchases;
+mod rotation;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{
     Account, Ineligibility, MarketAction, MarketAnswer, MarketConfig, MarketOperation, MarketQuery,
+    RENEWAL_NONCE_WINDOW,
 };
 use bucketlog_proof::{BucketId, Credits, Digest, ProviderId, PublicKey};
 use humantime::format_duration;
@@ -107,6 +109,14 @@ pub enum MarketRejection {
     TargetTooExpensive { monthly_cost: Credits, limit: Credits },
     #[error("bucket {bucket} is listed twice")]
     RepeatedBucket { bucket: BucketId },
+    #[error("the account already has the successor {successor}, which cannot be changed")]
+    SuccessorExists { successor: PublicKey },
+    #[error("key {key} belongs or belonged to an account that rotates its keys; use a new key as the successor")]
+    UsedSuccessor { key: PublicKey },
+    #[error("account {predecessor} has not named this key as its successor")]
+    NotSuccessor { predecessor: PublicKey },
+    #[error("this key is retired; use the key of account {current}, which has taken over")]
+    RetiredKey { current: PublicKey },
 }
 
 impl Summary {
@@ -139,17 +149,20 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Outcome, ApplyError> {
         let digest = hash_tagged("bucketlog/market-operation/1", operation);
         let account = self.view().load_account(sender)?;
-        if OPERATIONS.get(&self.store, &(*sender, operation.nonce))? == Some(digest) {
+        let completed_digest = OPERATIONS.get(&self.store, &(*sender, operation.nonce))?;
+        if completed_digest == Some(digest) {
             return Ok(Outcome::Applied);
         }
-        if operation.nonce != account.nonce {
+        let window = if matches!(operation.action, MarketAction::Renew(_)) { RENEWAL_NONCE_WINDOW } else { 1 };
+        if completed_digest.is_some() || !(account.nonce..account.nonce + window).contains(&operation.nonce) {
             return Err(MarketRejection::WrongNonce { expected: account.nonce, actual: operation.nonce }.into());
         }
         if let Some(provider) = operation.action.provider() {
             self.check_operator(sender, provider)?;
         }
         let mut units = vec![self.check_allowance(Allowance::MarketOperations, sender.0)?];
-        if let MarketAction::Transfer { recipient, .. } = &operation.action
+        if let MarketAction::Transfer { recipient, .. } | MarketAction::NameSuccessor { successor: recipient } =
+            &operation.action
             && accounts::ACCOUNTS.get(&self.store, recipient)?.is_none()
         {
             units.push(self.check_allowance(Allowance::NewAccounts, [0; 32])?);
@@ -164,17 +177,22 @@ impl<S: Store> Ledger<S> {
         }
         let outcome = result?;
         units.into_iter().flatten().for_each(|unit| self.spend_allowance(unit));
-        self.update_account(sender, |account| account.nonce += 1)?;
         OPERATIONS.put(&mut self.store, &(*sender, operation.nonce), &digest);
-        self.schedule_row_deletion(OPERATIONS.encode_key(&(*sender, operation.nonce)));
+        let mut nonce = account.nonce;
+        while OPERATIONS.get(&self.store, &(*sender, nonce))?.is_some() {
+            self.schedule_row_deletion(OPERATIONS.encode_key(&(*sender, nonce)));
+            nonce += 1;
+        }
+        self.update_account(sender, |account| account.nonce = nonce)?;
         Ok(outcome)
     }
 
-    /// A key costs nothing, so it has an allowance only through its credits, its provider or its bucket.
+    /// A key costs nothing, so it has an allowance only through its credits, provider, predecessor or bucket.
     fn has_allowance(&self, sender: &PublicKey, action: &MarketAction) -> Result<bool, StoreError> {
         let view = self.view();
         if self.summary.rules < super::RulesVersion::V2
             || action.provider().is_some()
+            || matches!(action, MarketAction::TakeOver { .. })
             || view.get_balance(sender)? > Credits::ZERO
         {
             return Ok(true);
@@ -199,6 +217,8 @@ impl<S: Store> Ledger<S> {
             MarketAction::Close { provider, buckets } => self.close_buckets(provider, buckets)?,
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
             MarketAction::Renew(renewal) => outcome = self.execute_renewal(sender, renewal)?,
+            MarketAction::NameSuccessor { successor } => self.name_successor(sender, successor)?,
+            MarketAction::TakeOver { predecessor } => self.take_over_account(sender, predecessor)?,
         }
         Ok(outcome)
     }
@@ -217,7 +237,8 @@ impl<S: Store> View<'_, S> {
         Ok(match query {
             MarketQuery::Account(key) => {
                 let row = self.load_account(key)?;
-                MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce })
+                let (successor, is_retired) = (self.get_successor(key)?, self.get_current_key(key)? != *key);
+                MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce, successor, is_retired })
             }
             MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
             MarketQuery::AccountBuckets(filter, first_bucket) => {

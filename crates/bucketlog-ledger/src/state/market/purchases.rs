@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
-    Ineligibility, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase, Renewal, RenewalQuote,
+    Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase, Renewal, RenewalQuote,
 };
 use bucketlog_proof::{BucketId, BucketRecord, Credits, PublicKey};
 
@@ -48,8 +48,8 @@ struct Extension {
 #[derive(Default)]
 struct PurchaseBatch {
     escrow: EscrowBatch,
-    /// The changed buckets, each with [`Extension::payer_terms`].
-    buckets: Vec<(BucketId, Option<PayerTerms>)>,
+    /// The changed buckets, each with its former limits and [`Extension::payer_terms`].
+    buckets: Vec<(BucketId, Limits, Option<PayerTerms>)>,
 }
 
 impl PayerTerms {
@@ -75,7 +75,7 @@ impl PurchaseBatch {
         if quote.is_changed {
             let old_escrow = self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
             self.escrow.add_agreement(view, record.bucket, record.primaries, row, old_escrow)?;
-            self.buckets.push((record.bucket, payer_terms));
+            self.buckets.push((record.bucket, old_row.get_limits(&view.summary.market.config), payer_terms));
         }
         Ok(quote)
     }
@@ -134,8 +134,8 @@ impl<S: Store> Ledger<S> {
 
     fn commit_purchase(&mut self, sender: &PublicKey, batch: PurchaseBatch) -> Result<(), ApplyError> {
         self.debit_account(sender, batch.escrow.cost)?;
-        for (bucket, payer_terms) in &batch.buckets {
-            self.record_former_limits(bucket)?;
+        for (bucket, former_limits, payer_terms) in &batch.buckets {
+            self.record_former_limits(bucket, former_limits)?;
             if let Some(terms) = payer_terms {
                 PAYER_TERMS.put(&mut self.store, bucket, terms);
             }
@@ -201,7 +201,7 @@ impl<S: Store> View<'_, S> {
     ) -> Result<Extension, ApplyError> {
         let config = &self.summary.market.config;
         let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
-        let old_row = AGREEMENTS.get_required(self.store, &bucket)?;
+        let old_row = self.resolve_payer(AGREEMENTS.get_required(self.store, &bucket)?)?;
         old_row.check_open(bucket)?;
         let is_manager = ![old_row.payer, record.owner].contains(sender);
         if is_manager && self.get_delegation(&bucket)?.is_none_or(|delegation| delegation.manager != *sender) {

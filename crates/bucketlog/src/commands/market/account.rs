@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog::files::{load_key, load_or_create_key};
 use bucketlog_client::{Client, Error};
-use bucketlog_proof::market::{MarketAction, SignUpRequest};
+use bucketlog_proof::market::{Account, MarketAction, SignUpRequest};
 use bucketlog_proof::{Credits, PublicKey, SigningKey};
 use bucketlog_vault::Keys;
 use serde_json::json;
@@ -42,6 +42,13 @@ pub async fn run_account_command(
         Some(AccountCommand::Transfer { recipient, amount }) => {
             transfer_credits(context, &key, recipient, amount).await
         }
+        Some(AccountCommand::NameSuccessor { file }) => {
+            let successor = load_or_create_key(&file)?.public_key();
+            execute_and_print(context, &key, MarketAction::NameSuccessor { successor }).await
+        }
+        Some(AccountCommand::TakeOver { predecessor }) => {
+            execute_and_print(context, &key, MarketAction::TakeOver { predecessor }).await
+        }
         Some(AccountCommand::CreateBuckets { file, max_quota }) => {
             create_buckets(context, &key, &file, max_quota).await
         }
@@ -74,9 +81,22 @@ async fn print_account(context: &Context, account: PublicKey) -> Result<()> {
 }
 
 async fn print_balance(context: &Context, client: &Client, account: PublicKey, preamble: &str) -> Result<()> {
-    let state = client.get_account(account).await?;
-    let text = format!("{preamble}Account: {account}\nBalance: {} credits", state.balance);
-    context.print_result(json!({ "account": account, "balance": state.balance, "nonce": state.nonce }), &text)
+    let Account { balance, nonce, successor, is_retired } = client.get_account(account).await?;
+    let mut text = format!("{preamble}Account: {account}\nBalance: {balance} credits");
+    if let Some(successor) = successor {
+        text += &format!("\n{}: {successor}", if is_retired { "Taken over by" } else { "Successor" });
+    }
+    let json = json!({
+        "account": account, "balance": balance, "nonce": nonce, "successor": successor, "is_retired": is_retired,
+    });
+    context.print_result(json, &text)
+}
+
+/// `action` must be idempotent.
+async fn execute_and_print(context: &Context, key: &SigningKey, action: MarketAction) -> Result<()> {
+    let client = context.create_transient_client()?;
+    client.execute_action(key, action).await?;
+    print_balance(context, &client, key.public_key(), "").await
 }
 
 async fn transfer_credits(context: &Context, key: &SigningKey, recipient: PublicKey, amount: Credits) -> Result<()> {

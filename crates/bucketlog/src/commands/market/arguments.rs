@@ -53,6 +53,16 @@ pub enum AccountCommand {
         /// The number of credits, such as 12.5
         amount: Credits,
     },
+    /// Name the key that can take over this account if its own key is lost or stolen. It cannot be changed
+    NameSuccessor {
+        /// The successor's key file, which is created if it is missing. Keep it offline
+        file: PathBuf,
+    },
+    /// Take over the credits and buckets of the account that has named this key as its successor, and retire its key
+    TakeOver {
+        /// That account, as printed by `bucketlog account`
+        predecessor: PublicKey,
+    },
     /// Create and pay for the buckets of requests from `init --request` and `import --request`
     CreateBuckets {
         /// One request on each line; `-` is stdin

@@ -147,3 +147,19 @@ fn repeated_sign_up_succeeds_without_cost_after_a_move_and_a_revocation() {
     assert_eq!(run_as_company(&market, &[])["balance"], expected_balance);
     assert_eq!(user.get_json(&["manager"])["delegation"], Value::Null);
 }
+
+#[test]
+fn successor_takes_over_from_a_leaked_key_while_the_users_are_offline() {
+    let market = start_market(6);
+    let [user] = sign_up_users(&market);
+    let old_account = run_as_company(&market, &["name-successor", "next.key"]);
+    let run_as_successor =
+        |arguments: &[&str]| market.treasury.get_json(&[&["account", "--key-file", "next.key"], arguments].concat());
+    let account = run_as_successor(&["take-over", old_account["account"].as_str().unwrap()]);
+    assert_eq!((&account["account"], &account["balance"]), (&old_account["successor"], &old_account["balance"]));
+    assert_eq!(run_as_company(&market, &[])["is_retired"], true);
+    assert_eq!(run_as_company(&market, &["rebalance", "--by", "price"])["move_count"], 0);
+    assert_eq!(run_as_successor(&["renew", "--term", "90d"])["bucket_count"], 1);
+    assert_eq!(run_as_successor(&["rebalance", "--by", "price"])["move_count"], 1);
+    assert_eq!(user.get_json(&["manager"])["delegation"]["manager"], account["account"]);
+}
