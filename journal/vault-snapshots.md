@@ -46,10 +46,33 @@ state is lost or outdated, and the file returns. So each version leaves a summar
 Whoever holds the file key can confirm a guess against them, but cannot list them. Only devices that load the history download them.
 
 Summaries take about 10 bytes each after compression, so a bucket that is full of short autosaves had no room for its own compaction.
-`gc` then compacts without them, deletes the records, and compacts again. A crash between the two lost the summaries, so the device
-now syncs them to its state directory first, and removes that file once a record points to a compaction that has them. Other devices lack them
-until then, and one with an outdated directory can upload it as an edit. Closing that interval needs a mark in the first compaction, and a
-rule for `sync` when the collecting device never returns. Neither is built.
+
+| Option | Result |
+|---|---|
+| Compact without them, delete the records, and compact again (89434b2) | After a crash between the two, another device took its outdated directory for an edit. Keeping the summaries in the collector's state directory helped only that device. |
+| A mark in the first compaction | `sync` would need a rule for a collector that never returns. Not built. |
+| Move the outlines from the snapshot's record to pages of their own | Chosen. They are redundant and hold a 32-byte hash per version, so deleting them first frees more than the summaries need. It removed the second compaction and the local file. It costs one more entry per snapshot. |
+
+## Whose links count
+
+Links and snapshots were trusted from any writer, and only `gc` scanned the log. A granted key with modified software could thus hide
+saved versions from every device until the next `gc`.
+
+| Option | Result |
+|---|---|
+| Sign each link | 97 bytes and a signature check per entry. A guest could still copy the owner's link from a replaced bucket into its import. Not built. |
+| Trust a guest's snapshot for its own records | It could hide its own history, which takes `--delete`. Not built. |
+| Use the log's writer field | Chosen. It costs no bytes, and an import keeps one bit of it in the write ID. Every replay is now exact, so the separate verified replay of `gc` is gone. |
+
+A bucket with one key pays nothing. A device that meets 500 autosaves of a guest downloads their 2 MB, where the guest's snapshot would take under 0.5 MB.
+
+Looking for other ways to the same result found five, each now a test in `tests/files/guests.rs`:
+
+- A key entry with a false sealed key for the owner. An honest guest then wrote records that the owner skipped, and `gc` deleted. Sealing is now deterministic, so each member checks all seals.
+- A record that lists a key entry as its part, inside a skippable zstd frame. `gc` deleted the key with the record.
+- The owner's signed `DiscardVersions`, copied from a replaced bucket.
+- A write with another editor's ID and the highest index, after which that editor's saves were ignored as repeats.
+- A false chunk location that precedes the true one.
 
 ## The offline queue
 

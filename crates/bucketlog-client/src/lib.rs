@@ -51,7 +51,7 @@ mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
-pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported};
+pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported, is_import_of_granted_entry};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};
@@ -67,5 +67,6 @@ pub use error::{
 };
 pub use market::*;
 pub use migration::Migrated;
+pub use policy::POLICY_LEASE;
 pub use read::EntryStream;
 pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};

@@ -1,5 +1,7 @@
 //! Grants and revocations, which are entries of the bucket's own log.
 
+use std::time::Duration;
+
 use bucketlog_client_core::{Answer, Target, Task};
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::policy::KeyAccess;
@@ -10,6 +12,10 @@ use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 
 use crate::{Bucket, Error, Saved, UnavailableCause, VerificationCause, VerifiedHead};
 
+/// For how long after requesting a fresh policy a device may encrypt for its members. A revocation outlasts it.
+pub const POLICY_LEASE: Duration = Duration::from_secs(2);
+/// Allows for a device whose clock is 5% slow.
+const LEASE_MARGIN: Duration = Duration::from_millis(100);
 /// How often a change is applied again because another device changed the policy concurrently.
 const MAX_CHANGE_ATTEMPTS: usize = 8;
 /// The length of the first range that is searched for a policy. Each further range is twice as long.
@@ -41,7 +47,7 @@ impl Bucket {
         self.set_access(key, Some(KeyAccess::Read)).await
     }
 
-    /// Removes all access of `key`.
+    /// Removes all access of `key`. Like any change that removes a key, it returns only after [`POLICY_LEASE`].
     pub async fn revoke_key(&self, key: PublicKey) -> Result<Saved, Error> {
         self.set_access(key, None).await
     }
@@ -56,11 +62,17 @@ impl Bucket {
         let is_owner = self.key.public_key() == self.record().owner;
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             let (mut policy, version) = self.fetch_policy().await?;
+            let members = [&policy.writers[..], &policy.readers].concat();
             update(&mut policy);
+            let is_revocation = members.iter().any(|key| !policy.may_read(&self.record().owner, key));
             let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
             Policy::from_blob(&blob).map_err(Error::from_input)?;
             match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
                 Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => {}
+                Ok(saved) if is_revocation => {
+                    tokio::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
+                    return Ok(saved);
+                }
                 result => return result,
             }
         }

@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, ChunkLocation, RecordOrigin};
 use crate::envelope::{BodyKind, compress_bytes};
 use crate::keyring::Keyring;
 use crate::record::{Operation, Record};
-use crate::replica::{MetadataEntry, Replica, StoredEntry, decode_pack};
+use crate::replica::{Author, MetadataEntry, Replica, StoredEntry, decode_outline_page, decode_pack};
 use crate::{Content, EditId, Keys, Node, Timestamp, VaultPath};
 
 /// Returns a valid encoded record with one operation, which the bytes of `choices` select.
@@ -51,6 +51,7 @@ pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
             sequence,
             is_version_1: sequence < third,
             is_privileged: sequence % 4 > 0,
+            is_trusted: false,
             inline_chunk: (sequence % 16 == 15).then_some((Digest([1; 32]), 1)),
         };
         let outcomes = [&mut catalog, &mut partial].map(|catalog| catalog.apply_record(origin, record.clone()));
@@ -79,12 +80,14 @@ pub fn replay_entries(items: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
     for (sequence, (choice, link, body)) in (0..).zip(items) {
         let (body_kind, body) = match choice % 4 {
             0 => (BodyKind::Keys, body),
+            1 => (BodyKind::Page, compress_bytes(&body)),
             _ => (BodyKind::Record { parts: Vec::new() }, compress_bytes(&body)),
         };
         let blob = keyring
             .encrypt_entry(decode(&link).unwrap_or_default(), body_kind, &body)
             .expect("the first key is shared");
-        let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob };
+        let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob, author: Author::Owner };
+        decode_outline_page(&keyring, &entry);
         decode_pack(&keyring, &entry).ok();
         replica
             .apply_entries(&[MetadataEntry { entry, parts: Vec::new(), outline: None }], sequence + 1, 1)

@@ -1,8 +1,8 @@
 //! The keys of entry bodies, and their rotation.
 //!
 //! The first key derives from the data key, which every invitation carries. After each policy entry, the next device
-//! that writes creates a new key for the policy's members. It does not work out whether a key was revoked, because that
-//! key's own entries could hide its grant.
+//! that writes creates a new key for the policy's members. It does so after a grant too, because an imported log can
+//! lack the policy entries that would show a revocation.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
 use crate::error::{Result, VaultError};
 use crate::keys::derive_key;
-use crate::replica::StoredEntry;
+use crate::replica::{Author, StoredEntry};
 use crate::sealed::{SealedKey, SealingSecret};
 use crate::{BlobCipher, BucketAccess, DataKey, Keys};
 
@@ -97,6 +97,28 @@ impl Keyring {
 
     pub fn has_rotated(&self) -> bool {
         self.current_key != self.first_key || self.keys.len() > 1
+    }
+
+    /// Returns true if this device may rely on the links and snapshots of `author`: its own key, or one that may delete.
+    pub fn is_trusted(&self, author: Author) -> bool {
+        match author {
+            Author::Owner => true,
+            Author::Granted(key) => key == self.secret.public_key() || self.may_delete(&key),
+            Author::Unknown => false,
+        }
+    }
+
+    /// Returns false if `signer` cannot be `author`, who has then copied the signed record from another entry or bucket.
+    pub fn may_be_author(&self, signer: &PublicKey, author: Author) -> bool {
+        match author {
+            Author::Granted(key) => key == *signer,
+            author => (author == Author::Owner) == self.is_owner(signer),
+        }
+    }
+
+    /// Returns a copy in which `policy` is in force.
+    pub fn with_policy(&self, policy: Policy) -> Self {
+        Self { policy: Arc::new(policy), is_shared: false, ..self.clone() }
     }
 
     pub fn is_owner(&self, key: &PublicKey) -> bool {
@@ -191,7 +213,7 @@ impl Keyring {
             Some(BodyKind::Keys) => {
                 let body = self.decrypt_entry(entry.sequence, &entry.blob).ok();
                 if let Some(share) = body.and_then(|(_, body)| decode(&body).ok()) {
-                    self.apply_share(entry.sequence, &share);
+                    self.apply_share(entry, &share);
                 }
             }
             // Its recipients can decrypt the blob anyway, and the rest of the limit is left for rotations.
@@ -209,20 +231,25 @@ impl Keyring {
         self.keys = later.keys.clone();
     }
 
-    fn apply_share(&mut self, sequence: u64, share: &KeyShare) {
-        let mut shared_keys = HashMap::new();
+    fn apply_share(&mut self, entry: &StoredEntry, share: &KeyShare) {
+        let (mut shared_keys, mut has_valid_recipients) = (HashMap::new(), false);
         if let Some(key) = self.unseal_key(&share.recipients).filter(|key| derive_key_id(key) == share.key) {
+            // A member with an invalid sealed key could not decrypt the records that the others write under `key`.
+            let is_valid = |item: &Recipient| SealedKey::is_valid_for(item.sealed_key.as_ref(), &key, &item.public_key);
+            has_valid_recipients = entry.author == Author::Owner || share.recipients.iter().all(is_valid);
             let earlier_keys = self.create_cipher(key.clone()).decrypt_blob(&share.earlier_keys).ok();
             let earlier_keys = earlier_keys.and_then(|bytes| decode::<Vec<[u8; 32]>>(&bytes).ok()).unwrap_or_default();
             shared_keys
                 .extend(earlier_keys.into_iter().map(DataKey).chain([key]).map(|key| (derive_key_id(&key), key)));
         }
         let recipients: BTreeSet<_> = share.recipients.iter().map(|recipient| recipient.public_key).collect();
-        self.is_shared = recipients == self.list_members() && self.keys.keys().all(|id| shared_keys.contains_key(id));
+        self.is_shared = has_valid_recipients
+            && recipients == self.list_members()
+            && self.keys.keys().all(|id| shared_keys.contains_key(id));
         if self.is_shared {
             self.share_entries.clear();
         }
-        self.share_entries.push(sequence);
+        self.share_entries.push(entry.sequence);
         self.current_key = share.key;
         Arc::make_mut(&mut self.keys).extend(shared_keys);
     }
@@ -256,7 +283,7 @@ impl Keyring {
 }
 
 fn seal_key(key: &DataKey, recipients: BTreeSet<PublicKey>) -> Vec<Recipient> {
-    let seal_to = |public_key| Recipient { public_key, sealed_key: SealedKey::seal(key, &public_key) };
+    let seal_to = |public_key| Recipient { public_key, sealed_key: SealedKey::seal_verifiably(key, &public_key) };
     recipients.into_iter().map(seal_to).collect()
 }
 

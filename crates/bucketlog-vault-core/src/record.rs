@@ -147,12 +147,20 @@ pub struct Snapshot {
     pub byte_count: u64,
     /// The latest compaction below `log_size`. A compaction has no effect if another one has followed that.
     pub previous_compaction: Option<SnapshotPointer>,
-    /// The latest inline records since the previous snapshot, so that loading the history downloads no contents.
-    pub outlines: Vec<RecordOutline>,
-    /// The records of the latest snapshots since the last compaction, oldest first. They have the earlier outlines.
-    pub earlier_records: Vec<u64>,
+    /// The latest [`OutlinePage`]s since the last compaction, oldest first.
+    pub outline_pages: Vec<u64>,
     /// With it, the snapshot is privileged.
     pub compaction: Option<Compaction>,
+}
+
+/// The inline records between two snapshots, so that loading the history downloads no contents.
+///
+/// It is redundant, so `gc` deletes it first. That frees more quota than the summaries of those versions need.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OutlinePage {
+    /// The [`Snapshot::outline_pages`] of the previous snapshot.
+    pub earlier_pages: Vec<u64>,
+    pub outlines: Vec<RecordOutline>,
 }
 
 /// A record without the bytes of its inline chunk.
@@ -235,12 +243,7 @@ impl Snapshot {
     /// Returns true if the record `sequence` may announce the snapshot.
     pub fn is_valid_at(&self, sequence: u64) -> bool {
         self.to_pointer(sequence).is_valid_before(sequence + 1)
-            && self
-                .outlines
-                .iter()
-                .map(|outline| &outline.sequence)
-                .chain(&self.earlier_records)
-                .all(|item| *item < self.log_size)
+            && self.outline_pages.iter().all(|page| *page < sequence)
             && self.list_pages(true).all(|page| page.sequence < sequence)
     }
 

@@ -12,7 +12,7 @@ use crate::catalog::{Catalog, RecordOrigin, RecordOutcome};
 use crate::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer, decompress_bytes};
 use crate::error::{Result, VaultError};
 use crate::keyring::Keyring;
-use crate::record::{Operation, PageReference, Record, RecordOutline, Snapshot, clip_ranges, hash_chunk};
+use crate::record::{Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, clip_ranges, hash_chunk};
 use crate::{Item, VaultPath};
 
 /// A snapshot is due once it would save a new device this many bytes beyond its own length.
@@ -21,9 +21,23 @@ const SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// A reader needs a round trip per [`MAX_LINK_RUNS`] runs. With this weight, a snapshot is due after four.
 const RUN_OVERHEAD_BYTES: u64 = SNAPSHOT_INTERVAL_BYTES / 4 / MAX_LINK_RUNS as u64;
-/// The most outlines and earlier records in a snapshot.
-const MAX_OUTLINE_COUNT: usize = 4096;
-pub const MAX_EARLIER_SNAPSHOTS: usize = 128;
+/// The most sequence numbers in [`Snapshot::outline_pages`].
+pub const MAX_OUTLINE_PAGES: usize = 128;
+/// A longer record has no outline.
+const MAX_OUTLINE_BYTES: usize = 8 << 10;
+/// An outline page ends at this length, which leaves room for one more outline and the list of earlier pages.
+const OUTLINE_PAGE_BYTES: usize = PACK_BYTES - 2 * MAX_OUTLINE_BYTES;
+
+/// The key that first appended an entry, which the log proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Author {
+    /// The bucket's owner.
+    Owner,
+    /// Any other key.
+    Granted(PublicKey),
+    /// Some key other than the owner's, before an import.
+    Unknown,
+}
 
 /// The parts of a verified entry that an import preserves.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +48,8 @@ pub struct StoredEntry {
     pub kind: EntryKind,
     /// The appended bytes, or none if the entry is deleted.
     pub blob: Bytes,
+    /// The key that appended it.
+    pub author: Author,
 }
 
 /// A record, key share, policy or deletion, as it is stored.
@@ -48,7 +64,12 @@ pub struct MetadataEntry {
 
 impl From<RecordOutline> for MetadataEntry {
     fn from(outline: RecordOutline) -> Self {
-        let entry = StoredEntry { sequence: outline.sequence, kind: EntryKind::Blob, blob: Bytes::new() };
+        let entry = StoredEntry {
+            sequence: outline.sequence,
+            kind: EntryKind::Blob,
+            blob: Bytes::new(),
+            author: Author::Unknown,
+        };
         Self { entry, parts: Vec::new(), outline: Some(outline) }
     }
 }
@@ -60,8 +81,6 @@ pub struct Replica {
     pub keyring: Keyring,
     /// False if the catalog started from the current files of a snapshot.
     pub has_history: bool,
-    /// True if no link has selected the replayed entries.
-    pub is_verified: bool,
     /// The record of the snapshot that the catalog started from.
     base_record: Option<u64>,
     /// All metadata entries from `metadata_start` on.
@@ -79,8 +98,6 @@ pub struct Replica {
     pub record_entries: RangeSet<u64>,
     /// The pages of the replayed snapshots.
     pub page_entries: RangeSet<u64>,
-    /// The packs that replayed records with the owner's signature index. No omitted policy entry affects this set.
-    pub owner_packs: RangeSet<u64>,
     /// The granted key that signed the compaction which the catalog started from. That compaction names its own policy
     /// entry, so the caller of [`Self::open_snapshot`] must check the key against the log.
     pub granted_signer: Option<PublicKey>,
@@ -95,8 +112,8 @@ pub struct Replica {
     tail_bytes: u64,
     /// The inline records that follow `snapshot`.
     tail_outlines: Vec<RecordOutline>,
-    /// The [`Snapshot::earlier_records`] of the next snapshot.
-    pub snapshot_records: Vec<u64>,
+    /// The [`Snapshot::outline_pages`] of `snapshot`.
+    outline_pages: Vec<u64>,
 }
 
 impl Replica {
@@ -106,7 +123,6 @@ impl Replica {
             catalog: Catalog::default(),
             keyring,
             has_history: true,
-            is_verified: false,
             base_record: None,
             linked_compaction_record: None,
             snapshot_pages: Vec::new(),
@@ -117,7 +133,6 @@ impl Replica {
             compaction_pages: Vec::new(),
             record_entries: RangeSet::new(),
             page_entries: RangeSet::new(),
-            owner_packs: RangeSet::new(),
             granted_signer: None,
             has_changes: false,
             lost_entries: Vec::new(),
@@ -125,11 +140,13 @@ impl Replica {
             tail_lengths: BTreeMap::new(),
             tail_bytes: 0,
             tail_outlines: Vec::new(),
-            snapshot_records: Vec::new(),
+            outline_pages: Vec::new(),
         }
     }
 
     /// Returns the snapshot in `record`, for a new replica. `tail` has the metadata entries that follow the snapshot.
+    ///
+    /// Unless a trusted link has `pointer`, the caller must accept only a compaction.
     pub fn open_snapshot(
         &mut self,
         pointer: &SnapshotPointer,
@@ -141,7 +158,7 @@ impl Replica {
         self.collect_keys(tail)?;
         let item = tail.iter().find(|item| item.entry.sequence == pointer.record);
         let record = item.and_then(|item| decode_record(&self.keyring, item).ok());
-        let signer = record.as_ref().and_then(Record::verify_signer);
+        let signer = record.as_ref().zip(item).and_then(|(record, item)| self.verify_signer(record, &item.entry));
         self.granted_signer = signer.filter(|signer| !self.keyring.is_owner(signer));
         let is_acceptable = |snapshot: &Snapshot| match snapshot.compaction {
             Some(_) => signer.is_some_and(|signer| self.keyring.may_delete(&signer)),
@@ -311,11 +328,34 @@ impl Replica {
             pages: Vec::new(),
             byte_count: pages.iter().map(|page| page.len() as u64).sum(),
             previous_compaction: self.compaction.clone(),
-            outlines: self.tail_outlines[self.tail_outlines.len().saturating_sub(MAX_OUTLINE_COUNT)..].to_vec(),
-            earlier_records: self.snapshot_records.clone(),
+            outline_pages: self.list_outline_pages(),
             compaction: None,
         };
         (Box::new(snapshot), pages)
+    }
+
+    /// Lists the open outline pages of the latest snapshot.
+    pub fn list_outline_pages(&self) -> Vec<u64> {
+        self.outline_pages.iter().copied().filter(|page| !self.catalog.chunks.closed.contains(page)).collect()
+    }
+
+    /// Returns the [`OutlinePage`]s of the inline records that follow the latest snapshot.
+    pub fn encode_outline_pages(&self) -> Vec<Vec<u8>> {
+        let (mut pages, mut outlines, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for (index, outline) in self.tail_outlines.iter().enumerate() {
+            byte_count += size_of::<RecordOutline>() + outline.record.len();
+            outlines.push(outline.clone());
+            if byte_count >= OUTLINE_PAGE_BYTES || index + 1 == self.tail_outlines.len() {
+                let outlines = std::mem::take(&mut outlines);
+                pages.push(encode(&OutlinePage { earlier_pages: self.list_outline_pages(), outlines }));
+                byte_count = 0;
+            }
+        }
+        pages
+    }
+
+    fn verify_signer(&self, record: &Record, entry: &StoredEntry) -> Option<PublicKey> {
+        record.verify_signer().filter(|signer| self.keyring.may_be_author(signer, entry.author))
     }
 
     /// Returns the keyring after `entries`, and takes its keys: a new device receives them after the records that need them.
@@ -339,31 +379,27 @@ impl Replica {
         }
         let mut record = decode_record(&self.keyring, item).ok()?;
         self.record_entries.extend(parts.into_iter().filter(|part| *part < sequence).map(|part| part..part + 1));
-        let signer = record.verify_signer();
-        if signer.is_some_and(|signer| self.keyring.is_owner(&signer)) {
-            self.owner_packs.extend(record.operations.iter().filter_map(|operation| match *operation {
-                Operation::IndexPack { sequence: pack, .. } if pack < sequence => Some(pack..pack + 1),
-                _ => None,
-            }));
-        }
+        let signer = self.verify_signer(&record, &item.entry);
         let is_privileged = match header.is_version_1 {
             // The record names no author, and an import makes the owner the writer of every entry.
             true => self.policy().writers.iter().all(|writer| self.keyring.may_delete(writer)),
             false => signer.is_some_and(|signer| self.keyring.may_delete(&signer)),
         };
         if let Some(Operation::Snapshot(snapshot)) = record.operations.first().filter(|_| !header.is_version_1) {
-            self.apply_snapshot(sequence, snapshot, is_privileged);
+            self.apply_snapshot(&item.entry, snapshot, is_privileged);
         }
         self.has_changes |= record.operations.iter().any(Operation::changes_catalog);
         let inline_chunk = record.take_inline_chunk();
         if let (Some(chunk), [Operation::Write { .. }], false) =
             (inline_chunk, &record.operations[..], header.is_version_1)
         {
-            self.tail_outlines.push(RecordOutline { sequence, chunk, record: encode(&record) });
+            let outline = RecordOutline { sequence, chunk, record: encode(&record) };
+            self.tail_outlines.extend((outline.record.len() <= MAX_OUTLINE_BYTES).then_some(outline));
         }
         let (is_own, is_version_1) = (record.device == device, header.is_version_1);
-        Some(self.catalog.apply_record(RecordOrigin { sequence, is_version_1, is_privileged, inline_chunk }, record))
-            .filter(|_| is_own)
+        let is_trusted = self.keyring.is_trusted(item.entry.author);
+        let origin = RecordOrigin { sequence, is_version_1, is_privileged, is_trusted, inline_chunk };
+        Some(self.catalog.apply_record(origin, record)).filter(|_| is_own)
     }
 
     fn apply_outline(&mut self, &RecordOutline { sequence, chunk, ref record }: &RecordOutline) {
@@ -371,16 +407,24 @@ impl Replica {
             self.record_entries.insert(sequence..sequence + 1);
             self.has_changes = true;
             self.catalog.apply_record(
-                RecordOrigin { sequence, is_version_1: false, is_privileged: false, inline_chunk: Some(chunk) },
+                RecordOrigin {
+                    sequence,
+                    is_version_1: false,
+                    is_privileged: false,
+                    is_trusted: false,
+                    inline_chunk: Some(chunk),
+                },
                 record,
             );
         }
     }
 
-    fn apply_snapshot(&mut self, sequence: u64, snapshot: &Snapshot, is_privileged: bool) {
-        let chunks = &mut self.catalog.chunks;
+    fn apply_snapshot(&mut self, entry: &StoredEntry, snapshot: &Snapshot, is_privileged: bool) {
+        let (sequence, chunks) = (entry.sequence, &mut self.catalog.chunks);
+        let is_trusted = self.keyring.is_trusted(entry.author) || self.base_record == Some(sequence);
         let list_pages = || snapshot.list_pages(true).map(|page| page.sequence);
-        self.page_entries.extend(list_pages().filter(|page| *page < sequence).map(|page| page..page + 1));
+        let all_pages = list_pages().chain(snapshot.outline_pages.iter().copied());
+        self.page_entries.extend(all_pages.filter(|page| *page < sequence).map(|page| page..page + 1));
         let pointer = snapshot.to_pointer(sequence);
         // A snapshot that missed a compaction has the names that it dropped, and may reuse pages that it closed.
         let is_outdated =
@@ -396,16 +440,11 @@ impl Replica {
                 self.compaction = Some(pointer.clone());
                 self.compaction_pages = snapshot.list_pages(true).copied().collect();
             }
-            None if self.snapshot.as_ref().is_none_or(|latest| latest.log_size < pointer.log_size) => {}
+            None if is_trusted && self.snapshot.as_ref().is_none_or(|latest| latest.log_size < pointer.log_size) => {}
             _ => return,
         }
         self.snapshot_pages = snapshot.pages.iter().map(|page| page.sequence).collect();
-        self.snapshot_records.clear();
-        if snapshot.compaction.is_none() {
-            let earlier_records = snapshot.earlier_records.iter().rev().take(MAX_EARLIER_SNAPSHOTS - 1).rev();
-            self.snapshot_records
-                .extend(earlier_records.copied().filter(|record| *record < sequence).chain([sequence]));
-        }
+        self.outline_pages = snapshot.outline_pages.rchunks(MAX_OUTLINE_PAGES).next().unwrap_or_default().to_vec();
         self.tail_outlines.retain(|outline| outline.sequence >= pointer.log_size);
         self.tail_lengths = self.tail_lengths.split_off(&pointer.log_size);
         (self.tail_bytes, self.snapshot) = (self.tail_lengths.values().sum(), Some(pointer));
@@ -426,26 +465,26 @@ pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry) -> Result<Vec<u8>> {
     chunk.ok_or_else(|| VaultError::Malformed { sequence, reason: "it has no chunks".to_owned() })
 }
 
-/// Returns the snapshot in a record of one entry.
-pub fn decode_snapshot_record(keyring: &Keyring, entry: StoredEntry) -> Option<Box<Snapshot>> {
-    let sequence = entry.sequence;
-    match decode_record(keyring, &MetadataEntry { entry, parts: Vec::new(), outline: None })
-        .ok()?
-        .operations
-        .into_iter()
-        .next()?
-    {
-        Operation::Snapshot(snapshot) if snapshot.is_valid_at(sequence) => Some(snapshot),
-        _ => None,
-    }
+/// Returns `None` if `entry` is deleted, or is not an outline page that lists only earlier entries.
+pub fn decode_outline_page(keyring: &Keyring, entry: &StoredEntry) -> Option<OutlinePage> {
+    let (_, frame) = keyring.decrypt_entry(entry.sequence, &entry.blob).ok()?;
+    let page: OutlinePage = decode(&decompress_bytes(entry.sequence, &frame, PACK_BYTES).ok()?).ok()?;
+    let mut sequences = page.outlines.iter().map(|outline| &outline.sequence).chain(&page.earlier_pages);
+    sequences.all(|sequence| *sequence < entry.sequence).then_some(page)
 }
 
 fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {
     let sequence = item.entry.sequence;
     let mut frame = Vec::new();
-    for blob in item.parts.iter().chain([&item.entry.blob]) {
-        frame.extend(keyring.decrypt_entry(sequence, blob)?.1);
+    for blob in &item.parts {
+        let (header, piece) = keyring.decrypt_entry(sequence, blob)?;
+        // A compaction deletes a record's parts, and zstd ignores any bytes inside a skippable frame.
+        if !matches!(header.body_kind, BodyKind::Part) {
+            return Err(VaultError::Malformed { sequence, reason: "it lists an entry that is not a part".to_owned() });
+        }
+        frame.extend(piece);
     }
+    frame.extend(keyring.decrypt_entry(sequence, &item.entry.blob)?.1);
     let record = decode(&decompress_bytes(sequence, &frame, MAX_RECORD_BYTES)?);
     record.map_err(|error| VaultError::Malformed { sequence, reason: error.to_string() })
 }

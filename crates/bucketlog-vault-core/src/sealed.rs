@@ -26,10 +26,24 @@ pub(crate) struct SealingSecret {
 impl SealedKey {
     /// Returns `None` if `recipient` is not a valid Ed25519 public key.
     pub fn seal(key: &DataKey, recipient: &PublicKey) -> Option<Self> {
-        let point = CompressedEdwardsY(recipient.0).decompress().filter(|point| !point.is_small_order())?;
-        let ephemeral_secret = generate_bytes();
-        let ephemeral_key = MontgomeryPoint::mul_base_clamped(ephemeral_secret).0;
-        let cipher = derive_cipher(&point.to_montgomery().mul_clamped(ephemeral_secret), &ephemeral_key, recipient);
+        Self::seal_with(key, recipient, generate_bytes())
+    }
+
+    /// Like [`Self::seal`], but whoever holds `key` can check the result with [`Self::is_valid_for`].
+    pub fn seal_verifiably(key: &DataKey, recipient: &PublicKey) -> Option<Self> {
+        Self::seal_with(key, recipient, derive_ephemeral_secret(key, recipient))
+    }
+
+    /// Returns true if `sealed` is a result of [`Self::seal_verifiably`] for `key` and `recipient`.
+    pub fn is_valid_for(sealed: Option<&Self>, key: &DataKey, recipient: &PublicKey) -> bool {
+        agree_on_cipher(recipient, derive_ephemeral_secret(key, recipient)).is_none_or(|(ephemeral_key, cipher)| {
+            let sealed = sealed.filter(|sealed| sealed.ephemeral_key == ephemeral_key);
+            sealed.is_some_and(|sealed| cipher.decrypt_blob(&sealed.ciphertext).is_ok_and(|actual| actual == key.0))
+        })
+    }
+
+    fn seal_with(key: &DataKey, recipient: &PublicKey, ephemeral_secret: [u8; 32]) -> Option<Self> {
+        let (ephemeral_key, cipher) = agree_on_cipher(recipient, ephemeral_secret)?;
         Some(Self { ephemeral_key, ciphertext: cipher.encrypt_blob(&key.0).expect("a key fits in one blob") })
     }
 }
@@ -51,6 +65,20 @@ impl SealingSecret {
         let cipher = derive_cipher(&shared_secret, &sealed.ephemeral_key, &self.public_key);
         cipher.decrypt_blob(&sealed.ciphertext).ok()?.try_into().ok().map(DataKey)
     }
+}
+
+fn derive_ephemeral_secret(key: &DataKey, recipient: &PublicKey) -> [u8; 32] {
+    derive_key(&key.0, &[], &[b"bucketlog/ephemeral-secret/2", &recipient.0])
+}
+
+/// Returns the ephemeral public key and the sender's cipher, or `None` if `recipient` is not a valid key.
+fn agree_on_cipher(recipient: &PublicKey, ephemeral_secret: [u8; 32]) -> Option<([u8; 32], BlobCipher)> {
+    let point = CompressedEdwardsY(recipient.0).decompress().filter(|point| !point.is_small_order())?;
+    let ephemeral_key = MontgomeryPoint::mul_base_clamped(ephemeral_secret).0;
+    Some((
+        ephemeral_key,
+        derive_cipher(&point.to_montgomery().mul_clamped(ephemeral_secret), &ephemeral_key, recipient),
+    ))
 }
 
 fn derive_cipher(shared_secret: &MontgomeryPoint, ephemeral_key: &[u8; 32], recipient: &PublicKey) -> BlobCipher {

@@ -1,5 +1,5 @@
 //! A notes app that works offline and syncs live between devices. Each line `TITLE: TEXT` saves a note, and `TITLE:`
-//! removes it.
+//! removes it. A line `TITLE` opens the note, and the next line is its new text.
 //!
 //! ```sh
 //! bucketlog cluster up
@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const KEYSTROKE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Each note as the user last saw or typed it, which is the base of the next edit.
 type Notes = BTreeMap<VaultPath, Document>;
@@ -70,18 +71,30 @@ async fn main() -> anyhow::Result<()> {
         let (mut notes, signals) = (Notes::new(), Arc::new(Signals::default()));
         let mut network_task =
             pin!(AbortOnDropHandle::new(tokio::spawn(exchange_changes(vault.clone(), signals.clone()))));
+        let mut open_title = None;
         signals.cache_updated.notify_one();
         access.bucket_index = loop {
             tokio::select! {
-                () = signals.cache_updated.notified() => print_error(show_changes(&vault, &mut notes).await),
+                // An open note keeps its base, so that another device's edit meanwhile becomes a conflict copy.
+                () = signals.cache_updated.notified(), if open_title.is_none() => {
+                    print_error(show_changes(&vault, &mut notes).await);
+                }
                 line = lines.next_line() => {
                     let Some(line) = line? else {
                         network_task.abort();
                         return save_edits(&vault).await.context("the queued edits will be saved at the next start");
                     };
-                    print_error(queue_line(&vault, &mut notes, &line).await);
-                    signals.edit_queued.notify_one();
+                    let title = open_title.take().filter(|_| !line.trim().is_empty());
+                    let line = title.map_or(line.clone(), |title| format!("{title}:{line}"));
+                    if let Some((title, text)) = line.split_once(':') {
+                        print_error(queue_text(&vault, &mut notes, title, text).await);
+                        signals.edit_queued.notify_one();
+                    } else if !line.trim().is_empty() {
+                        println!("Type the text of {:?}, or nothing to cancel:", line.trim());
+                        open_title = Some(line);
+                    }
                 }
+                _ = keep_write_prepared(&vault), if open_title.is_some() => {}
                 bucket_index = &mut network_task => break bucket_index?,
             }
         };
@@ -110,6 +123,16 @@ async fn exchange_changes(vault: Vault, signals: Arc<Signals>) -> u32 {
     }
 }
 
+/// Runs while the user types, so that the save takes one round trip and not two. A terminal reports no keystrokes, so
+/// this uses a timer. An editor calls [`Vault::prepare_write`] on each keystroke instead.
+async fn keep_write_prepared(vault: &Vault) {
+    loop {
+        // Offline it fails, and the edit is queued all the same.
+        vault.prepare_write().await.ok();
+        tokio::time::sleep(KEYSTROKE_INTERVAL).await;
+    }
+}
+
 async fn update_cache(vault: &Vault) -> Result<(), FileError> {
     vault.refresh().await?;
     vault.cache_documents(&VaultPath::default()).await
@@ -124,11 +147,7 @@ async fn save_edits(vault: &Vault) -> Result<(), FileError> {
 }
 
 /// If another device has changed the note since this one showed it, the vault keeps that version as a conflict copy.
-///
-/// An editor that sees keystrokes also calls [`Vault::prepare_write`] on each, so that a save after a pause takes one
-/// round trip and not two.
-async fn queue_line(vault: &Vault, notes: &mut Notes, line: &str) -> Result<(), FileError> {
-    let (title, text) = line.split_once(':').ok_or(FileError::InvalidInput("expected `TITLE: TEXT`".to_owned()))?;
+async fn queue_text(vault: &Vault, notes: &mut Notes, title: &str, text: &str) -> Result<(), FileError> {
     let path = VaultPath::parse(title.trim())?;
     let note = notes.entry(path.clone()).or_insert_with(|| vault.create_document(&path));
     match text.trim() {

@@ -11,4 +11,4 @@ pub use bucketlog_vault_core::{
     BlobCipher, BucketAccess, CipherError, DataKey, ENVELOPE_OVERHEAD_BYTES, Invitation, InvitationError, Keys,
     MAX_PLAINTEXT_BYTES, PhraseError, RecoveryPhrase, VaultError,
 };
-pub use profile::{Profile, ProfileError, UnconfirmedWrite};
+pub use profile::{LockedWrite, Profile, ProfileError, UnconfirmedWrite};

@@ -8,14 +8,16 @@
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
 
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, NetworkId, WriteId, decode, encode};
 
-use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory, replace_file};
+use crate::atomic_file::{
+    PRIVATE_MODE, commit_file, create_file, create_private_directory, replace_file, sync_directory,
+};
 use crate::{BucketAccess, RecoveryPhrase};
 
 /// One device's secrets and state. No method overwrites a key.
@@ -29,6 +31,23 @@ pub struct Profile {
 pub struct UnconfirmedWrite {
     pub write_id: WriteId,
     pub blob: Vec<u8>,
+}
+
+/// An [`UnconfirmedWrite`] that is durable in the profile. No other process uses it while this value exists.
+#[derive(Debug)]
+pub struct LockedWrite {
+    pub write: UnconfirmedWrite,
+    path: PathBuf,
+    _lock: File,
+}
+
+impl LockedWrite {
+    /// Removes the write from the profile, once its outcome is known.
+    pub fn remove_file(&self) -> Result<(), ProfileError> {
+        let directory = self.path.parent().expect("the path is inside the profile directory");
+        let result = fs::remove_file(&self.path).and_then(|()| sync_directory(directory));
+        result.map_err(|source| ProfileError::Io { path: self.path.clone(), source })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -115,44 +134,52 @@ impl Profile {
         Ok(path)
     }
 
-    /// Stores `write` under the [`crate::BlobCipher::compute_fingerprint`] of its plaintext.
-    pub fn keep_unconfirmed_write(
+    /// Stores `write` durably under the [`crate::BlobCipher::compute_fingerprint`] of its plaintext.
+    pub fn store_unconfirmed_write(
         &self,
         network: &NetworkId,
         fingerprint: &Digest,
-        write: &UnconfirmedWrite,
-    ) -> Result<(), ProfileError> {
+        write: UnconfirmedWrite,
+    ) -> Result<LockedWrite, ProfileError> {
         let directory = self.get_unconfirmed_directory(network);
-        let path = directory.join(fingerprint.to_string());
-        let bytes = encode(&(blake3::hash(&write.blob).as_bytes(), write));
-        create_private_directory(&directory)
-            .and_then(|()| replace_file(&path, &bytes, PRIVATE_MODE))
-            .map_err(|source| ProfileError::Io { path, source })
-    }
-
-    /// Removes and returns the write kept under `fingerprint`. Of concurrent callers, only one receives it.
-    ///
-    /// A damaged file is discarded, because the caller has the plaintext and can encrypt it again.
-    pub fn take_unconfirmed_write(
-        &self,
-        network: &NetworkId,
-        fingerprint: &Digest,
-    ) -> Result<Option<UnconfirmedWrite>, ProfileError> {
-        let directory = self.get_unconfirmed_directory(network);
-        let path = directory.join(fingerprint.to_string());
-        let take_file = || {
-            let bytes = fs::read(&path)?;
-            fs::remove_file(&path)?;
-            bucketlog_fs::sync_directory(&directory).map(|()| bytes)
+        let path = directory.join(format!("{fingerprint}-{}", write.write_id));
+        let store_file = || {
+            create_private_directory(&directory)?;
+            let (mut file, temporary_path) = tempfile::NamedTempFile::new_in(&directory)?.into_parts();
+            file.lock()?;
+            file.write_all(&encode(&(blake3::hash(&write.blob).as_bytes(), &write)))?;
+            commit_file(&file, &temporary_path, &path).map(|()| file)
         };
-        match take_file() {
-            Ok(bytes) => {
-                let stored = decode::<([u8; 32], UnconfirmedWrite)>(&bytes).ok();
-                Ok(stored.filter(|(hash, write)| blake3::hash(&write.blob) == *hash).map(|(_, write)| write))
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        match store_file() {
+            Ok(file) => Ok(LockedWrite { write, path, _lock: file }),
             Err(source) => Err(ProfileError::Io { path, source }),
         }
+    }
+
+    /// Returns a write that is stored under `fingerprint`, and that no running process has locked.
+    ///
+    /// A damaged file is removed, because the caller has the plaintext and can encrypt it again.
+    pub fn lock_unconfirmed_write(
+        &self,
+        network: &NetworkId,
+        fingerprint: &Digest,
+    ) -> Result<Option<LockedWrite>, ProfileError> {
+        let (directory, prefix) = (self.get_unconfirmed_directory(network), fingerprint.to_string());
+        let find_write = || {
+            create_private_directory(&directory)?;
+            for file in fs::read_dir(&directory)? {
+                let name = file?.file_name();
+                if name.as_encoded_bytes().starts_with(prefix.as_bytes()) {
+                    match lock_write(directory.join(name)) {
+                        Ok(None) => {}
+                        Err(error) if error.kind() == ErrorKind::NotFound => {}
+                        result => return result,
+                    }
+                }
+            }
+            Ok(None)
+        };
+        find_write().map_err(|source| ProfileError::Io { path: directory.clone(), source })
     }
 
     fn get_unconfirmed_directory(&self, network: &NetworkId) -> PathBuf {
@@ -169,6 +196,20 @@ impl Profile {
 
     fn get_network_directory(&self, network: &NetworkId) -> PathBuf {
         self.directory.join("networks").join(network.to_string())
+    }
+}
+
+/// Returns `None` if another process has locked `path`, or if it was damaged.
+fn lock_write(path: PathBuf) -> io::Result<Option<LockedWrite>> {
+    let file = File::open(&path)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        result => result?,
+    }
+    // Reading by path fails if the previous holder of the lock has removed the file.
+    match decode::<([u8; 32], UnconfirmedWrite)>(&fs::read(&path)?) {
+        Ok((hash, write)) if blake3::hash(&write.blob) == hash => Ok(Some(LockedWrite { write, path, _lock: file })),
+        _ => fs::remove_file(path).map(|()| None),
     }
 }
 
@@ -247,20 +288,27 @@ mod tests {
     }
 
     #[test]
-    fn unconfirmed_write_is_returned_once_and_only_if_intact() {
+    fn unconfirmed_write_has_one_holder_and_is_returned_only_if_intact() {
         let directory = tempfile::tempdir().unwrap();
         let profile = Profile::new(directory.path().into());
         let (fingerprint, write) = (Digest([3; 32]), UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5; 9] });
-        profile.keep_unconfirmed_write(&NETWORK, &fingerprint, &write).unwrap();
-        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), Some(write.clone()));
-        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), None);
+        let store_write = || profile.store_unconfirmed_write(&NETWORK, &fingerprint, write.clone()).unwrap();
+        let lock_write = || profile.lock_unconfirmed_write(&NETWORK, &fingerprint).unwrap();
+        let stored = store_write();
+        assert!(lock_write().is_none());
+        // Version 1 named the file by the fingerprint alone.
+        fs::rename(&stored.path, stored.path.with_file_name(fingerprint.to_string())).unwrap();
+        drop(stored);
+        let locked = lock_write().unwrap();
+        assert!(locked.write == write && lock_write().is_none());
+        locked.remove_file().unwrap();
+        assert!(lock_write().is_none());
 
-        profile.keep_unconfirmed_write(&NETWORK, &fingerprint, &write).unwrap();
-        let path = profile.get_unconfirmed_directory(&NETWORK).join(fingerprint.to_string());
+        let path = store_write().path;
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&path, bytes).unwrap();
-        assert_eq!(profile.take_unconfirmed_write(&NETWORK, &fingerprint).unwrap(), None);
+        assert!(lock_write().is_none());
     }
 
     #[test]

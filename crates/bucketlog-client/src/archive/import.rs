@@ -3,10 +3,10 @@
 use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
 use bucketlog_proof::{
-    BucketId, Checkpoint, Credits, Deletion, Entry, EntryKind, Primaries, PublicKey, RangeEntry, SignedEntry,
-    SigningKey, WriteId,
+    BucketId, Checkpoint, Credits, Deletion, Entry, EntryHeader, EntryKind, Primaries, PublicKey, RangeEntry,
+    SignedEntry, SigningKey, WriteId,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Archive, CopyProgress, run_blocking};
@@ -16,6 +16,13 @@ use crate::{Bucket, Client, EntryStream, Error, ErrorKind, InputError, LogEntry,
 /// of entries that follow in the archive, so an unfinished import is recognizable.
 const WRITE_ID_TAG: [u8; 4] = *b"impt";
 const REMAINING_COUNT_BYTES: usize = 6;
+/// The last bytes of the write ID of an imported entry that the owner did not write.
+const GRANTED_WRITER_TAG: [u8; 5] = *b"grant";
+
+/// Returns true if an import has copied the entry `sequence` from a writer other than the owner, who is now its writer.
+pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
+    header.write_id == WriteId::from_time(sequence, GRANTED_WRITER_TAG)
+}
 
 /// The options of [`Client::import_archive`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -185,9 +192,13 @@ async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Op
         return Ok(None);
     }
     // An import checks the order of each group before it sends the next, so only the last can be out of order.
-    let mut entries = bucket.read_range(size.saturating_sub(MAX_ENTRIES_PER_SIGNATURE as u64)..size);
+    // The first entry identifies the archive.
+    let last_group = bucket.read_range(size.saturating_sub(MAX_ENTRIES_PER_SIGNATURE as u64)..size);
+    let mut entries = bucket.read_range(0..size.min(1)).chain(last_group);
     while let Some(LogEntry { sequence, header, .. }) = entries.try_next().await? {
-        if (header.write_id, header.writer) != (derive_write_id(&source, sequence), bucket.key.public_key()) {
+        let is_expected =
+            header.write_id == derive_write_id(&source, sequence) || is_import_of_granted_entry(sequence, &header);
+        if !is_expected || header.writer != bucket.key.public_key() {
             return Ok(None);
         }
     }
@@ -225,7 +236,12 @@ async fn sign_group(bucket: Bucket, mut entries: EntryStream) -> Result<(Vec<Sig
         && let Some(LogEntry { sequence, header, blob, checkpoint, .. }) = entries.try_next().await?
     {
         byte_count += blob.len();
-        let write_id = derive_write_id(&checkpoint, sequence);
+        let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
+        // Entry 0 precedes every grant, and has no writer if it is collapsed.
+        let write_id = match is_granted && sequence > 0 {
+            true => WriteId::from_time(sequence, GRANTED_WRITER_TAG),
+            false => derive_write_id(&checkpoint, sequence),
+        };
         group.push(
             Entry::new(bucket.id(), header.kind, write_id, bucket.key.public_key(), blob).map_err(Error::from_input)?,
         );

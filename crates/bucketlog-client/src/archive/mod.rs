@@ -12,7 +12,7 @@ use std::path::Path;
 use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
-pub use self::import::{ImportOptions, Imported};
+pub use self::import::{ImportOptions, Imported, is_import_of_granted_entry};
 pub use self::reader::Archive;
 use crate::{Error, Source, VerificationCause};
 

@@ -11,6 +11,7 @@ use bucketlog_proof::Digest;
 use rangemap::RangeSet;
 use smallvec::SmallVec;
 
+use super::RecordOrigin;
 use crate::record::{Content, Node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +44,8 @@ pub struct PackInfo {
     pub byte_count: u64,
     /// True for a record, which only a compaction may close.
     pub is_inline: bool,
+    /// False if the index comes from a key that this device does not trust.
+    has_trusted_index: bool,
     has_been_referenced: bool,
 }
 
@@ -106,9 +109,24 @@ impl ChunkIndex {
             || self.deleted.contains(&sequence)
     }
 
-    /// Returns true if a version has ever used the pack.
-    pub fn is_committed(&self, sequence: u64) -> bool {
-        self.packs.get(&sequence).is_some_and(|pack| pack.info.has_been_referenced)
+    /// Returns true if the pack belongs to an unfinished upload of a key that this device trusts.
+    pub fn is_resumable(&self, sequence: u64) -> bool {
+        self.packs.get(&sequence).is_some_and(|pack| pack.info.has_trusted_index && !pack.info.has_been_referenced)
+    }
+
+    /// Lists the pack's locations of the chunks that have several. Any writer can have added a false one.
+    pub fn list_redundant_locations(&self, sequence: u64) -> Vec<(Digest, ChunkLocation)> {
+        let hashes = self.packs.get(&sequence).into_iter().flat_map(|pack| &pack.chunks);
+        let hashes: BTreeSet<_> = hashes.filter(|hash| self.list_locations(hash).len() > 1).collect();
+        let locations = hashes.into_iter().flat_map(|hash| self.list_locations(hash).iter().map(|item| (*hash, *item)));
+        locations.filter(|(_, location)| location.pack == sequence).collect()
+    }
+
+    /// Removes a `location` whose bytes do not have the hash `chunk`.
+    pub fn remove_location(&mut self, chunk: &Digest, location: ChunkLocation) {
+        if let Some(chunk) = self.chunks.get_mut(chunk) {
+            chunk.locations.retain(|other| *other != location);
+        }
     }
 
     pub fn is_in_use(&self, sequence: u64) -> bool {
@@ -139,7 +157,7 @@ impl ChunkIndex {
         sequence: u64,
         chunks: &[(Digest, u32)],
         placement: Placement,
-        is_inline: bool,
+        origin: RecordOrigin,
     ) {
         if self.is_known_entry(sequence) {
             return;
@@ -151,7 +169,8 @@ impl ChunkIndex {
             byte_count += u64::from(length);
         }
         let info = &mut self.packs.entry(sequence).or_default().info;
-        (info.byte_count, info.is_inline) = (byte_count, is_inline);
+        (info.byte_count, info.is_inline) = (byte_count, sequence == origin.sequence);
+        info.has_trusted_index = origin.is_trusted;
     }
 
     pub(super) fn add_location(&mut self, hash: Digest, location: ChunkLocation, placement: Placement) {

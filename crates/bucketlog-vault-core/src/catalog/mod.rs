@@ -13,7 +13,7 @@ use bucketlog_proof::Digest;
 
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::replay::{RecordOrigin, RecordOutcome};
-pub use self::summary::{ContentId, NodeSummary, Summaries, VersionSummary};
+pub use self::summary::{ContentId, NodeSummary, VersionSummary};
 use self::summary::{PathHash, hash_path};
 use crate::error::{Result, VaultError};
 use crate::{EditId, Node, Timestamp, VaultPath};

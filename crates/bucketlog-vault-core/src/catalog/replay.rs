@@ -20,6 +20,8 @@ pub struct RecordOrigin {
     pub is_version_1: bool,
     /// True if the record's author may delete.
     pub is_privileged: bool,
+    /// True if this device trusts the author. No outcome depends on it, because devices differ in that.
+    pub is_trusted: bool,
     /// The result of [`Record::take_inline_chunk`].
     pub inline_chunk: Option<(Digest, u32)>,
 }
@@ -31,6 +33,8 @@ pub struct RecordOutcome {
     pub rejected_indexes: Vec<usize>,
     pub conflicts: Vec<Conflict>,
     pub removed_count: usize,
+    /// True if a write was ignored because a current version has a later edit ID of the same editor.
+    pub has_superseded_edit: bool,
 }
 
 impl Catalog {
@@ -64,7 +68,12 @@ impl Catalog {
                 Operation::Write { path, base, node, locations, edit } => {
                     is_applied = self.add_locations(&node, locations, sequence);
                     let template = Version { edit, ..template.clone() };
-                    if is_applied && !self.is_repeated_edit(&path, &node, &template) {
+                    let includes_edit = |current: &Version| {
+                        current.edit == edit && current.node().is_some_and(|current| current.content == node.content)
+                    };
+                    let is_superseded = self.has_edit(&path, &template, |current| current.follows_edit_of(&template));
+                    outcome.has_superseded_edit |= is_superseded;
+                    if is_applied && !is_superseded && !self.has_edit(&path, &template, includes_edit) {
                         self.remove_superseded_copies(&path, base, &template);
                         self.write_path(path, base, node, &template, &mut outcome);
                     }
@@ -123,7 +132,7 @@ impl Catalog {
             if let Operation::IndexPack { sequence, chunks } = operation
                 && *sequence < origin.sequence
             {
-                self.chunks.index_pack(*sequence, chunks, placement, false);
+                self.chunks.index_pack(*sequence, chunks, placement, origin);
                 if origin.is_privileged && !origin.is_version_1 {
                     self.chunks.authenticated.insert(*sequence..sequence + 1);
                 }
@@ -131,7 +140,7 @@ impl Catalog {
         }
         // A device that deletes has computed this hash itself, so the location cannot be false.
         if let Some(chunk) = origin.inline_chunk {
-            self.chunks.index_pack(origin.sequence, &[chunk], Placement::Replace, true);
+            self.chunks.index_pack(origin.sequence, &[chunk], Placement::Replace, origin);
         }
     }
 
@@ -151,16 +160,10 @@ impl Catalog {
         is_valid
     }
 
-    /// Returns true if `path` or one of its conflict copies already has this edit, or a later one of the same editor.
-    fn is_repeated_edit(&self, path: &VaultPath, node: &Node, template: &Version) -> bool {
-        let includes_edit = |path: &VaultPath| {
-            self.get_current(path).is_some_and(|(current, current_node)| {
-                current.follows_edit_of(template)
-                    || (current.edit == template.edit && current_node.content == node.content)
-            })
-        };
-        template.edit.is_some()
-            && (includes_edit(path) || self.list_conflict_copies(path).any(|copy| includes_edit(copy.0)))
+    /// Returns true if `template` is an edit, and the current version of `path` or of a conflict copy `is_match`.
+    fn has_edit(&self, path: &VaultPath, template: &Version, is_match: impl Fn(&Version) -> bool) -> bool {
+        let has_match = |path: &VaultPath| self.get_current(path).is_some_and(|(current, _)| is_match(current));
+        template.edit.is_some() && (has_match(path) || self.list_conflict_copies(path).any(|copy| has_match(copy.0)))
     }
 
     /// Removes the unchanged conflict copies that an editor's write continues, so that two editors leave one copy.

@@ -1,7 +1,5 @@
 //! What remains of a version after `gc` or `rm`. With it, `sync` tells an outdated copy of a file from an edit.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encode;
 
@@ -48,26 +46,7 @@ impl Node {
     }
 }
 
-/// The summaries of a catalog's discarded versions.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Summaries(BTreeMap<PathHash, Vec<VersionSummary>>);
-
 impl Catalog {
-    /// Removes the summaries of discarded versions, so that a compaction needs less room.
-    pub fn take_summaries(&mut self) -> Summaries {
-        Summaries(std::mem::take(&mut self.summaries))
-    }
-
-    /// Adds those of `summaries` that the catalog lacks.
-    pub fn restore_summaries(&mut self, summaries: &Summaries) {
-        for (hash, restored) in &summaries.0 {
-            let list = self.summaries.entry(*hash).or_default();
-            list.extend(restored);
-            list.sort_by_key(|summary| (summary.number, summary.node.is_some()));
-            list.dedup();
-        }
-    }
-
     /// Lists every version that `path` ever had, oldest first. It needs the history.
     pub fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {
         let summarize = |version: &Version| VersionSummary {

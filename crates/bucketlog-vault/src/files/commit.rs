@@ -40,6 +40,8 @@ pub(super) struct Commit {
     /// One per change, in order.
     pub outcomes: Vec<Outcome>,
     pub conflicts: Vec<Conflict>,
+    /// True if a write was ignored because a current version has a later edit ID of the same editor.
+    pub has_superseded_edit: bool,
 }
 
 impl Vault {
@@ -61,7 +63,7 @@ impl Vault {
     ) -> Result<Commit> {
         let uploaded = locate_uploaded_chunks(&index);
         self.check_reused_packs(&uploaded, &changes).await;
-        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], conflicts: Vec::new() };
+        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
         let mut changes = changes.into_iter().enumerate();
         while changes.len() > 0 || !index.is_empty() {
             let batch: Vec<(usize, Operation)> = {
@@ -109,6 +111,7 @@ impl Vault {
                     commit.outcomes[index] = if is_rejected { rejection } else { Outcome::Applied { version } };
                 }
                 commit.conflicts.extend(outcome.conflicts);
+                commit.has_superseded_edit |= outcome.has_superseded_edit;
                 Ok(None)
             }
             Err(error) if error.is_refusal() => {
@@ -137,7 +140,7 @@ impl Vault {
                 let location = catalog
                     .chunks
                     .get_reusable_location(hash)
-                    .filter(|location| catalog.chunks.is_committed(location.pack));
+                    .filter(|location| !catalog.chunks.is_resumable(location.pack));
                 samples.extend(location.map(|location| (location.pack, (*hash, location))));
             }
         }

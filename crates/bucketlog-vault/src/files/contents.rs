@@ -112,7 +112,13 @@ impl Vault {
             let node =
                 Node { content: Content::File { size: contents.len() as u64, chunks: upload.outputs }, mode, modified };
             let change = Change::Write { path: path.clone(), base, node };
-            let mut commit = self.commit_edit(upload.operations, vec![change], edit).await?;
+            let mut commit = self.commit_edit(upload.operations, vec![change.clone()], edit).await?;
+            // If this device has made no later edit, another writer has copied the editor's ID.
+            if let Some(edit) = edit.filter(|_| commit.has_superseded_edit)
+                && self.is_last_queued_edit(path, edit).await?
+            {
+                commit = self.commit_edit(Vec::new(), vec![change], None).await?;
+            }
             upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
             let version = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
             Ok(WriteReport { version, conflicts: commit.conflicts })

@@ -146,7 +146,7 @@ impl Vault {
 
     /// Encrypts the queued edits under the current key and saves them, also those of earlier processes.
     ///
-    /// An edit that fails stops no other. If the bucket cannot be reached at all, the result is an error.
+    /// An edit that fails stops no other path. If the bucket cannot be reached at all, the result is an error.
     pub async fn flush_queue(&self) -> Result<Vec<FlushedEdit>> {
         let (mut edits_by_path, mut results) = (BTreeMap::<VaultPath, Vec<QueuedEdit>>::new(), Vec::new());
         for result in self.run_blocking(|shared| shared.load_edits(None)).await? {
@@ -173,14 +173,14 @@ impl Vault {
         self.run_blocking(remove_files).await
     }
 
-    /// Stops at an outage, so that no edit overtakes the one that it is based on.
+    /// Stops at the first failure, so that no edit overtakes the one that it is based on.
     async fn flush_path(&self, edits: Vec<QueuedEdit>) -> Vec<FlushedEdit> {
         let mut flushed = Vec::new();
         for edit in edits {
             let result = self.flush_edit(&edit).await;
-            let is_final = result.as_ref().err().is_none_or(FileError::is_refusal);
+            let has_failed = result.is_err();
             flushed.push(FlushedEdit { path: edit.path, result });
-            if !is_final {
+            if has_failed {
                 break;
             }
         }
@@ -225,6 +225,13 @@ impl Vault {
         let last_name = edit.get_file_name();
         self.run_blocking(move |_| remove_edits(&directory, &last_name, true).with_path(&directory)).await?;
         Ok(conflicts)
+    }
+
+    /// Returns true if `edit` of `path` is still queued, and no later edit of its editor is.
+    pub(super) async fn is_last_queued_edit(&self, path: &VaultPath, edit: EditId) -> Result<bool> {
+        let path = path.clone();
+        let edits = self.run_blocking(move |shared| shared.load_edits(Some(&path))).await?;
+        Ok(edits.iter().flatten().any(|queued| queued.id == edit))
     }
 
     async fn is_in_history(&self, edit: &QueuedEdit) -> Result<bool> {

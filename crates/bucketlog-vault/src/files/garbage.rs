@@ -6,8 +6,7 @@ use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::catalog::{ChunkLocation, PackUsage, Summaries};
-use super::discovery::ReplayDepth;
+use super::catalog::{ChunkLocation, PackUsage};
 use super::envelope::BodyKind;
 use super::error::{FileError, Result, retry_after_collection};
 use super::packs::{Pack, PackBuilder, group_chunks};
@@ -65,19 +64,12 @@ impl Vault {
     /// It is safe while other devices read, write or collect, and continues where an interrupted call stopped.
     pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
         let _guard = self.0.collection_lock.lock().await;
-        let result = self.run_collection(options).await;
-        *self.0.depth.lock() = ReplayDepth::History;
-        result
-    }
-
-    async fn run_collection(&self, options: &GarbageOptions) -> Result<GarbageReport> {
         self.check_deletion_grant().await?;
         let log_size = self.refresh_history().await?;
         if let Some(&sequence) = self.list_unreadable_entries().first() {
             let reason = "it is deleted, so the chunks that it uses are unknown and none is deleted".to_owned();
             return Err(FileError::Malformed { sequence, reason });
         }
-        self.refresh_verified().await?;
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
             let path = options.path.clone();
@@ -92,10 +84,7 @@ impl Vault {
         for _ in 0..2 {
             let rewrite = allow_full_bucket(retry_after_collection(|| self.rewrite_packs()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
-            let mut compaction = allow_full_bucket(retry_after_collection(|| self.compact_records(None)).await)?;
-            if compaction.is_none() {
-                compaction = allow_full_bucket(self.compact_full_bucket(options, &mut report).await)?;
-            }
+            let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             report.rewritten_bytes += rewrite.unwrap_or(0);
             report.lacks_quota = rewrite.is_none() || compaction.is_none();
@@ -133,57 +122,19 @@ impl Vault {
         if self.0.may_delete() { Ok(log_size) } else { Err(FileError::DeletionNotGranted) }
     }
 
-    /// Reaches a fresh state in which no granted writer can have hidden a record.
-    async fn refresh_verified(&self) -> Result<()> {
-        let head = self.0.log.fetch_head().await?;
-        self.0.raise_depth(if head.has_initial_policy() { ReplayDepth::History } else { ReplayDepth::Verified });
-        self.replay_log(head.size).await.map(drop)
-    }
-
     fn list_packs(&self, is_selected: impl Fn(&PackUsage) -> bool) -> Vec<PackUsage> {
         self.0.state.read().catalog.chunks.list_pack_usage().filter(is_selected).collect()
     }
 
-    /// Where the old records leave no room for their own summaries, it stores those only after deleting the records.
-    async fn compact_full_bucket(&self, options: &GarbageOptions, report: &mut GarbageReport) -> Result<()> {
-        let take_summaries = |shared: &Shared| {
-            shared.restore_pending_summaries()?;
-            let summaries = shared.state.write().catalog.take_summaries();
-            let result = shared.store_pending_summaries(&summaries);
-            result.inspect_err(|_| shared.state.write().catalog.restore_summaries(&summaries)).map(|()| summaries)
-        };
-        let summaries = self.run_blocking(take_summaries).await?;
-        let free_records = async {
-            self.store_compaction().await?;
-            self.delete_unused_entries(options, RangeSet::new()).await
-        };
-        let result = free_records.await;
-        self.0.state.write().catalog.restore_summaries(&summaries);
-        report.deleted_pack_count += result?;
-        retry_after_collection(|| self.compact_records(Some(&summaries))).await
-    }
-
-    async fn compact_records(&self, added_summaries: Option<&Summaries>) -> Result<()> {
-        self.refresh_verified().await?;
-        let has_pending_summaries = self.run_blocking(Shared::restore_pending_summaries).await?;
-        if let Some(summaries) = added_summaries {
-            let mut state = self.0.state.write();
-            state.catalog.restore_summaries(summaries);
-            state.has_changes = true;
-        }
+    async fn compact_records(&self) -> Result<()> {
+        self.refresh().await?;
         if !self.0.state.read().has_changes {
             return Ok(());
         }
         match self.store_compaction().await {
             Err(error) if error.is_quota_exceeded() && self.delete_reserves().await? => self.store_compaction().await,
             result => result,
-        }?;
-        if has_pending_summaries {
-            // Readers load a compaction only once a later record points to it.
-            self.append_freeing_record(Vec::new()).await?;
-            self.run_blocking(Shared::remove_pending_summaries).await;
         }
-        Ok(())
     }
 
     /// Closes `unused`, the unused packs and the pages of old snapshots. Then it deletes each closed entry that no
@@ -200,12 +151,13 @@ impl Vault {
         for ranges in ranges.chunks(MAX_CLOSED_RANGES_PER_RECORD).chain(empty_batch) {
             self.append_freeing_record(vec![Operation::CloseEntries { ranges: ranges.to_vec() }]).await?;
         }
-        self.refresh_verified().await?;
+        let head = self.0.log.fetch_head().await?;
+        self.replay_log(head.size).await?;
         let (mut deletable, authenticated) = {
             let state = self.0.state.read();
             (state.list_deletable_entries(), state.catalog.chunks.authenticated.clone())
         };
-        if *self.0.depth.lock() == ReplayDepth::Verified {
+        if !head.has_initial_policy() {
             // A writer can call any entry a pack or a page.
             let doubtful = deletable.iter().flat_map(|range| authenticated.gaps(range)).collect();
             deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful).await?;
@@ -213,7 +165,7 @@ impl Vault {
         let pack_count = self.list_packs(|pack| deletable.contains(&pack.sequence)).len();
         if !deletable.is_empty() {
             self.0.log.delete_entries(deletable.into_iter().collect()).await?;
-            self.refresh_verified().await?;
+            self.refresh().await?;
         }
         Ok(pack_count + unindexed_count)
     }
@@ -221,7 +173,7 @@ impl Vault {
     /// Copies the live chunks out of records, and out of packs that are closed, partly used or duplicated.
     /// Returns the bytes written.
     async fn rewrite_packs(&self) -> Result<u64> {
-        self.refresh_verified().await?;
+        self.refresh().await?;
         let chunks = self.0.state.read().catalog.list_chunks_to_rewrite();
         self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
         let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();

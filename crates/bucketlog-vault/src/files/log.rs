@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry};
+use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry};
 use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::{BucketId, Digest, EntryKind, Policy};
+use bucketlog_proof::{BucketId, Digest, EntryKind, Policy, PublicKey};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 
-use super::StoredEntry;
+use super::{Author, StoredEntry};
 
 /// A fresh checkpoint of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,11 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Like [`Self::fetch_size`]. A policy hash spares a writer the replay that otherwise confirms its key.
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
         self.fetch_size().map_ok(|size| LogHead { size, policy_hash: None }).boxed()
+    }
+
+    /// Returns a fresh policy, or `None` if only the entries show it.
+    fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
+        future::ok(None).boxed()
     }
 
     /// Returns the highest size that this handle has seen, without a request.
@@ -86,6 +91,10 @@ impl EntryLog for Bucket {
         self.head().map_ok(|head| LogHead { size: head.checkpoint.size, policy_hash: head.policy_hash }).boxed()
     }
 
+    fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
+        self.get_policy().map_ok(Some).boxed()
+    }
+
     fn get_known_size(&self) -> u64 {
         self.get_known_checkpoint().size
     }
@@ -99,7 +108,7 @@ impl EntryLog for Bucket {
     }
 
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
-        convert_entries(self.read_range(range))
+        convert_entries(self.read_range(range), self.record().owner)
     }
 
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
@@ -107,7 +116,7 @@ impl EntryLog for Bucket {
     }
 
     fn receive_entry(&self, sequence: u64) -> BoxFuture<'_, Result<Option<StoredEntry>, Error>> {
-        async move { convert_entries(self.subscribe(sequence)).try_next().await }.boxed()
+        async move { convert_entries(self.subscribe(sequence), self.record().owner).try_next().await }.boxed()
     }
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
@@ -134,7 +143,7 @@ impl EntryLog for Archive {
     }
 
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
-        convert_entries(self.read_range(range))
+        convert_entries(self.read_range(range), self.summary().owner)
     }
 
     fn wait_for_entry(&self, _sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
@@ -150,11 +159,16 @@ impl EntryLog for Archive {
     }
 }
 
-fn convert_entries(entries: EntryStream) -> BoxStream<'static, Result<StoredEntry, Error>> {
-    let convert_entry = |LogEntry { sequence, header, blob, .. }| {
+fn convert_entries(entries: EntryStream, owner: PublicKey) -> BoxStream<'static, Result<StoredEntry, Error>> {
+    let convert_entry = move |LogEntry { sequence, header, blob, .. }| {
         // A collapsed entry has a zeroed header. It may have been a delete entry, so it is not reported as a lost record.
         let kind = if header.blob_hash == Digest([0; 32]) { EntryKind::Delete } else { header.kind };
-        StoredEntry { sequence, kind, blob }
+        let author = match header.writer {
+            writer if writer != owner => Author::Granted(writer),
+            _ if is_import_of_granted_entry(sequence, &header) => Author::Unknown,
+            _ => Author::Owner,
+        };
+        StoredEntry { sequence, kind, blob, author }
     };
     entries.map_ok(convert_entry).boxed()
 }

@@ -21,7 +21,6 @@ mod refresh;
 mod reserve;
 mod snapshots;
 mod source;
-mod summaries;
 mod tree;
 mod vault;
 mod window;
@@ -41,7 +40,7 @@ pub use local::{SkipReason, Skipped};
 pub use log::{EntryLog, LogHead};
 pub use path::VaultPath;
 pub use record::{Content, EditId, Node, Timestamp};
-pub use replica::StoredEntry;
+pub use replica::{Author, StoredEntry};
 #[cfg(feature = "fuzzing")]
 pub use tree::decode_sync_state;
 pub use tree::{GetReport, LocalCopy, PutReport, SyncReport, SyncSession, Transfer};

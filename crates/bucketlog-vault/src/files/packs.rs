@@ -130,6 +130,10 @@ impl Vault {
                     shared.cache_entry(&entry);
                 }
                 drop(entry);
+                if shared.remove_false_locations(sequence, &pack) {
+                    // Callers handle this error by locating their chunks again.
+                    return Err(FileError::ConcurrentCollection);
+                }
                 consume(shared, pack)
             })
             .await
@@ -217,6 +221,16 @@ impl Shared {
         if rand::random_range(0..16 << 20) < entry.blob.len() {
             self.update_cache(true);
         }
+    }
+
+    /// Removes the false locations in `pack` that could precede a true one. Returns false if there are none.
+    fn remove_false_locations(&self, sequence: u64, pack: &Pack) -> bool {
+        let mut locations = self.state.read().catalog.chunks.list_redundant_locations(sequence);
+        locations.retain(|(hash, location)| pack.get_chunk(hash, *location).is_err());
+        for (hash, location) in &locations {
+            self.state.write().catalog.chunks.remove_location(hash, *location);
+        }
+        !locations.is_empty()
     }
 
     fn set_unreadable(&self, sequence: u64, is_unreadable: bool) {

@@ -2,17 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketlog_proof::EntryKind;
-
 use super::cache::{CacheIndex, Retention};
-use super::discovery::{ReplayDepth, Search, load_outlines};
+use super::discovery::{Links, ReplayDepth, Search, load_outlines};
 use super::envelope::{Link, SnapshotPointer};
 use super::error::{FileError, Result};
 use super::replica::{MetadataEntry, Replica};
 use super::source::{EntrySource, collect_ranges};
 use super::vault::Shared;
 use super::writer::KeyConfirmation;
-use super::{StoredEntry, Vault, VaultPath};
+use super::{Vault, VaultPath};
 
 /// The cache is searched for entries to evict each time that the log has grown by this many.
 const EVICTION_INTERVAL_ENTRIES: u64 = 1024;
@@ -34,8 +32,7 @@ impl Vault {
         // The latest snapshot comes first, because it leads to the outlines.
         let log_size = self.refresh().await?;
         self.0.raise_depth(ReplayDepth::History);
-        let log_size = self.replay_log(log_size).await?;
-        self.run_blocking(Shared::restore_pending_summaries).await.map(|_| log_size)
+        self.replay_log(log_size).await
     }
 
     /// Loads the state of the last replay, unless a part of it is missing from the cache.
@@ -81,11 +78,14 @@ impl Vault {
             let Some(mut search) = self.0.plan_search(log_size, has_reloaded, &rejected_pointers) else {
                 return Ok(());
             };
-            search.links.extend(cached_link.clone());
+            cached_link.iter().for_each(|link| search.add_trusted_link(link.clone()));
             let tail = self.find_tail(&mut source, &mut search).await?;
-            let Search { range, depth, snapshot, .. } = search;
+            let snapshot = search.get_snapshot().map(|(pointer, is_trusted)| (pointer.clone(), is_trusted));
+            let Search { range, depth, .. } = search;
             let base = match &snapshot {
-                Some(pointer) => Some(self.load_snapshot(&mut source, pointer, &tail, depth).await),
+                Some((pointer, is_trusted)) => {
+                    Some(self.load_snapshot(&mut source, pointer, *is_trusted, &tail, depth).await)
+                }
                 None => (range.start == 0).then(|| Ok(Replica::new(self.0.initial_keyring.clone()))),
             };
             // A compaction beyond `log_size` may have deleted those entries. Its pointer precedes the deletion.
@@ -94,10 +94,10 @@ impl Vault {
                 continue;
             }
             match base.transpose() {
-                Err(FileError::Malformed { .. }) => rejected_pointers.extend(snapshot),
+                Err(FileError::Malformed { .. }) => rejected_pointers.extend(snapshot.map(|(pointer, _)| pointer)),
                 base => {
                     let base = base?;
-                    self.run_blocking(move |shared| shared.apply_tail(base, &tail, range.end, depth)).await?;
+                    self.run_blocking(move |shared| shared.apply_tail(base, &tail, range.end)).await?;
                     has_reloaded = range.start == 0;
                 }
             }
@@ -108,11 +108,11 @@ impl Vault {
     async fn find_tail(&self, source: &mut EntrySource<'_>, search: &mut Search<'_>) -> Result<Vec<MetadataEntry>> {
         let mut outlines = BTreeMap::new();
         if search.depth == ReplayDepth::History && search.range.start == 0 {
-            let (keyring, records) = {
+            let (keyring, pages) = {
                 let state = self.0.state.read();
-                (state.keyring.clone(), state.snapshot_records.clone())
+                (state.keyring.clone(), state.list_outline_pages())
             };
-            outlines = load_outlines(source, &keyring, records).await?;
+            outlines = load_outlines(source, &keyring, pages).await?;
             search.skipped_entries.extend(collect_ranges(outlines.keys().copied()));
         }
         let mut tail = search.find_metadata(source).await?;
@@ -125,20 +125,21 @@ impl Vault {
         &self,
         source: &mut EntrySource<'_>,
         pointer: &SnapshotPointer,
+        is_trusted: bool,
         tail: &[MetadataEntry],
         depth: ReplayDepth,
     ) -> Result<Replica> {
         let (mut replica, has_history) = (Replica::new(self.0.initial_keyring.clone()), depth > ReplayDepth::Current);
         let key_entries: Vec<_> = pointer.key_entries.iter().map(|sequence| source.entries[sequence].clone()).collect();
         let snapshot = replica.open_snapshot(pointer, &key_entries, tail, has_history)?;
-        // Without the history, a compaction has no more effect than the snapshot of any writer.
-        if let Some(signer) = replica.granted_signer.filter(|_| has_history) {
-            let is_policy = |entry: &&StoredEntry| entry.kind == EntryKind::Policy;
-            let known_policy = key_entries.iter().chain(tail.iter().map(|item| &item.entry)).rfind(is_policy);
-            if !self.verify_deleter(&signer, pointer.record, known_policy).await? {
-                let reason = format!("its signer {signer} may not delete");
-                return Err(FileError::Malformed { sequence: pointer.record, reason });
-            }
+        let is_authorized = match (&snapshot.compaction, replica.granted_signer) {
+            _ if is_trusted => true,
+            (Some(_), Some(signer)) => self.verify_deleter(&signer, pointer.record).await?,
+            (compaction, _) => compaction.is_some(),
+        };
+        if !is_authorized {
+            let reason = "it is not a compaction by a key that may delete".to_owned();
+            return Err(FileError::Malformed { sequence: pointer.record, reason });
         }
         source.load_entries(collect_ranges(snapshot.list_pages(has_history).map(|page| page.sequence))).await?;
         let pages: Vec<_> =
@@ -198,42 +199,24 @@ impl Shared {
         has_reloaded: bool,
         rejected_pointers: &'a [SnapshotPointer],
     ) -> Option<Search<'a>> {
-        let policy_hash = self.key_confirmation.lock().and_then(|confirmation| confirmation.policy_hash);
         let (depth, state) = (*self.depth.lock(), self.state.read());
-        let needs_reload = (depth >= ReplayDepth::History && !state.has_history)
-            || (depth == ReplayDepth::Verified && !state.is_verified)
-            || (state.precedes_compaction() && !has_reloaded);
+        let needs_reload =
+            (depth >= ReplayDepth::History && !state.has_history) || (state.precedes_compaction() && !has_reloaded);
         let range = if needs_reload { 0 } else { state.log_size }..log_size.max(state.log_size);
         if range.is_empty() {
             return None;
         }
-        let mut skipped_entries = self.own_entries.lock().data.clone();
-        if depth == ReplayDepth::Verified {
-            // If a link has omitted its revocation, a key can have indexed records and policy entries as packs.
-            let has_all_policies = state.is_verified || state.excludes_revocation(policy_hash);
-            let mut packs =
-                if has_all_policies { &state.catalog.chunks.authenticated } else { &state.owner_packs }.clone();
-            // The others are records, which count until a later entry points to their compaction.
-            state
-                .compaction
-                .iter()
-                .filter(|pointer| pointer.log_size > 0)
-                .for_each(|pointer| packs.remove(0..pointer.log_size));
-            skipped_entries.extend(packs);
-        }
-        let links = Vec::from_iter(needs_reload.then(|| state.to_link(0)));
+        let (skipped_entries, links) = (self.own_entries.lock().data.clone(), Links::default());
         let follows_version_2 = !needs_reload && state.catalog.has_version_2_record;
-        Some(Search { range, depth, follows_version_2, skipped_entries, rejected_pointers, links, snapshot: None })
+        let mut search = Search { range, depth, follows_version_2, skipped_entries, rejected_pointers, links };
+        if needs_reload {
+            search.add_trusted_link(state.to_link(0));
+        }
+        Some(search)
     }
 
     /// Applies `tail` to `base` and makes that the state, or else applies it to the state.
-    fn apply_tail(
-        &self,
-        base: Option<Replica>,
-        tail: &[MetadataEntry],
-        log_size: u64,
-        depth: ReplayDepth,
-    ) -> Result<()> {
+    fn apply_tail(&self, base: Option<Replica>, tail: &[MetadataEntry], log_size: u64) -> Result<()> {
         let mut state = self.state.write();
         let new_outcomes = match base {
             Some(mut replica) => {
@@ -244,7 +227,6 @@ impl Shared {
             }
             None => state.apply_entries(tail, log_size, self.device)?,
         };
-        state.is_verified = depth == ReplayDepth::Verified;
         let mut outcomes = self.outcomes.lock();
         outcomes.extend(new_outcomes);
         while outcomes.len() > MAX_OUTCOME_COUNT {

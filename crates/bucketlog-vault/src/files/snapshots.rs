@@ -21,8 +21,14 @@ impl Vault {
             return;
         }
         let store_snapshot = async {
-            let (mut snapshot, pages) = self.run_blocking(|shared| shared.state.read().start_snapshot()).await;
-            snapshot.pages = self.store_pages(pages, &[]).await?;
+            let encode_state = |shared: &Shared| {
+                let state = shared.state.read();
+                (state.start_snapshot(), state.encode_outline_pages())
+            };
+            let ((mut snapshot, pages), outline_pages) = self.run_blocking(encode_state).await;
+            let page_count = pages.len();
+            snapshot.pages = self.store_pages([pages, outline_pages].concat(), &[]).await?;
+            snapshot.outline_pages.extend(snapshot.pages.drain(page_count..).map(|page| page.sequence));
             self.append_record(vec![Operation::Snapshot(snapshot)]).await
         };
         if let Err(error) = store_snapshot.await {
@@ -30,7 +36,7 @@ impl Vault {
         }
     }
 
-    /// Stores a snapshot with the history, which closes all earlier records. It requires a verified replica.
+    /// Stores a snapshot with the history, which closes all earlier records. It requires the history.
     pub(super) async fn store_compaction(&self) -> Result<()> {
         let _guard = self.0.snapshot_lock.lock().await;
         let encode_state = |shared: &Shared| {
@@ -52,7 +58,7 @@ impl Vault {
         let used_pages = collect_ranges(snapshot.pages.iter().chain(&history_pages).map(|page| page.sequence));
         used_pages.into_iter().chain(records.clone()).for_each(|run| obsolete.remove(run));
         let [obsolete_records, obsolete_pages] = [records, obsolete].map(Vec::from_iter);
-        (snapshot.outlines, snapshot.earlier_records) = Default::default();
+        snapshot.outline_pages.clear();
         snapshot.compaction = Some(Compaction { history_pages, obsolete_records, obsolete_pages });
         let (sequence, _) = self.append_freeing_record(vec![Operation::Snapshot(snapshot)]).await?;
         let is_latest = self.0.state.read().compaction.as_ref().is_some_and(|pointer| pointer.record == sequence);

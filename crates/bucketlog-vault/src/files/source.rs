@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 use super::envelope::{BodyKind, MAX_HEADER_BYTES, is_data_length};
 use super::error::{FileError, Result};
 use super::keyring::Keyring;
-use super::{StoredEntry, Vault};
+use super::{Author, StoredEntry, Vault};
 
 /// A pack of this length costs more than the round trip that asks for its length.
 const MIN_SKIPPED_BYTES: usize = 64 << 10;
@@ -24,7 +24,9 @@ const READ_CONCURRENCY: usize = 64;
 pub(super) struct EntrySource<'a> {
     vault: &'a Vault,
     is_offline: bool,
+    /// It has the header key, and with `has_grants` a fresh policy.
     pub keyring: Keyring,
+    has_grants: bool,
     pub entries: BTreeMap<u64, StoredEntry>,
     /// The entries that were found deleted.
     pub deleted: RangeSet<u64>,
@@ -33,7 +35,7 @@ pub(super) struct EntrySource<'a> {
 impl<'a> EntrySource<'a> {
     pub fn new(vault: &'a Vault, is_offline: bool) -> Self {
         let keyring = vault.0.initial_keyring.clone();
-        Self { vault, is_offline, keyring, entries: BTreeMap::new(), deleted: RangeSet::new() }
+        Self { vault, is_offline, keyring, has_grants: false, entries: BTreeMap::new(), deleted: RangeSet::new() }
     }
 
     /// Adds all of `sequences` to [`Self::entries`], in one round trip.
@@ -46,13 +48,22 @@ impl<'a> EntrySource<'a> {
         self.read_entries(sequences, true).await
     }
 
-    /// Returns the large entries of `range` that are not metadata, while another device is uploading. It requires that
-    /// a record of version 2 precedes `range`.
-    pub async fn find_large_packs(&self, range: Range<u64>) -> RangeSet<u64> {
-        let shared = &self.vault.0;
-        if shared.length_request_credit.load(Ordering::Relaxed) <= 0 {
-            return RangeSet::new();
+    /// Returns true if `author`'s links are trusted. With `may_fetch`, it asks once which keys may delete.
+    pub async fn check_trust(&mut self, author: Author, may_fetch: bool) -> Result<bool> {
+        let needs_grants = matches!(author, Author::Granted(_)) && !self.keyring.is_trusted(author);
+        if needs_grants && may_fetch && !self.has_grants && !self.is_offline {
+            (self.keyring, self.has_grants) = (self.vault.fetch_grants().await?, true);
         }
+        Ok(self.keyring.is_trusted(author))
+    }
+
+    /// Returns the large entries of `range` whose lengths show that they are not metadata of version 2.
+    ///
+    /// It asks for the lengths of `likely_packs`, and for all while another device is uploading.
+    pub async fn find_large_packs(&self, range: Range<u64>, likely_packs: &RangeSet<u64>) -> RangeSet<u64> {
+        let shared = &self.vault.0;
+        let expects_packs = shared.length_request_credit.load(Ordering::Relaxed) > 0;
+        let range = range.filter(|sequence| !self.is_offline && (expects_packs || likely_packs.contains(sequence)));
         // After an error, the entry is read like any other.
         let check_entry = |sequence| {
             let is_large_pack = |length| length >= MIN_SKIPPED_BYTES && is_data_length(length);

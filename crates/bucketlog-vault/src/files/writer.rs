@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use bucketlog_client::{Error, Refusal};
+use bucketlog_client::{Error, POLICY_LEASE, Refusal};
 use bucketlog_proof::{Digest, EntryKind, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -15,10 +15,7 @@ use super::error::{FileError, Result};
 use super::record::{Operation, Record};
 use super::replica::Replica;
 use super::vault::Shared;
-use super::{LogHead, StoredEntry, Timestamp, Vault};
-
-/// The longest time after a revocation during which a device still encrypts under the earlier key.
-const KEY_LIFETIME: Duration = Duration::from_secs(2);
+use super::{Author, LogHead, StoredEntry, Timestamp, Vault};
 
 /// The start of a request after which the replica had every policy entry that was saved before.
 #[derive(Clone, Copy)]
@@ -58,31 +55,36 @@ impl Vault {
     /// Call it on every keystroke. It sends a request only if the last confirmation is over a second old.
     pub async fn prepare_write(&self) -> Result<()> {
         let _guard = self.0.key_lock.lock().await;
-        if self.0.is_recent(KEY_LIFETIME / 2) { Ok(()) } else { self.refresh().await.map(drop) }
+        if self.0.is_recent(POLICY_LEASE / 2) { Ok(()) } else { self.refresh().await.map(drop) }
     }
 
     /// Calls [`Self::refresh`] unless a write may use the key as it is.
     pub(super) async fn refresh_if_stale(&self) -> Result<()> {
-        if self.0.is_recent(KEY_LIFETIME) { Ok(()) } else { self.prepare_write().await }
+        if self.0.is_recent(POLICY_LEASE) { Ok(()) } else { self.prepare_write().await }
     }
 
     /// Lets newly granted keys decrypt the files. Call it after a grant; otherwise the next write does it.
     ///
-    /// It appends nothing until the file key has been replaced, because an invitation carries the first one.
+    /// It appends no key until the file key has been replaced, because an invitation carries the first one. It also
+    /// stores a snapshot if one is due, because the new device does not rely on those of other granted keys.
     pub async fn share_file_key(&self) -> Result<()> {
         self.refresh().await?;
-        if self.0.state.read().keyring.has_rotated() { self.confirm_key().await } else { Ok(()) }
+        if self.0.state.read().keyring.has_rotated() {
+            self.confirm_key().await?;
+        }
+        self.store_snapshot_if_due().await;
+        Ok(())
     }
 
     /// Returns once exactly the current policy's members hold the file key, after replacing it if necessary.
     pub(super) async fn confirm_key(&self) -> Result<()> {
-        if self.0.is_key_confirmed(KEY_LIFETIME) && self.0.state.read().keyring.is_shared() {
+        if self.0.is_key_confirmed(POLICY_LEASE) && self.0.state.read().keyring.is_shared() {
             return Ok(());
         }
         let _guard = self.0.key_lock.lock().await;
         // After a slow reply it asks once more. If that is slow too, the link allows no more recent confirmation.
         for _ in 0..2 {
-            if self.0.is_key_confirmed(KEY_LIFETIME) {
+            if self.0.is_key_confirmed(POLICY_LEASE) {
                 break;
             }
             let confirmation = KeyConfirmation::start();
@@ -156,10 +158,7 @@ impl Vault {
     pub(super) async fn append_cached_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<u64> {
         let blob = self.encrypt_entry(body_kind, body).await?;
         let sequence = self.append_blob(blob.clone(), false).await?;
-        self.run_blocking(move |shared| {
-            shared.cache.store_entry(&StoredEntry { sequence, kind: EntryKind::Blob, blob })
-        })
-        .await;
+        self.run_blocking(move |shared| shared.cache.store_entry(&shared.to_own_entry(sequence, blob))).await;
         Ok(sequence)
     }
 
@@ -183,7 +182,7 @@ impl Vault {
         }
         let sequence = result?;
         if is_metadata {
-            let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob };
+            let entry = self.0.to_own_entry(sequence, blob);
             self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
             self.run_blocking(move |shared| shared.cache.store_entry(&entry)).await;
             // Every entry that was saved before the request precedes this one.
@@ -197,6 +196,12 @@ impl Vault {
 }
 
 impl Shared {
+    fn to_own_entry(&self, sequence: u64, blob: Bytes) -> StoredEntry {
+        let key = self.signing_key.public_key();
+        let author = if self.initial_keyring.is_owner(&key) { Author::Owner } else { Author::Granted(key) };
+        StoredEntry { sequence, kind: EntryKind::Blob, blob, author }
+    }
+
     /// Returns false also if the log's handle has seen a later entry, such as its own revocation.
     fn is_recent(&self, max_age: Duration) -> bool {
         self.is_key_confirmed(max_age) && self.encrypt_with(|_, link| link.range.end) >= self.log.get_known_size()

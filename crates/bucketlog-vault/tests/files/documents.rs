@@ -151,3 +151,22 @@ async fn autosaves_beside_the_upload_of_another_device_download_one_pack() {
     assert_eq!(phone.read_remote("note").await, b"5");
     assert!(phone.log.control.borrow().read_bytes < MIB + MIB / 2);
 }
+
+#[tokio::test]
+async fn later_edit_does_not_overtake_the_refused_one_that_it_is_based_on() {
+    for later_text in [None, Some("short")] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.vault.write_file(&parse_path("note"), "original", None).await.unwrap();
+        device.log.control.send_modify(|control| control.quota_bytes = Some(MIB / 2));
+        open_note(&device).await.queue_contents(generate_bytes(MIB)).await.unwrap();
+        match later_text {
+            Some(text) => open_note(&device).await.queue_contents(text).await.unwrap(),
+            None => open_note(&device).await.queue_removal().await.unwrap(),
+        }
+        assert!(device.vault.flush_queue().await.unwrap().iter().all(|edit| edit.result.is_err()));
+        device.log.resume();
+        assert_eq!(flush_queue(&device).await, 2);
+        assert_eq!(read_texts(&bucket).await, Vec::from_iter(later_text));
+    }
+}

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::task::Poll;
+use std::time::Duration;
 
+use bucketlog_proof::EntryKind;
 use bucketlog_vault::files::{FileError, GarbageOptions, VaultPath};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -161,33 +163,34 @@ async fn autosaves_survive_concurrent_and_interrupted_compactions() {
 }
 
 #[tokio::test]
-async fn summaries_survive_a_crash_between_the_compactions_of_a_full_bucket() {
+async fn outdated_directories_upload_nothing_after_any_deletion_of_a_full_buckets_collection() {
     let (bucket, path) = (TestBucket::new(), parse_path("note"));
-    let (device, other, mut versions) = (bucket.open_device().await, bucket.open_device().await, Vec::new());
-    device.log.control.send_modify(|control| control.quota_bytes = Some(10 * MIB));
-    while let Ok(report) = device.vault.write_file(&path, versions.len().to_string(), versions.last().copied()).await {
+    let (writer, mut versions, mut outdated_devices) = (bucket.open_device().await, Vec::new(), Vec::new());
+    let set_quota = |device: &Device| device.log.control.send_modify(|control| control.quota_bytes = Some(10 * MIB));
+    set_quota(&writer);
+    while let Ok(report) = writer.vault.write_file(&path, versions.len().to_string(), versions.last().copied()).await {
         versions.push(report.version);
-        if versions.len() == 5 {
+        while versions.len() == 5 && outdated_devices.len() < 8 {
+            let device = bucket.open_device().await;
             device.get_path_as("/", "sync").await;
-            other.get_path_as("/", "sync").await;
+            outdated_devices.push(device);
         }
     }
-    let (contents, options) = (device.read_remote("note").await, discard_all());
-    // Cancels the collection at its first suspension after the deletion of the records.
-    let mut collection = Box::pin(device.vault.collect_garbage(&options));
-    std::future::poll_fn(|context| {
-        assert!(collection.as_mut().poll(context).is_pending());
-        if bucket.entries.lock()[versions[4] as usize].blob.is_empty() { Poll::Ready(()) } else { Poll::Pending }
-    })
-    .await;
-    drop(collection);
-    let summaries_path = bucket.get_cache_directory(&device).with_extension("summaries");
-    let had_pending_summaries = summaries_path.exists();
-
-    let device = bucket.reopen_device(device).await;
-    assert_eq!(device.sync_root().await.uploaded, []);
-    device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
-    assert_eq!(other.sync_root().await.uploaded, []);
-    assert_eq!(other.read_synced_files()["note"].as_bytes(), contents);
-    assert!(had_pending_summaries && !summaries_path.exists());
+    // Other devices cannot tell a crash from a collection that is not polled.
+    let (options, expected) = (discard_all(), (versions.len() - 1).to_string());
+    let (mut collection, mut deletion_count) = (std::pin::pin!(writer.vault.collect_garbage(&options)), 0);
+    let report = loop {
+        let result = futures::poll!(&mut collection);
+        let new_count = bucket.entries.lock().iter().filter(|entry| entry.kind == EntryKind::Delete).count();
+        if std::mem::replace(&mut deletion_count, new_count) != new_count {
+            let device = outdated_devices.pop().unwrap();
+            assert_eq!(device.sync_root().await.uploaded, []);
+            assert_eq!(device.read_synced_files()["note"], expected);
+        }
+        match result {
+            Poll::Ready(result) => break result.unwrap(),
+            Poll::Pending => tokio::time::sleep(Duration::from_millis(1)).await,
+        }
+    };
+    assert!(!report.lacks_quota && bucket.count_stored_bytes() < MIB / 2 && outdated_devices.len() <= 6);
 }

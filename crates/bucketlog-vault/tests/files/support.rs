@@ -12,7 +12,9 @@ use bucketlog_proof::deletion::Deletion;
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{BucketId, EntryKind, Policy, encode};
-use bucketlog_vault::files::{EntryLog, LogHead, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{
+    Author, EntryLog, LogHead, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath,
+};
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt};
@@ -36,6 +38,7 @@ pub struct TestBucket {
 #[derive(Clone)]
 pub struct MemoryLog {
     entries: Arc<Mutex<Vec<StoredEntry>>>,
+    author: Author,
     pub control: watch::Sender<Control>,
 }
 
@@ -73,7 +76,9 @@ impl TestBucket {
     }
 
     pub async fn open_device_with(&self, phrase: &RecoveryPhrase, home: TempDir) -> Device {
-        let log = MemoryLog { entries: self.entries.clone(), control: watch::Sender::default() };
+        let key = Keys::derive(phrase).signing_key().public_key();
+        let author = if *phrase == self.phrase { Author::Owner } else { Author::Granted(key) };
+        let log = MemoryLog { entries: self.entries.clone(), author, control: watch::Sender::default() };
         let profile = home.path().join("profile");
         let options = VaultOptions {
             state_directory: Some(profile.clone()),
@@ -94,7 +99,7 @@ impl TestBucket {
     }
 
     pub fn set_policy(&self, policy: &Policy) {
-        push_entry(&mut self.entries.lock(), EntryKind::Policy, encode(policy).into());
+        push_entry(&mut self.entries.lock(), EntryKind::Policy, encode(policy).into(), Author::Owner);
     }
 
     pub fn count_stored_bytes(&self) -> usize {
@@ -106,9 +111,9 @@ fn create_outage_error() -> Error {
     UnavailableCause::Application(Source::new("injected failure")).into()
 }
 
-fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes) -> u64 {
+fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes, author: Author) -> u64 {
     let sequence = entries.len() as u64;
-    entries.push(StoredEntry { sequence, kind, blob });
+    entries.push(StoredEntry { sequence, kind, blob, author });
     sequence
 }
 
@@ -173,6 +178,13 @@ impl EntryLog for MemoryLog {
         future::ready(head).boxed()
     }
 
+    fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
+        let entry = self.entries.lock().iter().rfind(|entry| entry.kind == EntryKind::Policy).cloned();
+        let policy = entry.map(|entry| Policy::from_blob(&entry.blob).unwrap()).unwrap_or_default();
+        future::ready(self.admit_request().map(|()| self.control.borrow().reports_policy_hash.then_some(policy)))
+            .boxed()
+    }
+
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
         if let Err(error) = self.admit_request() {
             return stream::iter([Err(error)]).boxed();
@@ -210,7 +222,7 @@ impl EntryLog for MemoryLog {
                 let refusal = Refusal::Limit(LimitError::QuotaExceeded { quota_bytes: quota_bytes as u64 });
                 return Err(Error::Refused { bucket: BucketId([0; 32]), refusal });
             }
-            Ok(push_entry(&mut entries, EntryKind::Blob, blob))
+            Ok(push_entry(&mut entries, EntryKind::Blob, blob, self.author))
         }
         .boxed()
     }
@@ -221,7 +233,7 @@ impl EntryLog for MemoryLog {
             let mut entries = self.entries.lock();
             ranges.iter().cloned().flatten().for_each(|sequence| entries[sequence as usize].blob = Bytes::new());
             for deletion in Deletion::split_ranges(ranges) {
-                push_entry(&mut entries, EntryKind::Delete, deletion.to_blob());
+                push_entry(&mut entries, EntryKind::Delete, deletion.to_blob(), self.author);
             }
             Ok(())
         }

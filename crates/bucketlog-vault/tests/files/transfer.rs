@@ -155,8 +155,8 @@ async fn damaged_local_state_is_rebuilt() {
     for index in 0..4 {
         device.vault.write_file(&parse_path(&index.to_string()), "text", None).await.unwrap();
     }
-    for divisor in [2, 3, usize::MAX] {
-        for file in bucket.get_cache_directory(&device).read_dir().unwrap().step_by(divisor % 3 + 1) {
+    for (divisor, step) in itertools::iproduct!([2, 3, usize::MAX], [1, 3]) {
+        for file in bucket.get_cache_directory(&device).read_dir().unwrap().step_by(step) {
             let path = file.unwrap().path();
             let mut bytes = fs::read(&path).unwrap();
             let index = bytes.len() / divisor;

@@ -22,8 +22,8 @@ use crate::output::{print_diagnostic, write_data};
 
 const MIN_POLICY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// After a timeout or a signal the entry may still be saved. The profile keeps it, and the next append of the same plaintext
-/// submits that entry again, so a retry after exit code 4 does not duplicate it.
+/// After a timeout or a crash the entry may still be saved. The profile keeps it until the result is printed, and the
+/// next append of the same plaintext submits that entry again, so a retry does not duplicate it.
 pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&Path>) -> Result<()> {
     let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
     ensure!(plaintext.len() <= MAX_PLAINTEXT_BYTES, CipherError::PlaintextTooLarge);
@@ -35,16 +35,17 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     let vault = open_vault(&session).await?;
     let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(plaintext);
     let mut signals = SignalGuard::install()?;
-    let (write, is_retry, is_private) = match session.profile.take_unconfirmed_write(&session.network, &fingerprint)? {
-        Some(write) => (write, true, true),
+    let (locked, is_retry, is_private) = match session.profile.lock_unconfirmed_write(&session.network, &fingerprint)? {
+        Some(locked) => (locked, true, true),
         None => {
             let encrypt = async { vault.encrypt_blob(plaintext).await.map_err(convert_error) };
             let EncryptedBlob { blob, is_private } =
                 signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
-            (UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() }, false, is_private)
+            let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() };
+            (session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?, false, is_private)
         }
     };
-    let entry = session.bucket.sign_blob(write.write_id, write.blob.clone().into())?;
+    let entry = session.bucket.sign_blob(locked.write.write_id, locked.write.blob.clone().into())?;
     let header = entry.entry.header.clone();
     let mut receipt = None;
     let result = signals
@@ -55,8 +56,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         })
         .await;
     let is_refused = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused { .. }));
-    if result.as_ref().is_err_and(|error| is_retry || !is_refused(error)) {
-        session.profile.keep_unconfirmed_write(&session.network, &fingerprint, &write)?;
+    if !is_retry && result.as_ref().is_err_and(is_refused) {
+        locked.remove_file()?;
     }
     if result.as_ref().is_err_and(is_refused)
         && let Err(error) = check_not_replaced(&session).await
@@ -86,7 +87,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     let json =
         json!({ "sequence": sequence, "size": checkpoint.size, "root": checkpoint.root, "receipt": receipt_path });
     let text = format!("Saved as entry {sequence}.\nCheckpoint: size {}, root {}", checkpoint.size, checkpoint.root);
-    context.print_result(json, &text).with_context(|| format!("the write is saved as entry {sequence}"))
+    context.print_result(json, &text).with_context(|| format!("the write is saved as entry {sequence}"))?;
+    locked.remove_file().with_context(|| format!("the write is saved as entry {sequence}"))
 }
 
 pub async fn read_entry(context: &Context, sequence: u64, provider: Option<ProviderId>) -> Result<()> {

@@ -73,7 +73,7 @@ fn append_exits_4_with_two_primaries_killed_and_its_retry_is_applied_once() {
     let mut with_default_timeout = user.build_command(&["--json", "append", "note"]);
     assert_failure(&with_default_timeout.env_remove("BUCKETLOG_TIMEOUT").output().unwrap(), 4, "not confirmed");
     user.assert_failure(&["append", "note", "--timeout", "1s"], b"", 4, "not confirmed");
-    interrupt_retry(&user);
+    [Signal::INT, Signal::KILL].into_iter().for_each(|signal| interrupt_retry(&user, signal));
     let receipts = user.get_json(&["receipts", "--export-dir", "receipts", "--timeout", "1s"]);
     for receipt in receipts["receipts"].as_array().unwrap() {
         assert_eq!(user.get_json(&["verify", receipt["file"].as_str().unwrap()])["provider"], primaries[2].as_str());
@@ -86,14 +86,24 @@ fn append_exits_4_with_two_primaries_killed_and_its_retry_is_applied_once() {
     assert_eq!(user.get_json(&["append", "note"])["sequence"], 2, "a confirmed write is not reused");
 }
 
-/// Sends SIGINT to a retry that has taken the profile's unconfirmed write.
-fn interrupt_retry(user: &User) {
+/// Sends `signal` to a retry that has locked the profile's unconfirmed write.
+fn interrupt_retry(user: &User, signal: Signal) {
     let is_unconfirmed = |path: &std::path::PathBuf| path.parent().unwrap().ends_with("unconfirmed");
     let path = list_files(user.home.path()).into_iter().find(is_unconfirmed).unwrap();
     let append = user.build_command(&["append", "note"]).spawn().unwrap();
-    wait_until("the retry has taken the write", || (!path.exists()).then_some(()));
-    kill_process(Pid::from_child(&append), Signal::INT).unwrap();
-    assert_failure(&append.wait_with_output().unwrap(), 1, "interrupted by SIGINT");
+    let descriptors = std::path::PathBuf::from(format!("/proc/{}/fd", append.id()));
+    wait_until("the retry has opened the write", || {
+        descriptors
+            .read_dir()
+            .unwrap()
+            .flatten()
+            .find(|file| file.path().read_link().is_ok_and(|target| target == path))
+    });
+    kill_process(Pid::from_child(&append), signal).unwrap();
+    let output = append.wait_with_output().unwrap();
+    if signal == Signal::INT {
+        assert_failure(&output, 1, "interrupted by SIGINT");
+    }
     assert!(path.exists());
 }
 

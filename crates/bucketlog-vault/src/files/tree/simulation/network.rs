@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::get_machine;
-use crate::files::{EntryLog, StoredEntry};
+use crate::files::{Author, EntryLog, StoredEntry};
 
 #[derive(Clone, Default)]
 pub(super) struct Bucket {
@@ -26,7 +26,7 @@ pub(super) struct Bucket {
 impl Bucket {
     fn push_entry(&mut self, kind: EntryKind, blob: Bytes) -> u64 {
         let sequence = self.entries.len() as u64;
-        self.entries.push(StoredEntry { sequence, kind, blob });
+        self.entries.push(StoredEntry { sequence, kind, blob, author: Author::Owner });
         sequence
     }
 }
