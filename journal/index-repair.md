@@ -19,6 +19,13 @@ Only the last was built. It knows nothing about keys, so it also covers filters,
 The first test flipped one bit after another and failed: damage in a block that nobody reads stays, and a second page in its group is then beyond repair. The scrub now
 checks the parity.
 
+## On running providers
+
+During `bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 5000 --rate 4000 --read-fraction 0.3 --duration 40s` at `89434b2`, one bit
+was flipped in each of a provider's two tables. A read met one of them within 6 s, and `bucketlog_repaired_index_pages_total` rose to 1. Nothing read the
+other page in the 15 s that were watched. `/health` stayed 200, the incarnation stayed 1, and the provider kept committing 2,800 entries/s. None of 112,382
+writes and 48,225 reads failed, and all 5,000 buckets read back from all three primaries.
+
 ## What remains
 
-A lost file still causes a full rebuild. So does a damaged pack or latest checkpoint in the journal, because only a rebuild can take a log back to an earlier state.
+A lost file still causes a full rebuild. So does damage of more than one bit to a pack or latest checkpoint in the journal, because only a rebuild can take a log back to an earlier state.

@@ -9,6 +9,8 @@ mod deleted_logs;
 mod directory;
 mod disks;
 mod expiry;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod index;
 mod journal;
 mod loss;

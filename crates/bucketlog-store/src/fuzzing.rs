@@ -1,0 +1,36 @@
+//! Entry points for the `index` target in `fuzz/`.
+
+use std::fs::File;
+
+use bucketlog_proof::{BucketRecord, Checkpoint, Digest, LogPosition, NodeId, encode};
+use bucketlog_protocol::storage::BucketInfo;
+
+use crate::index::{EntryRow, HeadPrefix, IndexedEntry, ProviderTable, decode_row};
+use crate::journal::compacted::ExtentTable;
+use crate::runs::RunRow;
+use crate::state::Snapshot;
+
+/// Decodes the head row of a new bucket after `edit_row`, and appends to its log.
+pub fn decode_edited_head(record: BucketRecord, edit_row: impl FnOnce(&mut Vec<u8>)) {
+    let (mut providers, info) = (ProviderTable::default(), BucketInfo::new(record, 1));
+    let checkpoint = Checkpoint::initial(record.bucket);
+    let mut row = encode(&providers.build_row(HeadPrefix::default(), &info, LogPosition::default(), checkpoint));
+    edit_row(&mut row);
+    if let Ok(mut head) = providers.decode_head(record.bucket, &row) {
+        assert!(HeadPrefix::from_row(&row).is_ok());
+        EntryRow::append_leaf(&mut head.end, record.bucket, Digest([0; 32]), 1);
+    }
+}
+
+/// Decodes `bytes` as each of the other rows. A run's row contains its journal record.
+pub fn decode_rows(bytes: &[u8]) {
+    let _ = (decode_row::<IndexedEntry>(bytes), decode_row::<Snapshot>(bytes));
+    let _ = decode_row::<RunRow>(bytes).map(|row| row.record.find_node(NodeId { level: 0, index: 0 }));
+}
+
+/// Reads `length` bytes at `offset` through the table of the compacted `file`, in each version's format.
+pub fn read_compacted(file: &File, offset: u64, length: usize) {
+    for table in [ExtentTable::load::<u32>(file), ExtentTable::load::<u64>(file)].into_iter().flatten() {
+        let _ = (table.list_extents(file), table.read_exact_at(file, &mut vec![0; length], offset));
+    }
+}
