@@ -152,6 +152,13 @@ impl FailureLog {
         self.entries.iter().find(|entry| entry.provider == *provider).map(|entry| entry.last_seen_at)
     }
 
+    /// Returns when each provider reported an unknown epoch or that the bucket has moved, earliest first.
+    pub fn list_epoch_change_times(&self) -> impl DoubleEndedIterator<Item = Duration> {
+        let is_change =
+            |entry: &&LoggedFailure| matches!(entry.failure, Failure::UnknownEpoch(_) | Failure::Refused(Refusal::Moved));
+        self.entries.iter().filter(is_change).map(|entry| entry.last_seen_at)
+    }
+
     /// Returns true if the latest failure of `provider` is overload.
     pub fn is_overloaded(&self, provider: &ProviderId) -> bool {
         self.entries.iter().any(|entry| entry.provider == *provider && matches!(entry.failure, Failure::Overloaded(_)))

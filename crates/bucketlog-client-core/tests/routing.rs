@@ -23,6 +23,15 @@ const CONFIG: CoreConfig = CoreConfig {
 
 /// Primary `index` drops its first `drop_counts[index]` appends, and refuses the later ones as unauthorized.
 fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, OperationError> {
+    run_append(|index, _| {
+        let remaining_count = drop_counts[index].checked_sub(1);
+        drop_counts[index] = remaining_count.unwrap_or(0);
+        remaining_count.is_none().then_some(Refusal::Unauthorized)
+    })
+}
+
+/// `answer_append` gets the index of a primary and the time, and returns `None` to drop the append.
+fn run_append(mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>) -> Result<Answer, OperationError> {
     let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
     let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
     let (owner, primaries) = (key.public_key(), Primaries([0, 1, 2].map(|index| PublicKey([index; 32]))));
@@ -51,11 +60,10 @@ fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, Operatio
                     let (mut input, mut encoder) = (bytes.as_slice(), FrameEncoder::default());
                     while let Some(Decoded::Message { id, message }) = decoder.decode_next(&mut input).unwrap() {
                         let response = match message {
-                            Request::Append(_) if drop_counts[*index] > 0 => {
-                                drop_counts[*index] -= 1;
-                                continue;
-                            }
-                            Request::Append(_) => Response::Refused(Refusal::Unauthorized),
+                            Request::Append(_) => match answer_append(*index, now.elapsed) {
+                                Some(refusal) => Response::Refused(refusal),
+                                None => continue,
+                            },
                             Request::Ping => Response::Pong,
                             _ => continue,
                         };
@@ -85,4 +93,16 @@ fn lost_request_is_repeated_while_another_primary_keeps_refusing() {
             drop_counts.rotate_left(1);
         }
     }
+}
+
+#[test]
+fn append_waits_for_a_slow_lookup_only_once_two_primaries_report_that_its_bucket_has_moved() {
+    let mut send_times = Vec::new();
+    let result = run_append(|_, time| {
+        send_times.push(time);
+        Some(Refusal::Moved)
+    });
+    assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
+    assert!(send_times[1] - send_times[0] <= CONFIG.min_failover_timeout, "{send_times:?}");
+    assert!((3..=7).contains(&send_times.len()), "{send_times:?}");
 }

@@ -29,7 +29,7 @@ impl ClientCore {
                 return Ok(wake_at);
             }
         }
-        let mut retry_at = self.get_retry_time(operation);
+        let mut retry_at = self.get_retry_time(operation).max(self.get_lookup_deadline(operation));
         let is_append = operation.get_class() == RequestClass::Append;
         let deadline =
             operation.progress_at + if is_append { self.config.append_timeout } else { self.config.read_timeout };

@@ -11,7 +11,7 @@ use bucketlog_protocol::api::Refusal;
 
 use super::operation::{PendingOperation, Phase, Purpose};
 use super::{ClientCore, get_bucket_key};
-use crate::timing::{ADDRESS_LOOKUP_INTERVAL, LEDGER_LOOKUP_INTERVAL};
+use crate::timing::{ADDRESS_LOOKUP_INTERVAL, LEDGER_LOOKUP_INTERVAL, MAX_ATTEMPT_TIMEOUT};
 use crate::{BucketState, Failure, Now, OperationId, Output, Target, Task};
 
 /// The most lookups at the ledger at a time. It bounds the load that an outage of providers moves to the ledger.
@@ -98,6 +98,19 @@ impl ClientCore {
         let request =
             operation.derive_request(Task::Locate { epoch }, provider.map_or(Target::Primaries, Target::StartingAt));
         self.insert_operation(id, request, Purpose::Lookup);
+    }
+
+    /// Returns the time until which `operation` waits for its bucket's running lookup instead of making an attempt.
+    ///
+    /// An attempt at an outdated epoch is wasted. One primary's claim of a later epoch delays the operation no more than
+    /// its silence would.
+    pub(super) fn get_lookup_deadline(&self, operation: &PendingOperation) -> Duration {
+        let mut times = operation.retries.failures.list_epoch_change_times();
+        let Some(latest_time) = times.next_back() else { return Duration::ZERO };
+        if !operation.request.bucket.lock().lookup.is_some_and(|id| self.operations.contains_key(&id)) {
+            return Duration::ZERO;
+        }
+        latest_time + if times.next().is_some() { MAX_ATTEMPT_TIMEOUT } else { self.config.min_failover_timeout }
     }
 
     /// Asks the ledger if all known primaries may be gone. Returns the time at which to consider that again.

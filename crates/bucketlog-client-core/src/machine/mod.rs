@@ -222,6 +222,11 @@ impl ClientCore {
             Purpose::Application => self.push_event(id, Event::Finished(result), update),
             Purpose::Consistency(Some(overlap)) => self.finish_overlapping_appends(*overlap, result, update),
             purpose => {
+                if let Purpose::Lookup = purpose {
+                    let key = get_bucket_key(&bucket);
+                    let entries = self.bucket_operations.range((key, OperationId(0))..=(key, OperationId(u64::MAX)));
+                    self.woken_operations.extend(entries.map(|(_, id)| *id));
+                }
                 self.outputs.extend(update.map(|update| Output::Checkpoint { bucket, update }));
                 if let Purpose::SourceCheck(subscription) = purpose {
                     self.update_operation(subscription, |core, operation| core.finish_source_check(operation, result));

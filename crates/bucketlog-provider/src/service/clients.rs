@@ -20,8 +20,8 @@ use super::relay::LedgerQueries;
 use super::subscribe::Subscriptions;
 use crate::session::Session;
 
-/// The most buckets that are looked up on the ledger at once.
-const MAX_BUCKET_LOOKUPS: usize = 16;
+/// The most buckets that are looked up on the ledger at once. A ledger node runs 8,192 reads for all providers.
+const MAX_BUCKET_LOOKUPS: usize = 128;
 
 /// Unbounded, because a stream's budget bounds the requests that can have replies.
 type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;

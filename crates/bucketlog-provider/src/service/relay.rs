@@ -11,7 +11,7 @@ use bucketlog_protocol::device::OverloadCause;
 use bucketlog_protocol::relay::RelayInput;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::RequestError;
 use super::costs::QUEUE_RETRY_DELAY;
@@ -19,6 +19,8 @@ use crate::error::SessionError;
 use crate::session::Session;
 
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a lookup waits for its turn. A refusal would only send it to the next primary.
+const MAX_LOOKUP_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a call, and its addition for each query: at most 100 calls and 10,000 queries a second.
 const CALL_INTERVAL: Duration = Duration::from_millis(10);
 const QUERY_INTERVAL: Duration = Duration::from_micros(100);
@@ -67,7 +69,7 @@ pub(super) async fn locate_bucket(
     epoch: Option<u32>,
 ) -> Result<Option<BucketLookup>, RequestError> {
     let refuse = |_| session.node.admission.record_refusal(OverloadCause::LedgerQuota, QUEUE_RETRY_DELAY);
-    let _permit = session.clients.bucket_lookups.try_acquire().map_err(refuse)?;
+    let _permit = timeout(MAX_LOOKUP_DELAY, session.clients.bucket_lookups.acquire()).await.map_err(refuse)?;
     let ledger = session.node.ledger.with_timeout(LEDGER_TIMEOUT);
     let result = match epoch {
         None => ledger.lookup_bucket(bucket).await,
