@@ -154,8 +154,9 @@ impl FailureLog {
 
     /// Returns when each provider reported an unknown epoch or that the bucket has moved, earliest first.
     pub fn list_epoch_change_times(&self) -> impl DoubleEndedIterator<Item = Duration> {
-        let is_change =
-            |entry: &&LoggedFailure| matches!(entry.failure, Failure::UnknownEpoch(_) | Failure::Refused(Refusal::Moved));
+        let is_change = |entry: &&LoggedFailure| {
+            matches!(entry.failure, Failure::UnknownEpoch(_) | Failure::Refused(Refusal::Moved))
+        };
         self.entries.iter().filter(is_change).map(|entry| entry.last_seen_at)
     }
 

@@ -42,7 +42,7 @@ pub use paced_stream::{SOCKET_BYTE_COST, SOCKET_READ_COST};
 pub use provider::{ProviderClient, ProviderError, encode_overload};
 pub use raft::{RaftClient, RaftService, create_raft_server};
 pub use server::{ConnectionHandler, bind_listener, get_caller, serve, serve_callers};
-pub use tls::TlsIdentity;
+pub use tls::{IDENTITY_EXTENSION_OID, TlsIdentity, parse_binding};
 pub use tonic::Status;
 pub use tonic::service::Routes;
 pub use tonic::transport::Channel;

@@ -28,7 +28,7 @@ pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
 pub(crate) const SERVER_NAME: &str = "bucketlog";
 /// The identity extension. The arc 2.25 (ITU-T X.667) needs no registration.
-const EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
+pub const IDENTITY_EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
 /// The DER header of an OCTET STRING that holds a 32-byte key and a 64-byte signature.
 const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
 
@@ -52,7 +52,7 @@ impl TlsIdentity {
         let signature = key.sign_digest(&hash_binding(&network, &pair.subject_public_key_info()));
         let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
         let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()]).expect("SERVER_NAME is a DNS name");
-        parameters.custom_extensions.push(CustomExtension::from_oid_content(&EXTENSION_OID, extension));
+        parameters.custom_extensions.push(CustomExtension::from_oid_content(&IDENTITY_EXTENSION_OID, extension));
         let chain = vec![parameters.self_signed(&pair).expect("the certificate parameters are valid").into()];
         let certificate = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(pair.serialize_der()).into(), &CRYPTO)
             .expect("the key matches the certificate");
@@ -128,10 +128,10 @@ impl TlsIdentity {
 }
 
 /// Returns the identity that `certificate` claims, as the signature check that proves the claim.
-pub(crate) fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDigest, Error> {
+pub fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDigest, Error> {
     let parse = || {
         let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
-        let extension = certificate.get_extension_unique(&Oid::from(&EXTENSION_OID).ok()?).ok()??;
+        let extension = certificate.get_extension_unique(&Oid::from(&IDENTITY_EXTENSION_OID).ok()?).ok()??;
         let (signer, signature): (PublicKey, Signature) =
             decode(extension.value.strip_prefix(&EXTENSION_HEADER)?).ok()?;
         Some(SignedDigest { signer, digest: hash_binding(network, certificate.public_key().raw), signature })
@@ -237,7 +237,7 @@ mod tests {
         let signature = key.sign_digest(&hash_binding(&network, &signed_pair.subject_public_key_info()));
         let mut parameters = CertificateParams::default();
         let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
-        parameters.custom_extensions.push(CustomExtension::from_oid_content(&EXTENSION_OID, extension));
+        parameters.custom_extensions.push(CustomExtension::from_oid_content(&IDENTITY_EXTENSION_OID, extension));
         let verifier = TlsIdentity::generate(network).build_verifier(Some(key.public_key()));
 
         assert!(verifier.verify_certificate(parameters.self_signed(&signed_pair).unwrap().der()).is_ok());
