@@ -56,3 +56,4 @@ for 40 s had up to 38,000 lagging buckets, and none after 15, 17 and 9 s (polled
 |---|---|
 | The first version asked for a decided proposal only after a fetch had failed. In the simulator, a Byzantine source that never answered then kept a primary behind. | Ask at once unless 16 or more buckets lag, and try a source last for 30 s after it has timed out. |
 | In two of those runs, p99 of all writes was 2 to 3.6 s during the catch-up. The returning provider led buckets that it lagged in, and peers refused old entries until its next tick declared the lag. | It hands those buckets to a peer, and declares the lag at the first refusal. The hand-over was checked in the simulator; neither was timed. |
+| A Byzantine primary that answered no fetch kept a peer one round behind for 30 s (seed 2159 at `7d9b6d1`). The 30 s penalty only ordered the sources, so every second fetch still waited for it, and an attempt asked for the decided proposal only once. | Rank the sources at each fetch, and ask again after each progress. With both changes, that seed passes at that commit. |

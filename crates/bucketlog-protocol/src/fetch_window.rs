@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bucketlog_proof::{BucketId, Entry, HashedRange, ProviderId};
 
 use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
+use crate::peers::PeerTable;
 use crate::storage::JournalSequence;
 
 /// The most ranges of one bucket that are in flight or wait for an earlier one.
@@ -93,7 +94,15 @@ impl FetchWindow {
     }
 
     /// Adds a fetch for the first gap, if there is one that may be fetched now.
-    pub fn start_fetch(&mut self, missing: MissingRange, may_read_ahead: bool, now_us: u64) -> Option<&Fetch> {
+    ///
+    /// A source whose fetch has timed out recently is asked only if no other remains.
+    pub fn start_fetch(
+        &mut self,
+        missing: MissingRange,
+        may_read_ahead: bool,
+        peers: &PeerTable,
+        now_us: u64,
+    ) -> Option<&Fetch> {
         let mut first_sequence = missing.first_sequence;
         let mut index = 0;
         while let Some(fetch) = self.fetches.get(index).filter(|fetch| fetch.request.first_sequence <= first_sequence) {
@@ -107,7 +116,8 @@ impl FetchWindow {
         }
         let count_fetches =
             |peer| self.fetches.iter().filter(|fetch| fetch.peer == peer && fetch.response.is_none()).count();
-        let source_index = (0..self.sources.len()).min_by_key(|index| count_fetches(self.sources[*index].peer))?;
+        let get_rank = |peer| (peers.get(&peer).last_source_until_us.max(now_us), count_fetches(peer));
+        let source_index = (0..self.sources.len()).min_by_key(|index| get_rank(self.sources[*index].peer))?;
         let source @ Source { peer, max_count } = self.sources.remove(source_index)?;
         self.sources.push_back(source);
         let gap_length = self.fetches.get(index).map_or(u64::MAX, |next| next.request.first_sequence - first_sequence);
@@ -185,5 +195,28 @@ impl UnsyncedCopies {
     pub fn is_full(&self, durable_sequence: JournalSequence) -> bool {
         let unsynced = self.0.iter().filter(|(sequence, _)| *sequence > durable_sequence);
         unsynced.map(|(_, byte_count)| byte_count).sum::<u64>() >= MAX_UNSYNCED_COPY_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn source_that_timed_out_is_asked_only_after_the_others_or_its_penalty() {
+        let (silent, responsive) = (PublicKey([1; 32]), PublicKey([2; 32]));
+        let mut peers = PeerTable::default();
+        peers.get_mut(silent).last_source_until_us = 10;
+        let missing = MissingRange { bucket: BucketId([0; 32]), first_sequence: 0, entry_count: 0, byte_count: 0 };
+        let run_fetch = |window: &mut FetchWindow, now_us| {
+            let &Fetch { peer, request, .. } = window.start_fetch(missing, false, &peers, now_us).unwrap();
+            window.finish_fetch(&peer, &request, 0).unwrap().peer
+        };
+        let mut window = FetchWindow::new(vec![silent, responsive]);
+        assert_eq!([1, 2, 10].map(|now_us| run_fetch(&mut window, now_us)), [responsive, responsive, silent]);
+        window.remove_source(&responsive);
+        assert_eq!(run_fetch(&mut window, 1), silent);
     }
 }

@@ -35,7 +35,7 @@ impl Bucket {
         catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
         let may_read_ahead = context.usage.read_ahead_count < MAX_READ_AHEAD_COUNT;
         while let Some(&Fetch { peer, request, .. }) =
-            catch_up.window.start_fetch(missing, may_read_ahead, context.now_us())
+            catch_up.window.start_fetch(missing, may_read_ahead, &context.peers, context.now_us())
         {
             let expected_bytes = missing.count_response_bytes();
             context.outputs.push(Output::Fetch { peer, request, expected_bytes });
@@ -86,7 +86,8 @@ impl Bucket {
         context.discard_invalid(result.unwrap_or(Ok(())))?;
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
-        catch_up.request_us = catch_up.request_us.map(|_| context.now_us());
+        // The log may now lack only the decided round.
+        catch_up.request_us = (is_progress || catch_up.request_us.is_some()).then_some(context.now_us());
         if !is_valid || !(is_progress || is_outdated) {
             catch_up.window.remove_source(&fetch.peer);
         }

@@ -64,10 +64,7 @@ impl Bucket {
         // The order varies, which spreads the load and keeps a peer that stalls from always being first.
         let first_index = ((context.now_us() / 1000).count_ones() as usize + self.own_index) % sources.len();
         sources.rotate_left(first_index);
-        sources.sort_by_key(|peer| {
-            let peer = context.peers.get(peer);
-            (peer.last_source_until_us.max(context.now_us()), !peer.is_responsive())
-        });
+        sources.sort_by_key(|peer| !context.peers.get(peer).is_responsive());
         for &peer in &sources {
             if self.is_recovering(context) {
                 let message = Message::Recover { bucket: self.id(), incarnation: context.identity.incarnation };
