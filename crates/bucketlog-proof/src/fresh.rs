@@ -14,13 +14,16 @@ use crate::{
     BucketRecord, Checkpoint, Digest, Genesis, Policy, SignatureVerifier, Statement, StatementSignature, VerifyError,
 };
 
+/// What a primary states in place of a policy hash while the ledger names a successor of the bucket.
+pub const REPLACED_POLICY_HASH: Digest = Digest([0; 32]);
+
 /// A primary's claim that, after it received `nonce`, `checkpoint` covered every round that it had voted in or knew to
 /// be decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FreshStatement {
     pub nonce: ReadNonce,
     pub checkpoint: Checkpoint,
-    /// The [`hash_policy`] of the signer's log, which reaches at least `checkpoint`.
+    /// The [`hash_policy`] of the signer's log, which reaches at least `checkpoint`, or [`REPLACED_POLICY_HASH`].
     pub policy_hash: Digest,
 }
 

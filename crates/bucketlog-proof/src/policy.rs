@@ -11,6 +11,9 @@ use crate::{BucketId, EntryHeader, EntryKind, PublicKey, VerifyError, decode};
 /// Starts a version 2 encoding. Version 1 starts with the number of writers, which is never this high.
 const VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
 
+/// Marks the result of [`Policy::to_inactive`]. No bucket has this ID.
+const INACTIVE_MARKER: Successor = Successor { replaced_bucket: BucketId([0; 32]), bucket_index: 0 };
+
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
 ///
 /// It has one encoding: that of version 1 if it has neither deleters nor a successor.
@@ -61,6 +64,27 @@ impl Policy {
         self.writers.extend(matches!(access, Some(KeyAccess::Write | KeyAccess::Delete)).then_some(key));
         self.readers.extend((access == Some(KeyAccess::Read)).then_some(key));
         self.deleters.extend((access == Some(KeyAccess::Delete)).then_some(key));
+    }
+
+    /// Returns the form in which an import copies an outdated policy. It grants nothing, because each key is inverted.
+    pub fn to_inactive(&self) -> Self {
+        Self { successor: Some(INACTIVE_MARKER.into()), ..self.to_original().invert_keys() }
+    }
+
+    /// Reverses [`Self::to_inactive`], and returns any other policy unchanged.
+    pub fn to_original(&self) -> Self {
+        if self.successor.as_deref() == Some(&INACTIVE_MARKER) { self.invert_keys() } else { self.clone() }
+    }
+
+    /// Returns true if both policies give the same keys the same access.
+    pub fn has_same_grants(&self, other: &Self) -> bool {
+        (&self.writers, &self.readers, &self.deleters) == (&other.writers, &other.readers, &other.deleters)
+    }
+
+    fn invert_keys(&self) -> Self {
+        let invert = |keys: &Vec<PublicKey>| keys.iter().map(|key| PublicKey(key.0.map(|byte| !byte))).collect();
+        let [writers, readers, deleters] = [&self.writers, &self.readers, &self.deleters].map(invert);
+        Self { writers, readers, deleters, successor: None }
     }
 
     /// Returns true if the header's writer may append an entry of its kind. It does not apply to saved entries.

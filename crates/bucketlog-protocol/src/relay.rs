@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::fresh::{FreshStatement, FreshnessProof, SignedFreshStatement, hash_policy};
+use bucketlog_proof::fresh::{FreshStatement, FreshnessProof, REPLACED_POLICY_HASH, SignedFreshStatement, hash_policy};
 use bucketlog_proof::lookup::{ProgressQuery, SignedProgress};
 use bucketlog_proof::{BucketId, BucketRecord, ProviderId, Statement};
 use foldhash::HashMap;
@@ -266,7 +266,10 @@ impl Relay {
         match result.and(state.ok_or(Refusal::Moved)) {
             Ok(state) => {
                 if wait.needs_statement {
-                    let policy_hash = hash_policy(&state.info.policy, state.info.policy_version);
+                    let policy_hash = match state.info.limits {
+                        Some(limits) if limits.is_replaced() => REPLACED_POLICY_HASH,
+                        _ => hash_policy(&state.info.policy, state.info.policy_version),
+                    };
                     let statement =
                         FreshStatement { nonce: wait.query.nonce, checkpoint: state.checkpoint, policy_hash };
                     // A majority has co-signed the checkpoint, so the statement depends on no journal record.

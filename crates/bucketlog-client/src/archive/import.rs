@@ -3,8 +3,8 @@
 use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
 use bucketlog_proof::{
-    BucketId, Checkpoint, Credits, Deletion, Entry, EntryHeader, EntryKind, Primaries, PublicKey, RangeEntry,
-    SignedEntry, SigningKey, WriteId,
+    BucketId, Checkpoint, Credits, Deletion, Entry, EntryHeader, EntryKind, Policy, Primaries, PublicKey, RangeEntry,
+    SignedEntry, SigningKey, WriteId, encode,
 };
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,6 +16,8 @@ use crate::{Bucket, Client, EntryStream, Error, ErrorKind, InputError, LogEntry,
 /// of entries that follow in the archive, so an unfinished import is recognizable.
 const WRITE_ID_TAG: [u8; 4] = *b"impt";
 const REMAINING_COUNT_BYTES: usize = 6;
+/// Each failed import divides the entries that the next sends at once by this. Single entries cannot be reordered.
+const GROUP_LENGTH_DIVISOR: u64 = 32;
 /// The last bytes of the write ID of an imported entry that the owner did not write.
 const GRANTED_WRITER_TAG: [u8; 5] = *b"grant";
 
@@ -44,14 +46,15 @@ pub struct Imported {
     pub resumed_count: u64,
     /// What the owner paid, beyond the bucket's creation, to make the archive fit.
     pub cost: Credits,
-    /// True if the replaced bucket was unavailable, so it does not name its successor yet.
-    pub is_source_unavailable: bool,
+    /// The archive's granted keys, if no fresh policy could confirm them. They have no access to the new bucket.
+    pub ungranted_keys: Vec<PublicKey>,
 }
 
 impl Client {
     /// Copies every entry of `archive` to the same sequence number of a new bucket of `owner`.
     ///
-    /// Kinds and blobs are unchanged, `owner` becomes the writer, and a deleted entry gets an empty blob. A collapse
+    /// Kinds and blobs are unchanged, an outdated policy becomes [inactive](Policy::to_inactive), `owner` becomes the writer,
+    /// and a deleted entry gets an empty blob. A collapse
     /// entry, a collapsed entry or a lost one becomes a delete entry that covers nothing. It continues
     /// in `owner`'s last bucket if that is empty or holds the start of this import, and otherwise creates the next one
     /// as [`Self::create_bucket`] does.
@@ -65,7 +68,7 @@ impl Client {
         options: ImportOptions,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
-        let mut imported = self.select_destination(archive, owner, options.primaries).await?;
+        let (mut imported, max_group_length) = self.select_destination(archive, owner, options.primaries).await?;
         let total_byte_count = archive.summary().stored_byte_count;
         imported.cost = self
             .buy_capacity(imported.bucket.id(), owner, (archive.checkpoint().size, total_byte_count), options.max_cost)
@@ -75,13 +78,26 @@ impl Client {
         let (bucket, source) =
             (self.resume_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
         let mut size = imported.resumed_count;
-        let spawn_signing = |entries| AbortOnDropHandle::new(tokio::spawn(sign_group(bucket.clone(), entries)));
-        let mut signing = spawn_signing(read_imported_entries(archive.clone(), size));
+        let predecessor = self.find_predecessor(archive, &imported).await;
+        let current_policy =
+            predecessor.as_ref().and_then(|predecessor| predecessor.policy.clone()).unwrap_or_default().0;
+        let spawn_signing = |entries, first_sequence: u64| {
+            // The first entry identifies the import and the last one completes it, so neither may be reordered.
+            let remaining_count = source.size.saturating_sub(first_sequence + 1);
+            let max_length = if first_sequence == 0 { 1 } else { remaining_count.clamp(1, max_group_length) };
+            AbortOnDropHandle::new(tokio::spawn(sign_group(
+                bucket.clone(),
+                entries,
+                max_length,
+                current_policy.clone(),
+            )))
+        };
+        let mut signing = spawn_signing(read_imported_entries(archive.clone(), size), size);
         while size < source.size {
             let byte_count = bucket.get_known_checkpoint().byte_count;
             report_progress(CopyProgress { size, byte_count, total_size: source.size, total_byte_count });
             let (group, remaining) = signing.await.map_err(|_| Error::from_shutdown())??;
-            signing = spawn_signing(remaining);
+            signing = spawn_signing(remaining, size + group.len() as u64);
             for saved in bucket.submit_batch(group).await? {
                 if saved.sequence != size {
                     let (bucket, expected, actual) = (bucket.id(), size, saved.sequence);
@@ -91,7 +107,7 @@ impl Client {
             }
         }
         imported.bucket.record_checkpoint(bucket.get_checkpoint_with_peaks()).await?;
-        imported.is_source_unavailable = !self.replace_source(archive, &imported.bucket, imported.bucket_index).await?;
+        self.finish_import(archive, &mut imported, predecessor).await?;
         Ok(imported)
     }
 
@@ -102,7 +118,7 @@ impl Client {
         for bucket_index in (1..bucket_count).rev() {
             let bucket = self.open_owned_bucket(owner, bucket_index).await?;
             let size = bucket.head().await?.checkpoint.size;
-            if size > 0 && get_remaining_count(bucket.read(0).await?.header.write_id).is_none_or(|count| count < size) {
+            if size > 0 && !is_unfinished_import(&bucket, size).await? {
                 return self.follow_successors(&owner.public_key(), bucket_index, owner).await.map(Some);
             }
         }
@@ -143,44 +159,68 @@ impl Client {
         self.fund_buckets(owner, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
     }
 
+    /// Returns the bucket, and the most entries to send at once.
     async fn select_destination(
         &self,
         archive: &Archive,
         owner: &SigningKey,
         primaries: Option<Primaries>,
-    ) -> Result<Imported, Error> {
+    ) -> Result<(Imported, u64), Error> {
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
-        if let Some(bucket_index) = bucket_count.checked_sub(1) {
-            let bucket = self.open_owned_bucket(owner, bucket_index).await?;
-            let is_source = (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network);
-            let is_member = |provider: &PublicKey| bucket.record().primaries.0.contains(provider);
-            if !is_source && primaries.as_ref().is_none_or(|primaries| primaries.0.iter().all(is_member)) {
-                match count_imported_entries(&bucket, archive).await {
-                    Ok(Some(resumed_count)) => {
-                        return Ok(Imported {
-                            bucket,
-                            bucket_index,
-                            resumed_count,
-                            cost: Credits::ZERO,
-                            is_source_unavailable: false,
-                        });
-                    }
-                    // The bucket may be the one that is lost.
-                    Err(error) if error.kind() != ErrorKind::Unavailable => return Err(error),
-                    Ok(None) | Err(_) => {}
-                }
+        let (bucket, bucket_index, resumed_count) =
+            match self.find_resumable(archive, owner, bucket_count, primaries).await? {
+                Some((bucket, resumed_count)) => (bucket, bucket_count - 1, resumed_count),
+                None => (self.create_bucket(owner, bucket_count, primaries).await?, bucket_count, 0),
+            };
+        let mut max_group_length = MAX_ENTRIES_PER_SIGNATURE as u64;
+        for index in (0..bucket_index).rev() {
+            let previous = self.open_owned_bucket(owner, index).await?;
+            let has_failed = async { is_unfinished_import(&previous, previous.head().await?.checkpoint.size).await };
+            if max_group_length == 1 || self.is_source(&previous, archive) || has_failed.await != Ok(true) {
+                break;
             }
+            max_group_length = max_group_length.div_ceil(GROUP_LENGTH_DIVISOR);
         }
-        let bucket = self.create_bucket(owner, bucket_count, primaries).await?;
-        // A primary holds the entries that arrive before it learns of the bucket, and later ones can overtake them.
-        bucket.head().await?;
-        Ok(Imported {
-            bucket,
-            bucket_index: bucket_count,
-            resumed_count: 0,
-            cost: Credits::ZERO,
-            is_source_unavailable: false,
-        })
+        let imported =
+            Imported { bucket, bucket_index, resumed_count, cost: Credits::ZERO, ungranted_keys: Vec::new() };
+        Ok((imported, max_group_length))
+    }
+
+    /// Returns the last of `owner`'s `bucket_count` buckets and its size, if it is empty or has the start of this import.
+    async fn find_resumable(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        bucket_count: u32,
+        primaries: Option<Primaries>,
+    ) -> Result<Option<(Bucket, u64)>, Error> {
+        let Some(bucket_index) = bucket_count.checked_sub(1) else { return Ok(None) };
+        let bucket = self.open_owned_bucket(owner, bucket_index).await?;
+        let is_member = |provider: &PublicKey| bucket.record().primaries.0.contains(provider);
+        if self.is_source(&bucket, archive) || primaries.is_some_and(|primaries| !primaries.0.iter().all(is_member)) {
+            return Ok(None);
+        }
+        match count_imported_entries(&bucket, archive).await {
+            // The bucket may be the one that is lost.
+            Err(error) if error.kind() == ErrorKind::Unavailable => Ok(None),
+            result => Ok(result?.map(|size| (bucket, size))),
+        }
+    }
+
+    fn is_source(&self, bucket: &Bucket, archive: &Archive) -> bool {
+        (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network)
+    }
+}
+
+/// Returns true if `bucket`, which has `size` entries, starts with an import that lacks its last entry.
+async fn is_unfinished_import(bucket: &Bucket, size: u64) -> Result<bool, Error> {
+    match get_remaining_count(bucket.read(0).await?.header.write_id) {
+        None | Some(0) => Ok(false),
+        Some(last_sequence) if last_sequence >= size => Ok(true),
+        Some(last_sequence) => {
+            let entry = bucket.read(last_sequence).await?;
+            Ok(entry.collapsed_run.is_none() && entry.header.write_id.get_time_us() != last_sequence)
+        }
     }
 }
 
@@ -228,13 +268,25 @@ fn read_imported_entries(archive: Archive, first_sequence: u64) -> EntryStream {
     Box::pin(futures::stream::try_unfold((archive, entries), read_next))
 }
 
-/// Signs as many of `entries` as fit in one round, and returns the rest.
-async fn sign_group(bucket: Bucket, mut entries: EntryStream) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
+/// Signs up to `max_length` of `entries`, as far as they fit in one round, and returns the rest.
+async fn sign_group(
+    bucket: Bucket,
+    mut entries: EntryStream,
+    max_length: u64,
+    current_policy: Policy,
+) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
     let (mut group, mut byte_count) = (Vec::new(), 0);
-    while group.len() < MAX_ENTRIES_PER_SIGNATURE
+    while (group.len() as u64) < max_length
         && byte_count + MAX_BLOB_BYTES <= MAX_ROUND_BYTES
-        && let Some(LogEntry { sequence, header, blob, checkpoint, .. }) = entries.try_next().await?
+        && let Some(LogEntry { sequence, header, mut blob, checkpoint, .. }) = entries.try_next().await?
     {
+        // Otherwise a revoked key would have access until the next policy entry is copied.
+        if header.kind == EntryKind::Policy
+            && let Ok(policy) = Policy::from_blob(&blob)
+            && !policy.has_same_grants(&current_policy)
+        {
+            blob = encode(&policy.to_inactive()).into();
+        }
         byte_count += blob.len();
         let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
         // Entry 0 precedes every grant, and has no writer if it is collapsed.

@@ -107,6 +107,7 @@ pub(crate) enum TableId {
     Managers = 104,
     Delegations = 105,
     RetentionPeriods = 106,
+    ReplacedBuckets = 120,
     MarketConfig = 200,
     Accounts = 201,
     Supply = 202,

@@ -199,3 +199,15 @@ fn deletion_during_a_migration_releases_every_provider() {
         assert!(listing.custody.is_empty() && listing.reserved_bytes == 0, "{listing:?}");
     }
 }
+
+#[test]
+fn only_the_owner_names_a_buckets_successor() {
+    let mut harness = Harness::with_bucket();
+    harness.delegate_bucket(0, 1, create_delegation(None)).unwrap();
+    let steps = [(PAYER, Some(1), None), (OWNER, Some(1), Some(1)), (MANAGER, None, Some(1)), (OWNER, None, None)];
+    for (sender, successor_index, expected) in steps {
+        let action = MarketAction::SetSuccessor { bucket: get_bucket_id(0), successor_index };
+        assert_eq!(harness.apply_command(&harness.build_command(sender, action)).is_ok(), sender == OWNER);
+        assert_eq!(harness.get_agreement(0).successor_index, expected);
+    }
+}

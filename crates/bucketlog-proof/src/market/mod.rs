@@ -172,6 +172,14 @@ pub enum LimitError {
 }
 
 impl Limits {
+    /// The quota in the [`AgreementRecord`] of a bucket that has a successor. No plan has it.
+    pub const REPLACED_QUOTA_BYTES: u64 = 1 << 63;
+
+    /// Returns true if the primaries must acknowledge no further blob. They still save those that they have acknowledged.
+    pub fn is_replaced(&self) -> bool {
+        self.quota_bytes == Self::REPLACED_QUOTA_BYTES
+    }
+
     /// Checks an append at `time_ms`. `live_bytes` and `written_bytes` are the bucket's totals after it.
     pub fn check_append(&self, live_bytes: u64, written_bytes: u64, time_ms: u64) -> Result<(), LimitError> {
         let Self { quota_bytes, write_limit_bytes, paid_until_ms } = *self;
@@ -242,6 +250,13 @@ pub enum MarketAction {
         buckets: Vec<BucketId>,
     },
     Renew(Renewal),
+    /// Names the sender's bucket that replaces its `bucket`, which then turns read-only. `None` undoes that.
+    ///
+    /// Unlike a [`crate::policy::Successor`], it needs no majority of the bucket's primaries.
+    SetSuccessor {
+        bucket: BucketId,
+        successor_index: Option<u32>,
+    },
     /// Lets `successor` take over the sender's account. It cannot be changed, so a stolen key cannot prevent that.
     NameSuccessor {
         successor: PublicKey,
@@ -257,13 +272,14 @@ impl MarketAction {
         match self {
             Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
             Self::Renew(renewal) => &renewal.purchase.buckets,
+            Self::SetSuccessor { bucket, .. } => std::slice::from_ref(bucket),
             _ => &[],
         }
     }
 
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
-            Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) => None,
+            Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) | Self::SetSuccessor { .. } => None,
             Self::NameSuccessor { .. } | Self::TakeOver { .. } => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }

@@ -140,6 +140,8 @@ pub struct Agreement {
     pub kept_until_ms: u64,
     /// True once the owner has deleted the bucket, or a primary has closed it after `kept_until_ms`. Its data is then gone.
     pub is_closed: bool,
+    /// The value of the last [`super::MarketAction::SetSuccessor`].
+    pub successor_index: Option<u32>,
     /// The ledger time of this answer.
     pub time_ms: u64,
 }

@@ -128,11 +128,18 @@ impl Bucket {
             let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);
             let is_policy_pending =
                 candidates.into_iter().any(|candidate| super::commit::find_policy(&candidate.list).is_some());
-            return Err(if is_policy_pending || self.is_lagging(context) {
-                Refusal::CatchingUp
-            } else {
-                self.get_authorization_refusal(&entry.entry.header)
-            });
+            // No round lowers the horizon.
+            return Err(
+                if !self.info.horizon.covers(&entry.entry.header) && (is_policy_pending || self.is_lagging(context)) {
+                    Refusal::CatchingUp
+                } else {
+                    self.get_authorization_refusal(&entry.entry.header)
+                },
+            );
+        }
+        let is_replaced = self.info.limits.is_some_and(|limits| limits.is_replaced());
+        if is_replaced && !is_delegated && entry.entry.header.kind == bucketlog_proof::EntryKind::Blob {
+            return Err(Refusal::Unauthorized);
         }
         if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {
             return Err(if self.is_lagging(context) { Refusal::CatchingUp } else { error.into() });

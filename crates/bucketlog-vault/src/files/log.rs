@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry};
-use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::{BucketId, Digest, EntryKind, Policy, PublicKey};
+use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
+use bucketlog_proof::{BucketId, Digest, EntryKind, Policy, PublicKey, encode};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
@@ -18,6 +18,8 @@ pub struct LogHead {
     pub size: u64,
     /// The [`hash_policy`] of the latest policy entry, if the log states it.
     pub policy_hash: Option<Digest>,
+    /// The index of the bucket that replaces this one according to the ledger. The policy may also name one.
+    pub successor_index: Option<u32>,
 }
 
 impl LogHead {
@@ -34,7 +36,7 @@ pub trait EntryLog: Send + Sync + 'static {
 
     /// Like [`Self::fetch_size`]. A policy hash spares a writer the replay that otherwise confirms its key.
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
-        self.fetch_size().map_ok(|size| LogHead { size, policy_hash: None }).boxed()
+        self.fetch_size().map_ok(|size| LogHead { size, policy_hash: None, successor_index: None }).boxed()
     }
 
     /// Returns a fresh policy, or `None` if only the entries show it.
@@ -88,7 +90,13 @@ impl EntryLog for Bucket {
     }
 
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
-        self.head().map_ok(|head| LogHead { size: head.checkpoint.size, policy_hash: head.policy_hash }).boxed()
+        async {
+            let head = self.head().await?;
+            let successor_index = self.find_ledger_successor(&head).await?;
+            let policy_hash = head.policy_hash.filter(|hash| *hash != REPLACED_POLICY_HASH);
+            Ok(LogHead { size: head.checkpoint.size, policy_hash, successor_index })
+        }
+        .boxed()
     }
 
     fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
@@ -168,7 +176,9 @@ fn convert_entries(entries: EntryStream, owner: PublicKey) -> BoxStream<'static,
             _ if is_import_of_granted_entry(sequence, &header) => Author::Unknown,
             _ => Author::Owner,
         };
-        StoredEntry { sequence, kind, blob, author }
+        // Replay needs the grants that were in force when the following entries were first saved.
+        let policy = (kind == EntryKind::Policy).then(|| Policy::from_blob(&blob).ok()).flatten();
+        StoredEntry { sequence, kind, blob: policy.map_or(blob, |policy| encode(&policy.to_original()).into()), author }
     };
     entries.map_ok(convert_entry).boxed()
 }

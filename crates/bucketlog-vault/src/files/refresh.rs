@@ -22,6 +22,7 @@ impl Vault {
     pub async fn refresh(&self) -> Result<u64> {
         let mut confirmation = KeyConfirmation::start();
         let head = self.0.log.fetch_head().await?;
+        self.check_successor(head.successor_index)?;
         let log_size = self.replay_log(head.size).await?;
         confirmation.policy_hash = head.policy_hash;
         self.record_confirmation(confirmation).map(|()| log_size)

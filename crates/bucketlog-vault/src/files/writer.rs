@@ -98,6 +98,7 @@ impl Vault {
 
     /// Replays the log up to `head`, unless that has the same policy as the last confirmation.
     pub(super) async fn confirm_head(&self, confirmation: KeyConfirmation, head: LogHead) -> Result<()> {
+        self.check_successor(head.successor_index)?;
         let known_hash = self.0.key_confirmation.lock().and_then(|confirmation| confirmation.policy_hash);
         if head.policy_hash.is_none() || head.policy_hash != known_hash {
             self.replay_log(head.size).await?;
@@ -107,18 +108,24 @@ impl Vault {
 
     /// Fails if an import has replaced the bucket.
     pub(super) fn record_confirmation(&self, mut confirmation: KeyConfirmation) -> Result<()> {
-        let bucket = self.0.log.get_bucket_id().filter(|_| !self.0.options.allows_replaced_bucket);
-        let successor = bucket.and_then(|bucket| self.0.state.read().policy().get_successor_index(&bucket));
+        let bucket = self.0.log.get_bucket_id();
+        let successor_index = bucket.and_then(|bucket| self.0.state.read().policy().get_successor_index(&bucket));
+        self.check_successor(successor_index)?;
         let mut latest = self.0.key_confirmation.lock();
-        if let Some(bucket_index) = successor {
-            *latest = None;
-            return Err(FileError::BucketReplaced { bucket_index });
-        }
         confirmation.policy_hash = confirmation.policy_hash.or(latest.and_then(|latest| latest.policy_hash));
         if latest.is_none_or(|latest| latest.request_time.0 <= confirmation.request_time.0) {
             *latest = Some(confirmation);
         }
         Ok(())
+    }
+
+    /// Fails if there is a `successor_index`, unless the options allow a replaced bucket.
+    pub(super) fn check_successor(&self, successor_index: Option<u32>) -> Result<()> {
+        let Some(bucket_index) = successor_index.filter(|_| !self.0.options.allows_replaced_bucket) else {
+            return Ok(());
+        };
+        *self.0.key_confirmation.lock() = None;
+        Err(FileError::BucketReplaced { bucket_index })
     }
 
     /// Appends and replays a record, and returns its sequence number and its outcome.

@@ -173,7 +173,7 @@ impl EntryLog for MemoryLog {
                 let policy = policies.last().map(|entry| Policy::from_blob(&entry.blob).unwrap());
                 hash_policy(&policy.unwrap_or_default(), policies.len() as u64)
             });
-            LogHead { size: entries.len() as u64, policy_hash }
+            LogHead { size: entries.len() as u64, policy_hash, successor_index: None }
         });
         future::ready(head).boxed()
     }

@@ -77,15 +77,20 @@ pub async fn import_archive(
     let checkpoint = bucket.head().await?.checkpoint;
     profile.save_access(client.network_id(), &access)?;
     profile.set_pinned(client.network_id(), false)?;
-    let (index, unavailable) = (imported.bucket_index, imported.is_source_unavailable.then(|| archive.id()));
-    replace_other_buckets(&client, keys.signing_key(), index, index, unavailable).await;
+    replace_other_buckets(&client, keys.signing_key(), imported.bucket_index, imported.bucket_index).await?;
+    for key in &imported.ungranted_keys {
+        print_diagnostic(&format!(
+            "warning: key {key} has no access, because it may have been revoked after the export; if it was not, \
+             repeat its `bucketlog grant`"
+        ));
+    }
 
     warn_unless_fresh(context, &summary);
     let (mut json, text) = describe_bucket(&bucket);
     json["bucket_index"] = imported.bucket_index.into();
     (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
-    json["cost"] = json!(imported.cost);
+    (json["cost"], json["ungranted_keys"]) = (json!(imported.cost), json!(imported.ungranted_keys));
     let text = format!("{text}\nPaid for a larger plan: {} credits", imported.cost);
     let advice = "This profile now uses the new bucket. The old one is read-only, and other devices follow at their next command.";
     context.print_result(json, &format!("{summary}\nImported {} entries.\n{text}\n{advice}", summary.checkpoint.size))

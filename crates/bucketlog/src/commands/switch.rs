@@ -1,21 +1,16 @@
 //! `switch`, and how other commands continue in the bucket that an import has created.
 
-use std::time::Duration;
-
 use anyhow::{Context as _, Result};
 use bucketlog_client::Client;
 use bucketlog_proof::{BucketId, SigningKey};
 use bucketlog_vault::BucketAccess;
 use bucketlog_vault::files::FileError;
-use futures::future::join_all;
-use tokio::time::timeout;
+use futures::future::try_join_all;
 
 use super::init::describe_bucket;
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 
-/// How long a command waits for an earlier bucket, which may be lost.
-const EARLIER_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most successors that one command follows. Concurrent switches could make two buckets name each other.
 const MAX_SUCCESSOR_COUNT: usize = 64;
 
@@ -84,7 +79,7 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
         if is_replaced || current_index != bucket_index {
             bucket.copy_access(&client.open_owned_bucket(key, current_index).await?).await?;
         }
-        replace_other_buckets(&client, key, bucket_index, bucket_index.max(current_index), None).await;
+        replace_other_buckets(&client, key, bucket_index, bucket_index.max(current_index)).await?;
     }
     profile.save_access(&network, &access)?;
     profile.set_pinned(&network, false)?;
@@ -93,32 +88,18 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
     context.print_result(json, &text)
 }
 
-/// Makes `bucket_index` the successor of each other bucket up to `last_index` that has none. Warns of each failure.
+/// Makes `bucket_index` the successor of each other bucket up to `last_index` that has none.
 pub async fn replace_other_buckets(
     client: &Client,
     owner: &SigningKey,
     bucket_index: u32,
     last_index: u32,
-    unavailable: Option<BucketId>,
-) {
+) -> Result<()> {
     let replace_bucket = async |index: u32| {
-        let id = BucketId::derive(&owner.public_key(), index);
-        let replace = async {
-            let bucket = client.open_bucket(id, owner).await?;
-            if bucket.get_successor_index().await?.is_none() {
-                bucket.set_successor_index(bucket_index).await
-            } else {
-                Ok(())
-            }
-        };
-        if Some(id) == unavailable || !matches!(timeout(EARLIER_BUCKET_TIMEOUT, replace).await, Ok(Ok(()))) {
-            print_diagnostic(&format!(
-                "warning: bucket {index} is unavailable; check `bucketlog grants`, and if its primaries return, run \
-                 `bucketlog switch` to make it read-only"
-            ));
-        }
+        let result = client.replace_bucket(owner, index, bucket_index).await;
+        result.with_context(|| format!("bucket {index} is still writable; run `bucketlog switch` to make it read-only"))
     };
-    join_all((0..=last_index).filter(|index| *index != bucket_index).map(replace_bucket)).await;
+    try_join_all((0..=last_index).filter(|index| *index != bucket_index).map(replace_bucket)).await.map(drop)
 }
 
 /// For commands that work on a replaced bucket. An unavailable policy is left for the command to report.

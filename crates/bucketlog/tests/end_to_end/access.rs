@@ -2,12 +2,16 @@
 
 use std::fs;
 
+use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::{Error, Refusal};
 use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
-use bucketlog_vault::{Keys, Profile};
+use bucketlog_vault::files::{Author, EntryLog, FileError, Vault};
+use bucketlog_vault::{Keys, Profile, RecoveryPhrase};
+use futures::TryStreamExt;
 use futures::future::join_all;
 
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, list_files};
+use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 #[test]
@@ -206,6 +210,26 @@ fn revoked_key_cannot_decrypt_later_appends_from_an_archive() {
 }
 
 #[test]
+fn open_vault_uses_a_new_key_as_soon_as_a_revocation_has_returned() {
+    let cluster = TestCluster::start_minimal();
+    let [keys, revoked] = [(); 2].map(|()| Keys::derive(&RecoveryPhrase::generate()));
+    let (access, revoked_key) = (keys.derive_owner_access(), revoked.signing_key().public_key());
+    block_on(async {
+        let open_bucket = async || create_client(&cluster).create_bucket(keys.signing_key(), 0, None).await.unwrap();
+        let open_vault =
+            async |keys| Vault::open(open_bucket().await, keys, &access, Default::default()).await.unwrap();
+        let (bucket, writer) = (open_bucket().await, open_vault(&keys).await);
+        bucket.grant_reader(revoked_key).await.unwrap();
+        writer.write_file(&"before".parse().unwrap(), "text", None).await.unwrap();
+        bucket.revoke_key(revoked_key).await.unwrap();
+        writer.write_file(&"after".parse().unwrap(), "text", None).await.unwrap();
+        // The owner's handle gives it the log, as a dishonest provider would.
+        let result = open_vault(&revoked).await.read_file(&"after".parse().unwrap(), None).await;
+        assert!(matches!(result, Err(FileError::MissingKey { .. })), "{result:?}");
+    });
+}
+
+#[test]
 fn destroying_history_takes_a_grant_that_says_so() {
     let cluster = TestCluster::start_minimal();
     let Owner { user: owner, phrase, .. } = cluster.create_owner();
@@ -275,6 +299,53 @@ fn import_moves_other_devices_to_the_new_bucket_and_keeps_revocations() {
     assert_eq!(guest.get_stdout(&["get", "later", "-"], b""), b"text");
     let sequence = device.append_blob(b"after the undo");
     assert_eq!(cluster.recover_user(&phrase).read_blob(sequence), b"after the undo");
+}
+
+#[test]
+fn bucket_that_an_import_replaced_without_a_majority_refers_devices_to_the_new_one_when_it_returns() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user: owner, phrase, primaries } = cluster.create_owner();
+    let devices = [(); 3].map(|()| cluster.recover_user(&phrase));
+    let [(guest, guest_key), (revoked, revoked_key)] = [(); 2].map(|()| invite_guest(&cluster, &owner));
+    fs::write(guest.get_path("note"), "text").unwrap();
+    let guest_sequence = guest.get_json(&["put", "note"])["version"].as_u64().unwrap();
+    owner.get_json(&["export", "archive"]);
+    owner.get_json(&["revoke", &revoked_key]);
+    primaries[..2].iter().for_each(|primary| cluster.kill_node(primary));
+    let destination = list_other_providers(&owner, &primaries).join(",");
+    let imported = owner.get_json(&["import", "archive", "--providers", &destination]);
+    assert_eq!(imported["ungranted_keys"], serde_json::json!([guest_key, revoked_key]));
+    owner.get_json(&["grant", &guest_key]);
+
+    cluster.start_all();
+    let keys = Keys::derive(&phrase.parse().unwrap());
+    block_on(async {
+        let client = create_client(&cluster);
+        let result = client.open_owned_bucket(keys.signing_key(), 0).await.unwrap().append("raw").await;
+        assert!(matches!(result, Err(Error::Refused { .. })), "{result:?}");
+        let bucket = client.open_owned_bucket(keys.signing_key(), 1).await.unwrap();
+        for sequence in [0, 1] {
+            let policy = Policy::from_blob(&bucket.read(sequence).await.unwrap().blob).unwrap();
+            assert!(policy.writers.iter().all(|key| ![&guest_key, &revoked_key].contains(&&key.to_string())));
+        }
+        let entries: Vec<_> = bucket.read_entries(0..guest_sequence + 1).try_collect().await.unwrap();
+        assert_eq!([entries[1].author, entries[guest_sequence as usize].author], [Author::Owner, Author::Unknown]);
+    });
+    let commands = [&["ls"][..], &["append", "-"], &["head"], &["put", "note", "second"]];
+    for (device, arguments) in devices.iter().chain([&guest]).zip(commands) {
+        let output = device.run_command(arguments, b"");
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() && stderr.contains("an import has replaced bucket 0"),
+            "{arguments:?}: {stderr}"
+        );
+    }
+    revoked.assert_failure(&["switch"], b"", 1, "not authorized");
+    assert_eq!(owner.get_stdout(&["get", "second", "-"], b""), b"text");
+
+    owner.get_json(&["switch", "--bucket-index", "0"]);
+    let sequence = devices[0].append_blob(b"after the undo");
+    assert_eq!(owner.read_blob(sequence), b"after the undo");
 }
 
 fn assert_no_access(user: &User, owner: &Owner) {

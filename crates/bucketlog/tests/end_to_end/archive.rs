@@ -117,9 +117,10 @@ fn last_primary_restores_into_a_new_bucket_and_the_missing_entries_are_named() {
 
     let destination = list_other_providers(&user, &[survivor, first, second]);
     assert_eq!(user.get_json(&["import", "rest", "--providers", &destination.join(",")])["bucket_index"], 1);
-    assert_eq!(user.append_blob(b"next"), 3);
+    // A policy entry and a key entry come first, because the lost entries may have included a revocation.
+    assert_eq!(user.append_blob(b"next"), 5);
     let device = cluster.recover_user(&phrase);
-    assert_eq!((device.read_blob(2), device.read_blob(3)), (blobs[2].clone(), b"next".to_vec()));
+    assert_eq!((device.read_blob(2), device.read_blob(5)), (blobs[2].clone(), b"next".to_vec()));
 }
 
 /// Returns each entry's kind and blob, and whether it is deleted.

@@ -279,6 +279,7 @@ impl<S: Store> Ledger<S> {
 
 impl<S: Store> View<'_, S> {
     pub fn get_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
+        let successor_index = super::successors::REPLACED_BUCKETS.get(self.store, bucket)?;
         let config = &self.summary.market.config;
         let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.resolve_payer(row)).transpose()?;
         Ok(row.map(|row| Agreement {
@@ -289,6 +290,7 @@ impl<S: Store> View<'_, S> {
             escrow: row.get_escrow(self.summary),
             kept_until_ms: row.get_kept_until_ms(config),
             is_closed: row.is_closed,
+            successor_index,
             time_ms: self.summary.clock.time_ms,
         }))
     }

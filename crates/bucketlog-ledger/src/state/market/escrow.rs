@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use bucketlog_proof::market::AgreementRecord;
-use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey, Record};
+use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey};
 
 use super::agreements::{AGREEMENTS, AgreementRow};
 use super::listings::{EXPIRIES, ListingRow, Load, SettledListing};
-use crate::state::{Audience, Ledger, Store, StoreError, View};
+use crate::state::{Ledger, Store, StoreError, View};
 
 /// Changes that take effect in [`Ledger::commit_escrow`]. Dropping the batch discards them.
 ///
@@ -124,8 +123,7 @@ impl<S: Store> Ledger<S> {
             if batch.is_silent {
                 continue;
             }
-            let limits = row.get_limits(&self.summary.market.config);
-            self.append_record(Record::Agreement(AgreementRecord { bucket, limits }), Audience::Primaries(primaries));
+            self.publish_limits(bucket, primaries, row.get_limits(&self.summary.market.config))?;
         }
         Ok(())
     }

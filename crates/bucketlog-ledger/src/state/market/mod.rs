@@ -8,6 +8,7 @@ mod escrow;
 mod listings;
 mod purchases;
 mod rotation;
+mod successors;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -217,6 +218,9 @@ impl<S: Store> Ledger<S> {
             MarketAction::Close { provider, buckets } => self.close_buckets(provider, buckets)?,
             MarketAction::Purchase(purchase) => self.execute_purchase(sender, purchase)?,
             MarketAction::Renew(renewal) => outcome = self.execute_renewal(sender, renewal)?,
+            &MarketAction::SetSuccessor { bucket, successor_index } => {
+                self.set_successor(sender, bucket, successor_index)?
+            }
             MarketAction::NameSuccessor { successor } => self.name_successor(sender, successor)?,
             MarketAction::TakeOver { predecessor } => self.take_over_account(sender, predecessor)?,
         }

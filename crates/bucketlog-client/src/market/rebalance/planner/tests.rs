@@ -39,6 +39,7 @@ fn plan_target(
         escrow: Credits::ZERO,
         kept_until_ms: 1,
         is_closed: false,
+        successor_index: None,
         time_ms: 0,
     };
     let record = BucketRecord { bucket: BucketId([0; 32]), owner, epoch: 0, primaries };
