@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
-    LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
+    LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas, find_sequence,
     list_timeouts_with_quorum, list_unhonored_receipts,
 };
 use crate::faults::outages::Outages;
@@ -188,7 +188,8 @@ impl Verification {
         let has_quorum = |start_us, end_us| {
             epochs.iter().all(|epoch| self.outages.has_quorum(epoch.provider_indexes, start_us..end_us))
         };
-        let lapsed_writes = check_receipts(operations, has_quorum, &mut violations);
+        let lapsed_writes =
+            check_receipts(operations, |write| find_sequence(&replicas, write), has_quorum, &mut violations);
         let timeouts = list_timeouts_with_quorum(operations, has_quorum);
         let mut equivocations = Violations::default();
         check_statements(&byzantine, &mut equivocations);

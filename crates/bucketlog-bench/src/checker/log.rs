@@ -88,6 +88,11 @@ fn get_longest_log(replicas: &[ReplicaLog]) -> Option<&[LogEntry]> {
     replicas.iter().filter_map(|replica| replica.entries.as_deref().ok()).max_by_key(|entries| entries.len())
 }
 
+/// Returns the last sequence number at which the final log has the blob of `write`.
+pub fn find_sequence(replicas: &[ReplicaLog], write: &Operation) -> Option<u64> {
+    get_longest_log(replicas)?.iter().rposition(|entry| entry.blob_hash == write.blob_hash).map(|index| index as u64)
+}
+
 /// Lists the writes that have a receipt and are not in the final log.
 pub fn list_unhonored_receipts(replicas: &[ReplicaLog], operations: &[Operation]) -> Vec<Operation> {
     let Some(log) = get_longest_log(replicas) else { return Vec::new() };

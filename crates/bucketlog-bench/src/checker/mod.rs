@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 
-pub use self::log::{LogEntry, ReplicaLog, check_replicas, list_unhonored_receipts};
+pub use self::log::{LogEntry, ReplicaLog, check_replicas, find_sequence, list_unhonored_receipts};
 pub use self::operations::{check_operations, check_receipts, list_timeouts_with_quorum};
 
 /// The most descriptions of one kind that are kept, and that a report shows.

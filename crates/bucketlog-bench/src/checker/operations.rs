@@ -143,8 +143,12 @@ pub fn list_timeouts_with_quorum(operations: &[Operation], has_quorum: impl Fn(u
 
 /// Returns the writes that were not saved within 30 s of their receipt. Such a write is a violation if
 /// `has_quorum(start_us, end_us)` says that the bucket could decide rounds throughout that time.
+///
+/// A write whose client timed out before the deadline counts as saved in time if `find_sequence` locates it in the
+/// final log, and a checkpoint that was verified by the deadline includes that sequence number.
 pub fn check_receipts(
     operations: &[Operation],
+    find_sequence: impl Fn(&Operation) -> Option<u64>,
     has_quorum: impl Fn(u64, u64) -> bool,
     violations: &mut Violations,
 ) -> Vec<Operation> {
@@ -153,7 +157,14 @@ pub fn check_receipts(
         let Some(latency_us) = operation.receipt_latency_us else { continue };
         let receipt_us = operation.start_us + u64::from(latency_us);
         let deadline_us = receipt_us + RECEIPT_DEADLINE_US;
-        if operation.is_saved() && operation.end_us <= deadline_us {
+        let is_verified_in_time = |sequence| {
+            operations
+                .iter()
+                .any(|other| other.has_checkpoint() && other.size > sequence && other.end_us <= deadline_us)
+        };
+        if operation.end_us <= deadline_us
+            && (operation.is_saved() || find_sequence(operation).is_some_and(is_verified_in_time))
+        {
             continue;
         }
         lapsed_writes.push(*operation);

@@ -83,7 +83,12 @@ fn list_violations(corrupt: impl FnOnce(&mut History)) -> Vec<ViolationKind> {
     corrupt(&mut history);
     let mut violations = Violations::default();
     check_operations(&history.operations, &mut violations);
-    check_receipts(&history.operations, |_, _| history.has_quorum, &mut violations);
+    check_receipts(
+        &history.operations,
+        |write| find_sequence(&history.replicas, write),
+        |_, _| history.has_quorum,
+        &mut violations,
+    );
     check_statements(&history.statements, &mut violations);
     if !history.replicas.is_empty() {
         check_replicas(&BUCKET, &history.replicas, &history.operations, &history.statements, &[], &mut violations);
@@ -237,7 +242,11 @@ fn wrong_blob_or_failed_verification_is_a_wrong_answer() {
 #[test]
 fn late_or_unsaved_write_lapses_its_receipt_only_with_a_quorum() {
     assert_eq!(list_violations(|history| history.operations[2].end_us = 31_000_000), [LapsedReceipt]);
-    assert_eq!(list_violations(|history| history.operations[2].outcome = Outcome::Unavailable), [LapsedReceipt]);
+    let time_out = |history: &mut History| {
+        history.operations[2].outcome = Outcome::Unavailable;
+        history.operations.truncate(READ_FRESH);
+    };
+    assert_eq!(list_violations(time_out), [LapsedReceipt]);
     let lose_quorum = |history: &mut History| (history.operations[2].end_us, history.has_quorum) = (31_000_000, false);
     assert_eq!(list_violations(lose_quorum), []);
 }
@@ -329,4 +338,16 @@ fn timeout_is_listed_only_with_a_quorum() {
     let counts =
         [true, false].map(|has_quorum| list_timeouts_with_quorum(&history.operations, |_, _| has_quorum).len());
     assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn receipt_of_a_timed_out_write_needs_a_checkpoint_that_was_verified_by_its_deadline() {
+    let list_with_reads_at = |end_us| {
+        list_violations(|history| {
+            history.operations[2].outcome = Outcome::Unavailable;
+            [READ_FRESH, READ_RANDOM].into_iter().for_each(|index| history.operations[index].end_us = end_us);
+        })
+    };
+    assert_eq!(list_with_reads_at(30_000_021), []);
+    assert_eq!(list_with_reads_at(30_000_022), [LapsedReceipt]);
 }

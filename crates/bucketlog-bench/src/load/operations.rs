@@ -1,9 +1,12 @@
 //! Runs one operation through the public SDK, and records its result.
 
+use std::time::Duration;
+
 use bucketlog_client::{
-    AuditOutcome, AuditScope, Bucket, Error, InputError, LogEntry, Source, UnavailableCause, generate_write_id,
+    AppendObserver, AuditOutcome, AuditScope, Bucket, Error, InputError, LogEntry, Saved, Source, UnavailableCause,
+    generate_write_id,
 };
-use bucketlog_proof::{Checkpoint, Deletion};
+use bucketlog_proof::{Checkpoint, Deletion, Receipt};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt};
 
@@ -12,6 +15,9 @@ use super::recorder::PendingOperation;
 use super::workload::Arrival;
 use crate::history::{Hash, Operation, OperationKind, Outcome};
 use crate::migration::run_migration;
+
+/// Leaves a fresh read 2 s until the deadline of a receipt.
+const RECEIPT_CHECK_DELAY_US: u64 = 28_000_000;
 
 /// Starts `arrival` on `bucket` without waiting for it. Returns false if the client had no capacity for it.
 pub fn run_operation(
@@ -54,7 +60,35 @@ pub fn run_operation(
     let header = &entry.entry.header;
     (pending.operation.blob_length, pending.operation.blob_hash) = (header.blob_length, header.blob_hash.0);
     pending.operation.submit_latency_us = pending.get_latency_us();
-    bucket.try_submit(entry, pending).is_ok()
+    bucket.try_submit(entry, PendingAppend { pending, bucket: bucket.clone() }).is_ok()
+}
+
+struct PendingAppend {
+    pending: PendingOperation,
+    bucket: Bucket,
+}
+
+impl AppendObserver for PendingAppend {
+    fn handle_receipt(&mut self, receipt: &Receipt) {
+        self.pending.handle_receipt(receipt);
+    }
+
+    /// If the append times out before its receipt's deadline, a later fresh head shows whether the receipt is honored.
+    fn handle_result(&mut self, result: Result<Saved, Error>) {
+        self.pending.handle_result(result);
+        let Operation { outcome, bucket_index, device, start_us, receipt_latency_us, .. } = self.pending.operation;
+        let Some(latency_us) = receipt_latency_us.filter(|_| outcome == Outcome::Unavailable) else { return };
+        let (recorder, time_us) =
+            (self.pending.recorder.clone(), start_us + u64::from(latency_us) + RECEIPT_CHECK_DELAY_US);
+        if time_us > recorder.get_elapsed_us() {
+            let operation = Operation::new(OperationKind::ReadHead, bucket_index, device, time_us);
+            let (pending, bucket) = (recorder.begin_operation(operation, None), self.bucket.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep_until((recorder.start + Duration::from_micros(time_us)).into()).await;
+                run_head_read(bucket, pending).await;
+            });
+        }
+    }
 }
 
 async fn run_audit(bucket: Bucket, mut pending: PendingOperation) {
