@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bucketlog_client::{Client, ClientConfig, DiskStore};
@@ -15,10 +15,9 @@ use clap::Args;
 use futures::future::try_join_all;
 use serde::Serialize;
 
-use crate::cluster::TestCluster;
+use crate::cluster::{DEFAULT_WINDOW, TestCluster, run_on_three_providers};
 use crate::devices::link::{DeviceConnector, LinkShape, Traffic};
 use crate::options::CommonOptions;
-use crate::plan::create_window;
 use crate::progress::report_progress;
 use crate::run::create_client;
 
@@ -28,8 +27,8 @@ const AUTOSAVE_COUNT: usize = 120;
 const NEW_DEVICE_COUNT: usize = 9;
 /// The versions between two new devices, so that they start at different distances from a snapshot.
 const VERSIONS_PER_NEW_DEVICE: usize = 6;
-/// The notes whose history is written at once.
-const PRELOAD_CONCURRENCY: usize = 8;
+/// The notes whose history is written at once. It divides [`NOTE_COUNT`], so that each note has one writer.
+const PRELOAD_CONCURRENCY: usize = 25;
 
 #[derive(Args, Debug)]
 pub struct AutosaveOptions {
@@ -46,6 +45,7 @@ pub struct AutosaveOptions {
 /// A pair of times is the median and the maximum.
 #[derive(Debug, Default, Serialize)]
 pub struct AutosaveReport {
+    preload_ms: f64,
     /// From the edit until it is saved, through the durable queue.
     autosave_ms: [f64; 2],
     /// These two include snapshots.
@@ -59,6 +59,9 @@ pub struct AutosaveReport {
     restarted_device_edit_ms: [f64; 2],
     /// A new device lists all versions.
     history_ms: f64,
+    /// The same device then deletes one note with its versions.
+    deletion_ms: f64,
+    deletion_sent_bytes: u64,
     /// The device without a shaped link discards all old versions.
     collection_ms: f64,
     live_bytes_after_collection: u64,
@@ -74,18 +77,11 @@ struct Devices {
 
 /// Runs on a new cluster of three providers.
 pub async fn measure_autosave(options: &AutosaveOptions, available_cpus: &[usize]) -> Result<AutosaveReport> {
-    let window = create_window(Duration::from_secs(60), false);
-    let cluster = TestCluster::create(3, window, &[], &options.common, available_cpus)?;
-    let result = tokio::select! {
-        result = run_phases(options, &cluster) => result,
-        _ = bucketlog_rpc::wait_for_termination() => Err(anyhow::anyhow!("interrupted by a signal")),
-    };
-    cluster.destroy().await?;
-    result
+    let measure = async |cluster: &TestCluster| run_phases(options, cluster).await;
+    run_on_three_providers(DEFAULT_WINDOW, &options.common, available_cpus, measure).await
 }
 
 async fn run_phases(options: &AutosaveOptions, cluster: &TestCluster) -> Result<AutosaveReport> {
-    cluster.cluster.start_all().await?;
     let devices = Devices {
         genesis: cluster.cluster.genesis().clone(),
         keys: Keys::derive(&RecoveryPhrase::generate()),
@@ -96,9 +92,12 @@ async fn run_phases(options: &AutosaveOptions, cluster: &TestCluster) -> Result<
     let bucket = client.create_bucket(devices.keys.signing_key(), 0, None).await?;
     let (link, traffic, mut report) = (Some(options.link), &devices.traffic, AutosaveReport::default());
     report_progress!("saving {} versions", options.versions);
-    let loader = devices.open_vault(0, None).await?;
+    // It has no state directory, so only the providers write to disk.
+    let access = devices.keys.derive_owner_access();
+    let loader = Vault::open(bucket.clone(), &devices.keys, &access, VaultOptions::default()).await?;
     let list_indexes = |first: usize| (first..options.versions).step_by(PRELOAD_CONCURRENCY);
-    try_join_all((0..PRELOAD_CONCURRENCY).map(|first| write_notes(&loader, list_indexes(first)))).await?;
+    let writers = (0..PRELOAD_CONCURRENCY).map(|first| write_notes(&loader, list_indexes(first)));
+    report.preload_ms = time_ms(try_join_all(writers)).await?.0;
 
     report_progress!("measuring");
     let (editor, mut times) = (devices.open_vault(1, link).await?, Vec::new());
@@ -146,6 +145,9 @@ async fn run_phases(options: &AutosaveOptions, cluster: &TestCluster) -> Result<
     ensure!(history.len() == version_count, "the history has {} versions, expected {version_count}", history.len());
     let discard_all = GarbageOptions { keep_count: Some(0), ..GarbageOptions::default() };
     report.history_ms = history_ms;
+    traffic.sent_bytes.store(0, Ordering::Relaxed);
+    report.deletion_ms = time_ms(async { Ok(reader.delete_tree(&get_note_path(1)?).await?) }).await?.0;
+    report.deletion_sent_bytes = traffic.sent_bytes.load(Ordering::Relaxed);
     report.collection_ms = time_ms(async { Ok(loader.collect_garbage(&discard_all).await?) }).await?.0;
     report.live_bytes_after_collection = bucket.head().await?.checkpoint.live_byte_count;
     Ok(report)

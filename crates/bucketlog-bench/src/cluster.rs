@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bucketlog::cluster::{Cluster, ClusterOptions, Launch, Launcher, Node, Role};
@@ -11,7 +12,11 @@ use tempfile::TempDir;
 use crate::faults::schedule::{Action, Fault, NodeName};
 use crate::node::state::{FaultDirectory, FaultSetup};
 use crate::options::CommonOptions;
+use crate::plan::create_window;
 use crate::progress::report_progress;
+
+/// The leader window of the measurements that have no option for it.
+pub const DEFAULT_WINDOW: Duration = Duration::from_secs(60);
 
 pub struct TestCluster {
     pub cluster: Cluster,
@@ -27,6 +32,26 @@ pub fn list_node_names(provider_count: usize, options: &CommonOptions) -> Vec<No
 
 pub fn get_fault_directory(node: &Node) -> FaultDirectory {
     FaultDirectory(node.directory.join("faults"))
+}
+
+/// Runs `measure` on a new cluster of three providers, which it destroys afterwards, also on a signal.
+pub async fn run_on_three_providers<T>(
+    window: Duration,
+    options: &CommonOptions,
+    default_cpus: &[usize],
+    measure: impl AsyncFnOnce(&TestCluster) -> Result<T>,
+) -> Result<T> {
+    let cluster = TestCluster::create(3, create_window(window, false), &[], options, default_cpus)?;
+    let start_and_measure = async {
+        cluster.cluster.start_all().await?;
+        measure(&cluster).await
+    };
+    let result = tokio::select! {
+        result = start_and_measure => result,
+        _ = bucketlog_rpc::wait_for_termination() => Err(anyhow::anyhow!("interrupted by a signal")),
+    };
+    cluster.destroy().await?;
+    result
 }
 
 impl TestCluster {

@@ -18,10 +18,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::TestCluster;
+use crate::cluster::{TestCluster, run_on_three_providers};
 use crate::devices::link::{DeviceConnector, LinkShape, Traffic};
 use crate::options::CommonOptions;
-use crate::plan::create_window;
 use crate::report::get_percentile_ms;
 
 const BLOB_BYTES: usize = 256 << 10;
@@ -90,20 +89,13 @@ enum Direction {
 pub async fn measure_links(options: &LinkOptions, available_cpus: &[usize]) -> Result<Vec<LinkReport>> {
     ensure!((1..=1 << 30).contains(&options.size.0), "--size is {}, but must be from 1 B to 1 GiB", options.size);
     ensure!(options.window.as_millis() > 0, "--window must be at least 1ms");
-    let cluster = TestCluster::create(3, create_window(options.window, false), &[], &options.common, available_cpus)?;
-    let (genesis, contents, host_count) =
-        (cluster.cluster.genesis(), generate_bytes(options.size.0 as usize), AtomicU32::new(0));
-    let measure_all = async {
-        cluster.cluster.start_all().await?;
+    let (contents, host_count) = (generate_bytes(options.size.0 as usize), AtomicU32::new(0));
+    let measure_all = async |cluster: &TestCluster| {
+        let genesis = cluster.cluster.genesis();
         let build_test = |shape| LinkTest { genesis, shape, options, contents: &contents, host_count: &host_count };
         try_join_all(options.link.iter().map(|shape| build_test(*shape).measure_link())).await
     };
-    let result = tokio::select! {
-        result = measure_all => result,
-        _ = bucketlog_rpc::wait_for_termination() => Err(anyhow::anyhow!("interrupted by a signal")),
-    };
-    cluster.destroy().await?;
-    result
+    run_on_three_providers(options.window, &options.common, available_cpus, measure_all).await
 }
 
 struct LinkTest<'a> {

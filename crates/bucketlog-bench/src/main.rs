@@ -88,10 +88,22 @@ fn main() -> ExitCode {
     let (plan, scenario) = match command {
         Command::Provider(command) => return get_exit_code(node::run_provider(command).map(|()| 0)),
         Command::Ledger(command) => return get_exit_code(node::run_ledger(command).map(|()| 0)),
-        Command::Autosave(options) => return get_exit_code(run_autosave(&options, json)),
-        Command::Reads(options) => return get_exit_code(run_reads(&options, json)),
-        Command::Transport(options) => return get_exit_code(run_transport(&options, json)),
-        Command::Links(options) => return get_exit_code(run_links(&options, json)),
+        Command::Autosave(options) => {
+            let measure = async |cpus: &[usize]| measure_autosave(&options, cpus).await;
+            return run_measurement(&options.common, json, measure, |report| Ok(toml::to_string(report)?));
+        }
+        Command::Reads(options) => {
+            let measure = async |cpus: &[usize]| reads::measure_reads(&options, cpus).await;
+            return run_measurement(&options.common, json, measure, |reports| Ok(reads::format_reports(reports)));
+        }
+        Command::Transport(options) => {
+            let measure = async |cpus: &[usize]| measure_transport(&options, cpus).await;
+            return run_measurement(&options.common, json, measure, |report| Ok(toml::to_string(report)?));
+        }
+        Command::Links(options) => {
+            let measure = async |cpus: &[usize]| links::measure_links(&options, cpus).await;
+            return run_measurement(&options.common, json, measure, |reports| Ok(links::format_reports(reports)));
+        }
         Command::Run(options) => (Plan::from_options(*options), None),
         Command::Scenario(options) => (options.build_plan(), Some(*options)),
     };
@@ -108,40 +120,17 @@ fn run_plan(plan: Plan) -> Result<RunOutput> {
     run_on_generator_cpus(&plan.common.clone(), async |available_cpus| execute_plan(plan, available_cpus).await)
 }
 
-/// Returns the exit code.
-fn run_reads(options: &ReadOptions, is_json: bool) -> Result<u8> {
-    let measure = async |available_cpus: &[usize]| reads::measure_reads(options, available_cpus).await;
-    let reports = run_on_generator_cpus(&options.common, measure)?;
-    let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { reads::format_reports(&reports) };
-    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
-    Ok(0)
-}
-
-/// Returns the exit code.
-fn run_links(options: &LinkOptions, is_json: bool) -> Result<u8> {
-    let measure = async |available_cpus: &[usize]| links::measure_links(options, available_cpus).await;
-    let reports = run_on_generator_cpus(&options.common, measure)?;
-    let text = if is_json { serde_json::to_string(&reports)? + "\n" } else { links::format_reports(&reports) };
-    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
-    Ok(0)
-}
-
-/// Returns the exit code.
-fn run_transport(options: &TransportOptions, is_json: bool) -> Result<u8> {
-    let measure = async |available_cpus: &[usize]| measure_transport(options, available_cpus).await;
-    let report = run_on_generator_cpus(&options.common, measure)?;
-    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { toml::to_string(&report)? };
-    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
-    Ok(0)
-}
-
-/// Returns the exit code.
-fn run_autosave(options: &AutosaveOptions, is_json: bool) -> Result<u8> {
-    let measure = async |available_cpus: &[usize]| measure_autosave(options, available_cpus).await;
-    let report = run_on_generator_cpus(&options.common, measure)?;
-    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { toml::to_string(&report)? };
-    std::io::stdout().write_all(text.as_bytes()).context("cannot write the report")?;
-    Ok(0)
+/// Runs `measure`, and prints its report as JSON or with `format_report`.
+fn run_measurement<T: serde::Serialize>(
+    options: &CommonOptions,
+    is_json: bool,
+    measure: impl AsyncFnOnce(&[usize]) -> Result<T>,
+    format_report: impl FnOnce(&T) -> Result<String>,
+) -> ExitCode {
+    get_exit_code(run_on_generator_cpus(options, measure).and_then(|report| {
+        let text = if is_json { serde_json::to_string(&report)? + "\n" } else { format_report(&report)? };
+        std::io::stdout().write_all(text.as_bytes()).context("cannot write the report").map(|()| 0)
+    }))
 }
 
 /// Runs `work` in a new runtime, and passes it the CPUs that the process could use before.

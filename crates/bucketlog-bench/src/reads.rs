@@ -18,12 +18,11 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::cluster::TestCluster;
+use crate::cluster::{DEFAULT_WINDOW, TestCluster, run_on_three_providers};
 use crate::faults::disk::list_files;
 use crate::load::buckets::BucketTable;
 use crate::load::trace::Placement;
 use crate::options::{CommonOptions, parse_bounded};
-use crate::plan::create_window;
 use crate::progress::report_progress;
 use crate::report::get_percentile_ms;
 use crate::run::{create_client, list_providers};
@@ -64,18 +63,11 @@ type PhaseResult = Result<(u64, Vec<u64>)>;
 
 /// Runs all phases on a new cluster of three providers.
 pub async fn measure_reads(options: &ReadOptions, available_cpus: &[usize]) -> Result<Vec<PhaseReport>> {
-    let window = create_window(Duration::from_secs(60), false);
-    let cluster = TestCluster::create(3, window, &[], &options.common, available_cpus)?;
-    let result = tokio::select! {
-        result = run_phases(options, &cluster) => result,
-        _ = bucketlog_rpc::wait_for_termination() => Err(anyhow::anyhow!("interrupted by a signal")),
-    };
-    cluster.destroy().await?;
-    result
+    let measure = async |cluster: &TestCluster| run_phases(options, cluster).await;
+    run_on_three_providers(DEFAULT_WINDOW, &options.common, available_cpus, measure).await
 }
 
 async fn run_phases(options: &ReadOptions, cluster: &TestCluster) -> Result<Vec<PhaseReport>> {
-    cluster.cluster.start_all().await?;
     let create_buckets = async |count: u64| {
         let client = create_client(cluster.cluster.genesis().clone(), &options.common)?;
         let providers = list_providers(&client, Some(cluster)).await?;
