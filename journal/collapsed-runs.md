@@ -54,4 +54,19 @@ The peak is still above twice. That was one run on a loaded machine, and it chec
 A fault test and a review found that copies of a collapsed log could fail for good. A copy applied a voter's checks, but it receives old collapse entries
 after the runs have grown, and skips those that are themselves collapsed. An older entry split a newer run, and valid entries exceeded the limit on newly
 collapsed entries. A copy now counts the proofs that a run would lose, and stores no intermediate checkpoint while a run is unproven. A run also keeps the latest
-checkpoint's peaks, and voters check its byte bounds. `collapsed_copy` simulates these cases; the main simulation generates no collapse entries.
+checkpoint's peaks, and voters check its byte bounds. `collapsed_copy` simulates these cases.
+
+## What the main simulation found
+
+`bucketlog-sim run --collapses` lowers the delay to between 1 ms and 2 s, and the fewest removed entries to 2. About one seed in 1,000 failed at first.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 6102 | A primary that had not yet heard from the ledger used its own clock, an hour ahead. With the adversary it saved a horizon in the future, which expired every new write. | Only the ledger's clock counts. |
+| 153 | The same clock let a primary propose an entry that the other honest one refused for an hour, also after the ledger had decided it. | A decided value's time is not checked again. |
+| 65 | A read had two known sizes in different runs. The collapse entry of one also listed an older part of the other, and the device used that. | It uses the latest entry. |
+| 2118 | A primary that the adversary kept one round behind answered an expired write with `CatchingUp`, so the client never finished. | The horizon never falls, so that refusal needs no current log. |
+| 369 of the collusion simulation | The honest primary copied a forged run across a size that it had co-signed, and co-signed again. The colluders had the hashes to prove the conflict, and so could have it slashed. | The ledger does not slash a conflict that needs a prefix proof. |
+
+For the last, the primary cannot check the run. Abstaining after such a copy would cost honest buckets a voter, and a new boot ID for one bucket would need its own signature
+batches. The rule gives up little: no part of the product builds prefix proofs, and a guilty provider could already [vary its boot ID](false-blame.md).

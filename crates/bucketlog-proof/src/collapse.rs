@@ -159,9 +159,11 @@ impl DeletionProof {
 impl VerifiedCheckpoint {
     /// Returns the run inside which the log of `old_size` entries ends, and its horizon, if one of `collapses` proves one.
     pub fn find_split_run(&self, old_size: u64, collapses: &[DeletionProof]) -> Option<(RunBounds, Horizon)> {
-        let (proof, run) = collapses.iter().find_map(|proof| {
+        let runs = collapses.iter().filter_map(|proof| {
             Some((proof, Collapse::from_entry(&proof.entry)?.runs.into_iter().find(|run| run.splits_at(old_size))?))
-        })?;
+        });
+        // An earlier collapse entry, which is there for another of its runs, may list a part of this run.
+        let (proof, run) = runs.max_by_key(|(proof, _)| proof.proof.sequence)?;
         proof.verify_collapse(self).ok()?;
         Some((run, Horizon::from_header(&proof.entry.header)?))
     }

@@ -21,6 +21,10 @@ impl ReceiptClock {
         self.origin_ms = Some(time_ms.saturating_sub(now.monotonic_us / 1000).max(lowest_ms));
     }
 
+    pub fn has_reading(&self) -> bool {
+        self.origin_ms.is_some()
+    }
+
     /// Returns the estimated ledger time, or the local time before the first reading.
     pub fn get_time_ms(&self, now: Now) -> u64 {
         self.origin_ms.map_or(now.unix_ms, |origin_ms| origin_ms.saturating_add(now.monotonic_us / 1000))

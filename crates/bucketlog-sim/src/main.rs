@@ -64,6 +64,8 @@ fn main() -> ExitCode {
             run_seeds(scenario, seeds, get_thread_count(threads), max_failures)
         }
         Command::Trace { seed, scenario } => {
+            // The shard and the client core log why they reject a message.
+            tracing_subscriber::fmt().with_env_filter("debug").with_ansi(false).without_time().init();
             println!("{:?}", scenario.run_seed(seed, true));
             true
         }

@@ -68,7 +68,8 @@ impl ReadService {
                 return Err(Refusal::CatchingUp);
             }
             let response = ReadResponse::load(disk, &query.bucket, fetched, &query.known_sizes, &Frontier::default());
-            Ok((Box::new(response.expect(STORAGE_ERROR)), proof))
+            // A copy may have collapsed a known size before it stores a checkpoint that has the collapse entry.
+            Ok((Box::new(response.map_err(|_| Refusal::CatchingUp)?), proof))
         });
         Some(Packet::ReadReply { request_id: token.request_id, result })
     }

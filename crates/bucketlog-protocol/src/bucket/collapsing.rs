@@ -32,7 +32,7 @@ impl Bucket {
         }
     }
 
-    /// Returns true if `entry` is a collapse entry that may not follow the latest checkpoint.
+    /// Returns true if `entry` is a collapse entry that this primary must not queue.
     ///
     /// Only another collapse entry can make a valid one invalid, and it then fails [`Self::is_authorized`].
     pub(super) fn is_invalid_collapse(
@@ -40,9 +40,30 @@ impl Bucket {
         context: &Context<impl Storage>,
         entry: &Entry,
     ) -> Result<bool, StorageError> {
+        // A peer that starts during a ledger outage cannot check the horizon, so the round would wait for the ledger.
+        Ok((entry.header.kind == EntryKind::Collapse && !context.is_ledger_connected)
+            || Self::has_premature_horizon(context, &entry.header)
+            || self.has_invalid_runs(context, entry)?)
+    }
+
+    /// Returns true for a collapse entry unless the ledger's clock shows that its horizon is old enough.
+    ///
+    /// The local clock is no substitute: if it is ahead, one adversary could save a horizon that expires future writes.
+    pub(super) fn has_premature_horizon(context: &Context<impl Storage>, header: &EntryHeader) -> bool {
+        Horizon::from_header(header).is_some_and(|horizon| {
+            let due_ms = horizon.write_time_us / 1000 + context.config.collapse_delay.as_millis() as u64;
+            !context.receipt_clock.has_reading() || context.get_ledger_time_ms() < due_ms
+        })
+    }
+
+    /// Returns true if `entry` is a collapse entry that may not follow the latest checkpoint.
+    pub(super) fn has_invalid_runs(
+        &self,
+        context: &Context<impl Storage>,
+        entry: &Entry,
+    ) -> Result<bool, StorageError> {
         let Some(horizon) = Horizon::from_header(&entry.header) else { return Ok(false) };
-        let max_time_ms = context.get_ledger_time_ms().saturating_sub(context.config.collapse_delay.as_millis() as u64);
-        let collapse = Collapse::from_entry(entry).filter(|_| horizon.write_time_us / 1000 <= max_time_ms);
+        let collapse = Collapse::from_entry(entry);
         let min_removed_count = context.config.min_collapsed_count;
         let rules =
             CollapseRules { reader: &context.storage, checkpoint: &self.checkpoint, horizon, min_removed_count };

@@ -96,7 +96,12 @@ impl Bucket {
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
                 self.verify_entry(context, signed, id)?;
             }
-            if self.is_invalid_collapse(context, &signed.entry)? {
+            // One of the two primaries that supported a decided value is honest, and has checked the time.
+            if Self::has_premature_horizon(context, &signed.entry.header) && self.decision != Some(proposal.to_value())
+            {
+                return Err(reject_proposal("the horizon of a collapse entry is too recent"));
+            }
+            if self.has_invalid_runs(context, &signed.entry)? {
                 return Err(reject_proposal("a collapse entry removes an entry that must stay"));
             }
             if self.find_in_log(context, &signed.entry.header, id)?.is_some() {

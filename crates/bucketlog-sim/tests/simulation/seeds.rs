@@ -44,3 +44,11 @@ fn first_collapse_seeds_pass_with_catch_up_disk_loss_and_migration() {
     assert!(total.activated_epoch_count > 100, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
+
+/// Seed 65 has two versions of one run in a read, and the others a wrong clock at a collapse, or a lagging primary.
+#[test]
+fn collapse_seeds_that_once_failed_pass() {
+    for seed in [65, 153, 2118, 4540, 6102, 6993] {
+        run_collapse_seed(seed, false, false);
+    }
+}
