@@ -51,3 +51,13 @@ buckets, 40,000 writes/s to 600,000 of them, and 150 migrations per second. The 
 injected. A minute later storage challenges began to fail, and all 60 providers were slashed and evicted. 21,713 migrations
 completed, and 6,681 writes timed out. The likely chain is that the ledger was overloaded, and challenge deadlines kept
 running; that was not verified.
+
+## Many buckets moving at once
+
+In `scenario faulty-primary --behavior equivocate` on 8 cores, the eviction moves 50,000 buckets, and each write needs a lookup. 14,287 of 300,000 writes
+timed out at 89434b2. A provider refused any lookup beyond 16, and each client repeated its append, with the blob, until its lookup got through.
+Those repetitions took the CPU that the lookups needed, and the rate fell to 600 writes/s.
+
+An operation now waits for its bucket's running lookup, and a provider runs 128 lookups and queues the others for 1 s. In one run with both changes,
+no write timed out, and the slowest took 8.5 s. The ledger nodes then used over half of the machine, so a cheaper lookup is the next step. A provider
+could cache the three providers' proofs, and fetch epochs' proofs in batches.

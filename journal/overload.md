@@ -67,6 +67,24 @@ ledger decided 0.1% of the rounds. But p50 and p99 were 116 and 286 ms for write
 of 100 ms. Six cores were idle. The suspects are [step pacing](step-pacing.md), which a read passes up to five times, and disk reads that delay
 syncs. Neither was tested. Overload by separate devices, which have no backlog to limit, was not measured on real processes.
 
+## What the simulator's test detects
+
+`three_times_the_capacity_costs_only_the_excess` offers 600 writes/s for 8 s to providers that save 200, with the real client core. Each row
+restores an old behavior, at efdeede.
+
+| Variant | Entries saved | Rounds decided by the ledger | Test |
+|---|--:|--:|---|
+| **None** | 1,691 | 0 | Passes |
+| Timeouts do not follow the load | 848 | 667 | Fails |
+| A retry is a takeover | 1,584 | 142 | Fails |
+| Forwarded entries have no margin | 1,613 | 27 | Fails |
+| A queue of 8,192 entries | 1,406 | 9 | Fails |
+| The client has no limit | 1,684 | 0 | Passes. `backlog_of_one_client_causes_fewer_retries_than_writes` fails, with 48,340 retries. |
+| The client's timeout ignores the median latency | 1,669 | 0 | Passes |
+| All of these | 720 | 536 | Fails |
+
+So it reproduces the collapse. It has a fixed queue limit, so it covers neither the adaptive limit nor the read quota.
+
 ## Rejected without building
 
 - *Refuse while the vote latency is above a target.* The signal arrives a queue length late, so the queue would overshoot by
