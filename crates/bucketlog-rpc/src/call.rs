@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use parking_lot::Mutex;
-use tokio::io::AsyncBufReadExt;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 use tonic::body::Body;
 use tonic::service::Routes;
@@ -20,7 +20,6 @@ use tonic::{Request, Status};
 use tower::ServiceExt;
 
 use crate::codec::decode_bounded;
-use crate::link::read_bytes;
 use crate::provider::MAX_APPEND_BATCH_BYTES;
 use crate::{ConnectionBudget, MAX_MESSAGE_BYTES, Permit, ResponsePermits, encode_overload, proto};
 
@@ -167,4 +166,15 @@ fn reserve_excess(budget: &ConnectionBudget, byte_count: usize) -> Result<Option
 
 fn reserve_buffer(budget: &ConnectionBudget, byte_count: usize) -> Result<Permit, Status> {
     budget.reserve_request(byte_count).map_err(encode_overload)
+}
+
+/// Like `read_exact`, without filling the buffer with zeros first.
+async fn read_bytes(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut reader) = (Vec::with_capacity(length), reader.take(length as u64));
+    while bytes.len() < length {
+        if reader.read_buf(&mut bytes).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(bytes)
 }

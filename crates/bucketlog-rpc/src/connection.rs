@@ -9,7 +9,7 @@ use bucketlog_proof::PublicKey;
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -56,7 +56,7 @@ pub fn connect_through(
     let address: Arc<str> = address.into();
     let open_stream = move |_| {
         let (connector, config, address) = (connector.clone(), config.clone(), address.clone());
-        async move { open_tls_stream(&*connector, config, &address).await.map(TokioIo::new) }
+        async move { open_tls_stream(&*connector, config, &address, buffer_socket).await.map(TokioIo::new) }
     };
     // The connector performs TLS, so tonic sees a plaintext endpoint.
     Endpoint::from_static("http://bucketlog")
@@ -68,22 +68,25 @@ pub fn connect_through(
         .connect_with_connector_lazy(tower::service_fn(open_stream))
 }
 
-pub(crate) async fn open_tls_stream(
+pub(crate) async fn open_tls_stream<S: AsyncRead + AsyncWrite + Unpin>(
     connector: &dyn Connector,
     config: Arc<ClientConfig>,
     address: &str,
-) -> io::Result<TlsStream<Socket>> {
+    wrap_socket: fn(TcpStream) -> S,
+) -> io::Result<TlsStream<S>> {
     let handshake = async {
-        let socket = prepare_socket(connector.open_stream(address).await?)?;
-        TlsConnector::from(config).connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, socket).await
+        let socket = connector.open_stream(address).await?;
+        socket.set_nodelay(true)?;
+        TlsConnector::from(config)
+            .connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, wrap_socket(socket))
+            .await
     };
     let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
     result.map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
 }
 
-pub(crate) fn prepare_socket(stream: TcpStream) -> io::Result<Socket> {
-    stream.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+pub(crate) fn buffer_socket(stream: TcpStream) -> Socket {
+    BufReader::with_capacity(READ_BUFFER_BYTES, stream)
 }
 
 /// Returns a failed call's message and root cause as one printable line.

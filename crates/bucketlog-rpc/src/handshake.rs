@@ -8,7 +8,7 @@ use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_protocol::device::{FrameEncoder, Overload, OverloadCause, Response};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustls::ServerConfig;
+use rustls::{ServerConfig, ServerConnection};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,12 +16,12 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::admission::{Pacer, Resource};
-use crate::connection::{HANDSHAKE_TIMEOUT, Socket, prepare_socket};
+use crate::connection::{HANDSHAKE_TIMEOUT, Socket, buffer_socket};
 use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
 use crate::server::get_node_source;
 use crate::tls::parse_binding;
-use crate::{ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream, Permit, TlsIdentity};
+use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket};
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
@@ -84,20 +84,21 @@ impl<H: ConnectionHandler> Acceptor<H> {
     }
 
     async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
+        stream.set_nodelay(true)?;
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
-        if start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == DEVICE_PROTOCOL)) {
+        let [is_device, is_link] = [DEVICE_PROTOCOL, LINK_PROTOCOL]
+            .map(|protocol| start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == protocol)));
+        if is_device {
             return self.accept_device(start, budget).await;
         }
-        let start = StartHandshake::from_parts(start.accepted, prepare_socket(start.io)?);
-        let stream = start.into_stream(self.default_config.clone()).await?;
-        // The handshake has verified the binding.
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let caller = certificate.map(|certificate| parse_binding(certificate, &self.network)).transpose()?;
-        let caller = caller.map(|binding| binding.signer);
-        if stream.get_ref().1.alpn_protocol() == Some(LINK_PROTOCOL) {
-            let peer = caller.ok_or("a link needs a client certificate")?;
-            return Ok(Accepted::Link(LinkStream::new(stream.into(), peer)?));
+        if is_link {
+            let (socket, tls) = start.into_stream(self.default_config.clone()).await?.into_inner();
+            let peer = self.get_caller(&tls)?.ok_or("a link needs a client certificate")?;
+            return Ok(Accepted::Link(LinkStream::new((socket, tls), peer)?));
         }
+        let start = StartHandshake::from_parts(start.accepted, buffer_socket(start.io));
+        let stream = start.into_stream(self.default_config.clone()).await?;
+        let caller = self.get_caller(stream.get_ref().1)?;
         let permit = match caller.and_then(|caller| get_node_source(&*self.handler, caller)) {
             Some(source) => budget.admission().create_budget(source).reserve_connection()?,
             None => budget.reserve_connection()?,
@@ -105,8 +106,13 @@ impl<H: ConnectionHandler> Acceptor<H> {
         Ok(Accepted::Http2 { stream: stream.into(), caller, permit })
     }
 
+    /// Returns the identity in the client's certificate, which the handshake has verified.
+    fn get_caller(&self, tls: &ServerConnection) -> Result<Option<PublicKey>, rustls::Error> {
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        certificate.map(|certificate| Ok(parse_binding(certificate, &self.network)?.signer)).transpose()
+    }
+
     async fn accept_device(&self, start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
-        start.io.set_nodelay(true)?;
         let overload = match budget.reserve_connection() {
             Ok(permit) => return Ok(Accepted::Device { start: Box::new(start), permit }),
             Err(overload) => overload,
@@ -132,7 +138,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         &self,
         start: Box<StartHandshake<TcpStream>>,
         budget: &ConnectionBudget,
-    ) -> Result<DeviceStream, Box<dyn Error + Send + Sync>> {
+    ) -> Result<TlsSocket, Box<dyn Error + Send + Sync>> {
         let refuse = || budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
         let delay = self.schedule_device(budget, MAX_DEVICE_DELAY).ok_or_else(refuse)?;
         wait_unless_zero(delay).await;
@@ -140,7 +146,11 @@ impl<H: ConnectionHandler> Acceptor<H> {
             self.device_pacer.lock().remove_work(HANDSHAKE_COST, get_device_share(budget));
             return Err("the device closed the connection while it waited".into());
         }
-        Ok(DeviceStream::new(timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??)?)
+        // A small response can overtake only those bytes of a download that are not yet in the kernel.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&start.io).set_tcp_notsent_lowat(16 << 10)?;
+        let stream = timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??;
+        Ok(TlsSocket::new(stream.into_inner()))
     }
 
     /// Returns the delay of one more handshake, unless it exceeds `max_delay`.

@@ -2,19 +2,25 @@
 //!
 //! A network has thousands of lightly loaded links, so the cost per frame matters, and HTTP/2 adds nothing to them.
 
+use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bucketlog_proof::PublicKey;
-use bytes::Buf;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio_rustls::TlsStream;
+use bytes::{Buf, Bytes, BytesMut};
+use parking_lot::Mutex;
+use rustls::Connection;
+use tokio::net::TcpStream;
 
-use crate::connection::{MAX_MESSAGE_BYTES, Socket, open_tls_stream};
+use crate::connection::{MAX_MESSAGE_BYTES, open_tls_stream};
 use crate::tls::TlsIdentity;
+use crate::{DirectConnector, TlsSocket};
 
 /// The ALPN name that selects a link instead of HTTP/2.
 pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/1";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-bucketlog-link/1";
+const MAX_READ_BYTES: usize = 256 << 10;
 
 pub struct LinkStream {
     /// The identity that the other end proved.
@@ -25,60 +31,75 @@ pub struct LinkStream {
     pub writer: FrameWriter,
 }
 
-pub struct FrameReader(ReadHalf<TlsStream<Socket>>);
-pub struct FrameWriter(WriteHalf<TlsStream<Socket>>);
+pub struct FrameReader {
+    socket: Arc<Mutex<TlsSocket>>,
+    /// The bytes after the last returned frame.
+    plaintext: BytesMut,
+}
+
+pub struct FrameWriter(Arc<Mutex<TlsSocket>>);
 
 impl LinkStream {
     /// Opens a link to the provider at `address` (`host:port`), which must prove the identity `peer`.
     pub async fn connect(identity: &TlsIdentity, address: &str, peer: PublicKey) -> io::Result<Self> {
         let config = identity.build_client_config(peer, LINK_PROTOCOL);
-        Self::new(open_tls_stream(&crate::DirectConnector, config.into(), address).await?.into(), peer)
+        Self::new(open_tls_stream(&DirectConnector, config.into(), address, |socket| socket).await?.into_inner(), peer)
     }
 
-    pub(crate) fn new(stream: TlsStream<Socket>, peer: PublicKey) -> io::Result<Self> {
-        let shared_secret = match &stream {
-            TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None),
-            TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None),
-        };
-        let shared_secret = shared_secret.map_err(io::Error::other)?;
-        let (reader, writer) = tokio::io::split(stream);
-        Ok(Self { peer, shared_secret, reader: FrameReader(reader), writer: FrameWriter(writer) })
+    pub(crate) fn new((socket, tls): (TcpStream, impl Into<Connection>), peer: PublicKey) -> io::Result<Self> {
+        let tls: Connection = tls.into();
+        let shared_secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
+        let socket = Arc::new(Mutex::new(TlsSocket::new((socket, tls))));
+        let reader = FrameReader { socket: socket.clone(), plaintext: BytesMut::new() };
+        Ok(Self { peer, shared_secret, reader, writer: FrameWriter(socket) })
     }
 }
 
 impl FrameReader {
     /// Returns the next frame. The link is unusable after an error or a cancellation.
-    pub async fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+    pub async fn read_frame(&mut self) -> io::Result<Bytes> {
         self.read_limited_frame(MAX_MESSAGE_BYTES).await
     }
 
     /// Like [`Self::read_frame`], but refuses a frame of more than `max_bytes` before it allocates.
-    pub async fn read_limited_frame(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
-        let length = self.0.read_u32_le().await? as usize;
+    pub async fn read_limited_frame(&mut self, max_bytes: usize) -> io::Result<Bytes> {
+        self.fill_plaintext(size_of::<u32>()).await?;
+        let length = self.plaintext.get_u32_le() as usize;
         if length > max_bytes {
             let reason = format!("the frame has {length} bytes, expected at most {max_bytes}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        read_bytes(&mut self.0, length).await
-    }
-}
-
-/// Like `read_exact`, without filling the buffer with zeros first.
-pub(crate) async fn read_bytes(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut reader) = (Vec::with_capacity(length), reader.take(length as u64));
-    while bytes.len() < length {
-        if reader.read_buf(&mut bytes).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        if let Some(missing_bytes @ 1..) = length.checked_sub(self.plaintext.len()) {
+            // The last read may pass the frame's end, and growing the buffer then would copy the frame.
+            self.plaintext.reserve(missing_bytes + length.min(MAX_READ_BYTES));
+            self.fill_plaintext(length).await?;
         }
+        let is_last = self.plaintext.len() == length;
+        Ok(if is_last { std::mem::take(&mut self.plaintext) } else { self.plaintext.split_to(length) }.freeze())
     }
-    Ok(bytes)
+
+    async fn fill_plaintext(&mut self, min_length: usize) -> io::Result<()> {
+        while self.plaintext.len() < min_length {
+            poll_fn(|context| self.socket.lock().poll_read(context, &mut self.plaintext, MAX_READ_BYTES)).await?;
+        }
+        Ok(())
+    }
 }
 
 impl FrameWriter {
-    /// Sends `frame`. The link is unusable after an error or a cancellation.
+    /// Sends `frame`. The link is unusable after an error.
     pub async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.queue_frame(frame)?;
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    /// Encrypts `frame`. The caller completes [`Self::poll_flush`] before the next one, which bounds the buffer.
+    pub fn queue_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         let prefix = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
-        self.0.write_all_buf(&mut Buf::chain(&prefix[..], frame)).await?;
-        self.0.flush().await
+        self.0.lock().write_plaintext([&prefix, frame])
+    }
+
+    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.0.lock().poll_flush(context)
     }
 }

@@ -27,7 +27,7 @@ use crate::connection::{CONNECTION_WINDOW_BYTES, KEEPALIVE_TIMEOUT, MAX_FRAME_BY
 use crate::handshake::{Accepted, Acceptor};
 use crate::paced_stream::PacedStream;
 use crate::{
-    Admission, AdmissionConfig, CallerClass, ConnectionBudget, DeviceStream, LinkStream, Permit, Source, TlsIdentity,
+    Admission, AdmissionConfig, CallerClass, ConnectionBudget, LinkStream, Permit, Source, TlsIdentity, TlsSocket,
 };
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
@@ -46,11 +46,7 @@ pub trait ConnectionHandler: Send + Sync + 'static {
     fn accept_link(self: Arc<Self>, _link: LinkStream) {}
 
     /// The connection closes when the future completes.
-    fn serve_device(
-        self: Arc<Self>,
-        _stream: DeviceStream,
-        _budget: ConnectionBudget,
-    ) -> impl Future<Output = ()> + Send {
+    fn serve_device(self: Arc<Self>, _stream: TlsSocket, _budget: ConnectionBudget) -> impl Future<Output = ()> + Send {
         async {}
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
-use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, DeviceStream, LinkStream};
+use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, LinkStream, TlsSocket};
 use tokio::time::timeout;
 
 pub(crate) use self::clients::{Clients, wait_for_round};
@@ -47,7 +47,7 @@ impl ConnectionHandler for Session {
         crate::peer::accept_link(self, link);
     }
 
-    fn serve_device(self: Arc<Self>, stream: DeviceStream, budget: ConnectionBudget) -> impl Future<Output = ()> {
+    fn serve_device(self: Arc<Self>, stream: TlsSocket, budget: ConnectionBudget) -> impl Future<Output = ()> {
         device::serve_connection(self, stream, budget)
     }
 }

@@ -14,7 +14,8 @@ use bucketlog_protocol::device::{
     Response,
 };
 use bucketlog_rpc::provider::AppendRequest;
-use bucketlog_rpc::{ConnectionBudget, DeviceStream, Permit, SOCKET_BYTE_COST, SOCKET_READ_COST};
+use bucketlog_rpc::{ConnectionBudget, Permit, SOCKET_BYTE_COST, SOCKET_READ_COST, TlsSocket};
+use bytes::BytesMut;
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::calls::Calls;
@@ -28,13 +29,15 @@ use crate::session::Session;
 mod calls;
 mod output;
 
+/// Bounds the input that a paused connection holds.
+const MAX_READ_BYTES: usize = 64 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_millis(IDLE_TIMEOUT_MS);
 /// A connection that accepts no byte for this long is closed if other requests need the memory of its responses.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn serve_connection(
     session: Arc<Session>,
-    stream: DeviceStream,
+    stream: TlsSocket,
     budget: ConnectionBudget,
 ) -> impl Future<Output = ()> {
     let now = Instant::now();
@@ -42,7 +45,7 @@ pub(super) fn serve_connection(
     let mut connection = Box::new(Connection {
         stream,
         decoder: FrameDecoder::new(MAX_REQUEST_BYTES),
-        input: Vec::new(),
+        input: BytesMut::new(),
         resume_time: None,
         activity_time: now,
         uploads: Vec::new(),
@@ -60,10 +63,10 @@ pub(super) fn serve_connection(
 
 struct Connection {
     call: ReadCall,
-    stream: DeviceStream,
+    stream: TlsSocket,
     decoder: FrameDecoder,
     /// The plaintext that was not decoded before the connection paused.
-    input: Vec<u8>,
+    input: BytesMut,
     /// The time until which no request is decoded, because the address is above its rate.
     resume_time: Option<Instant>,
     /// The time of the latest input.
@@ -99,12 +102,11 @@ impl Connection {
                 if !self.input.is_empty() {
                     return Poll::Ready(Ok(()));
                 }
-                if let Poll::Ready(input) = self.stream.poll_read(context)? {
+                if self.stream.poll_read(context, &mut self.input, MAX_READ_BYTES)?.is_ready() {
                     self.activity_time = Instant::now();
                     self.add_pause(
-                        self.call.budget.charge_work(SOCKET_READ_COST + SOCKET_BYTE_COST * input.len() as u32),
+                        self.call.budget.charge_work(SOCKET_READ_COST + SOCKET_BYTE_COST * self.input.len() as u32),
                     );
-                    self.input = input;
                     return Poll::Ready(Ok(()));
                 }
             }
@@ -166,7 +168,7 @@ impl Connection {
                 break;
             }
         }
-        self.input = remaining.to_vec();
+        self.input = remaining.into();
         let chunk_byte_count = self.decoder.count_chunk_bytes();
         if chunk_byte_count > old_byte_count {
             self.output.queue_response(0, &Response::Received { chunk_byte_count });

@@ -4,7 +4,7 @@ use std::io;
 use std::task::Context;
 
 use bucketlog_protocol::device::{FrameEncoder, MAX_WHOLE_MESSAGE_BYTES, Response};
-use bucketlog_rpc::{DeviceStream, Permit};
+use bucketlog_rpc::{Permit, TlsSocket};
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -80,7 +80,7 @@ impl OutputQueue {
     }
 
     /// Writes until the queue is empty or the socket is full. Returns the IDs of the [`Self::queue_read`]s written.
-    pub fn write_responses(&mut self, context: &mut Context<'_>, stream: &mut DeviceStream) -> io::Result<Vec<u64>> {
+    pub fn write_responses(&mut self, context: &mut Context<'_>, stream: &mut TlsSocket) -> io::Result<Vec<u64>> {
         let (mut sent_ids, mut write_bytes) = (Vec::new(), MIN_WRITE_BYTES);
         loop {
             self.is_blocked = stream.poll_flush(context)?.is_pending();
@@ -92,7 +92,7 @@ impl OutputQueue {
                 sent_ids.extend(self.chunked_permits.remove(&id).map(|_| id));
             }
             sent_ids.extend(std::mem::take(&mut self.small_permits).into_iter().map(|(id, _)| id));
-            stream.write_plaintext(&frames)?;
+            stream.write_plaintext([&frames])?;
             (self.small_byte_count, self.progress_time) = (0, Instant::now());
             write_bytes = MAX_WRITE_BYTES.min(2 * write_bytes);
         }
