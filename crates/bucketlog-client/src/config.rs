@@ -15,7 +15,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Timeouts and limits. None of them affects which answers are accepted.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// The time without progress after which an unsaved append ends with [`Error::Unavailable`].
+    /// The time without progress after which an unsaved append ends with [`Error::Unavailable`]. Its first receipt
+    /// counts as progress.
     pub append_timeout: Duration,
     /// The same for one read request or ledger call.
     pub read_timeout: Duration,

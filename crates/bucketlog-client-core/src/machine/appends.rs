@@ -34,6 +34,10 @@ impl ClientCore {
         let is_backdated = self.unix_ms.saturating_sub(receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2;
         let key = (receipt.proposal.epoch, receipt.proposal.proposer);
         if !is_backdated && !operation.receipts.contains(&key) {
+            // An append that has waited for its admission would otherwise time out just before it is saved.
+            if operation.receipts.is_empty() {
+                operation.progress_at = self.now;
+            }
             operation.receipts.push(key);
             self.push_event(operation.id, Event::Acknowledged(receipt), None);
         }

@@ -44,7 +44,9 @@ impl ClientCore {
                 self.start_attempt(operation, provider_index);
                 retry_at = self.get_retry_time(operation);
             } else {
-                (operation.retries.is_throttled, retry_at) = (true, self.now + MAX_BACKOFF);
+                // The throttle resumes it. This timer only tries the other primaries, ever less often in a long backlog.
+                let delay = (self.now - operation.started_at).clamp(MAX_BACKOFF, MAX_ATTEMPT_TIMEOUT);
+                (operation.retries.is_throttled, retry_at) = (true, self.now + delay);
             }
         }
         if is_append && !operation.is_slow {

@@ -1,5 +1,7 @@
 //! Appends, with faulty primaries.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use bucketlog_client::*;
@@ -191,4 +193,18 @@ async fn buckets_are_created_singly_and_in_bulk() {
     let results = client.create_buckets(&world.owner, (0..5000).map(sign_request).collect()).await.unwrap();
     let rejections = (1..5000).map(|index| Err(Error::LedgerRejected(format!("bucket index {index}"))));
     assert!(results.into_iter().eq([Ok(record)].into_iter().chain(rejections)));
+}
+
+#[tokio::test]
+async fn append_that_is_admitted_late_has_its_whole_timeout_after_the_receipt() {
+    let (world, timeout) = (World::start(), Duration::from_secs(6));
+    let bucket = world.open_bucket(timeout).await;
+    world.set_all_behaviors(Behavior::Refusing(Refusal::Overloaded));
+    let mut pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let admission_time = std::time::Instant::now();
+    world.set_all_behaviors(Behavior::Withholding);
+    assert!(pending.wait_for_receipt().await.is_some());
+    assert_eq!(pending.await.unwrap_err().kind(), ErrorKind::Unavailable);
+    assert!(admission_time.elapsed() >= timeout);
 }
