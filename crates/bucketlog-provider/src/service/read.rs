@@ -63,12 +63,13 @@ struct Access {
 
 impl ReadCall {
     pub async fn read_log(&self, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
-        self.read_range(self.build_log_access(&request, max_bytes)?, request, max_bytes).await
+        self.run_read(self.build_log_access(&request, max_bytes)?, build_range_read(request, max_bytes)).await
     }
 
     /// Like [`Self::read_log`], for a grant with which that has succeeded. Only the policy is checked again.
     pub async fn read_log_again(&self, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
-        self.read_range(Access { grant: None, ..self.build_log_access(&request, max_bytes)? }, request, max_bytes).await
+        let access = Access { grant: None, ..self.build_log_access(&request, max_bytes)? };
+        self.run_read(access, build_range_read(request, max_bytes)).await
     }
 
     pub async fn read_fresh(
@@ -80,23 +81,22 @@ impl ReadCall {
         let access = Access { is_fresh: false, ..self.build_log_access(&request, max_bytes)? };
         self.admit_read(&access).await?;
         let query = ProgressQuery { nonce, bucket: request.bucket };
-        let proof = self.call_shard(&query.bucket, || relay_read(&self.session, query, request.min_round)).await?;
-        let (response, permit) = self.read_range(Access { is_admitted: true, ..access }, request, max_bytes).await?;
+        let (min_round, is_head) = (request.min_round, request.max_count == 0);
+        let read = build_range_read(request, max_bytes);
+        // A head is read from the disk while the peers answer, and again only if their statements are newer.
+        let (proof, early_result) = tokio::try_join!(
+            self.call_shard(&query.bucket, || relay_read(&self.session, query, min_round)),
+            OptionFuture::from(is_head.then(|| self.attempt_read(&access, read.clone()))).map(Ok),
+        )?;
+        let is_current = |(response, _): &(ReadResponse, Permit)| {
+            let round = response.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.round);
+            proof.statements().iter().all(|signed| signed.statement.checkpoint.round <= round)
+        };
+        let (response, permit) = match early_result.and_then(|result| result.ok()?.ok()).filter(is_current) {
+            Some(result) => result,
+            None => self.run_read(Access { is_admitted: true, ..access }, read).await?,
+        };
         Ok(((response, proof), permit))
-    }
-
-    async fn read_range(&self, access: Access, request: ReadRequest, max_bytes: usize) -> ReadResult<ReadResponse> {
-        let ReadRequest { bucket, first_sequence, max_count, known_sizes, .. } = request;
-        self.run_read(access, move |session, state| {
-            let max_count = audit::limit_read(session, &state.checkpoint, first_sequence, max_count)?;
-            let fetched = read_limited_range(&session.store, &bucket, first_sequence, max_count, max_bytes)?;
-            let size = fetched.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
-            if fetched.range.is_none() && max_count > 0 && first_sequence < size {
-                return Err(Refusal::CatchingUp.into());
-            }
-            Ok(ReadResponse::load(&session.store, &bucket, fetched, &known_sizes, &state.end.frontier)?)
-        })
-        .await
     }
 
     pub async fn prove_entry(&self, request: ProveRequest) -> ReadResult<ProveResponse> {
@@ -297,6 +297,22 @@ impl ReadCall {
 
     fn record_refusal(&self, refusal: Refusal) -> RequestError {
         costs::record_refusal(&self.session, &self.budget, refusal, OverloadCause::ReadQueue)
+    }
+}
+
+fn build_range_read(
+    request: ReadRequest,
+    max_bytes: usize,
+) -> impl FnOnce(&Session, &BucketState) -> Result<ReadResponse, ReadError> + Clone {
+    let ReadRequest { bucket, first_sequence, max_count, known_sizes, .. } = request;
+    move |session, state| {
+        let max_count = audit::limit_read(session, &state.checkpoint, first_sequence, max_count)?;
+        let fetched = read_limited_range(&session.store, &bucket, first_sequence, max_count, max_bytes)?;
+        let size = fetched.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.size);
+        if fetched.range.is_none() && max_count > 0 && first_sequence < size {
+            return Err(Refusal::CatchingUp.into());
+        }
+        Ok(ReadResponse::load(&session.store, &bucket, fetched, &known_sizes, &state.end.frontier)?)
     }
 }
 
