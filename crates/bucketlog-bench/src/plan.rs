@@ -151,7 +151,7 @@ fn build_workload(options: &RunOptions, placement: &Placement, provider_limit: u
         let workload = if options.real.real_devices {
             plan_devices(options, &arrivals, arrivals[arrivals.len() - 1].time_us)
         } else {
-            Workload::Trace(arrivals.into())
+            Workload::Trace { arrivals: arrivals.into(), max_live_blob_count: None }
         };
         return Ok((numbers, workload));
     }

@@ -185,7 +185,7 @@ async fn run_phases(
     };
     // A trace may end with a burst, so its rates include the completion of its last operations.
     let end_us = match plan.workload {
-        Workload::Trace(_) => operations.iter().map(|operation| operation.end_us).max().unwrap_or(0),
+        Workload::Trace { .. } => operations.iter().map(|operation| operation.end_us).max().unwrap_or(0),
         _ => generator.get_end_us(),
     };
     let (first, last) = (measurement.find_sample(plan.warm_up_us.min(end_us)), measurement.find_sample(end_us));

@@ -15,7 +15,7 @@ use crate::faults::schedule::{Action, Fault, Isolation, NodeName, sort_schedule}
 use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
 use crate::load::workload::{Arrival, OperationMix, Workload, sample_blob_length};
-use crate::migration::manager::{ManagerPlan, ManagerTask};
+use crate::migration::manager::{ManagerPlan, ManagerTask, TACTICS};
 use crate::migration::{MigrationPlan, MigrationScenario};
 use crate::node::discard::Discard;
 use crate::options::{CommonOptions, MAX_DURATION, parse_bounded};
@@ -63,6 +63,8 @@ const MAX_MANAGER_DURATION: Duration = Duration::from_secs(900);
 
 /// The audits that find an evasive provider's dropped blobs until it is avoided, on average.
 const AVOIDANCE_HIT_COUNT: u32 = 6;
+/// Stands for a lag period of an hour and an allowance of days, each of which the evasive provider uses in full.
+const EVASIVE_RECOVERY_MS: f64 = 60_000.0;
 
 #[derive(Args, Debug)]
 pub struct ScenarioOptions {
@@ -305,10 +307,20 @@ impl ScenarioOptions {
         (search_ms as u64).min(MAX_DURATION.as_millis() as u64) + VERDICT_DELAY_MS
     }
 
-    /// Adds a manager, and a tenth as many buckets on the honest providers alone, which must stay there.
+    /// Adds a fourth pass that deletes a blob of each bucket, a manager, and a tenth as many buckets on the honest
+    /// providers alone, which must stay there.
     fn build_evasive_plan(&self) -> Plan {
         let (mut plan, mut random) = (self.build_faulty_primary_plan(), SmallRng::seed_from_u64(self.common.seed));
         let first_number = plan.bucket_numbers.len() as u64;
+        let pass_ms = self.scale_count(FAULTY_PRIMARY_PASS_MS, 2_000);
+        if let Workload::Trace { arrivals, max_live_blob_count } = &mut plan.workload {
+            let get_time_us = |index| 100_000 + (3 * first_number + index) * pass_ms * 1000 / first_number;
+            let deletions = (0..first_number).map(|index| build_append(&mut random, get_time_us(index), index));
+            *arrivals = arrivals.iter().copied().chain(deletions).collect();
+            *max_live_blob_count = Some(6);
+        }
+        let recovery_time = format!("{}ms", self.scale_count(EVASIVE_RECOVERY_MS, 5_000));
+        plan.common.ledger_setting.push(toml::Table::from_iter([("max_recovery_time".into(), recovery_time.into())]));
         for number in first_number..first_number + first_number.div_ceil(10) {
             let indexes = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 3);
             plan.placement.insert(number, [0, 1, 2].map(|position| indexes.index(position) as u16 + 1));
@@ -317,7 +329,11 @@ impl ScenarioOptions {
         let detection_timeout = Duration::from_millis(self.get_detection_timeout_ms()) * AVOIDANCE_HIT_COUNT;
         plan.migrations.manager = Some(ManagerPlan {
             start_delay: Duration::from_millis(plan.faults.last().map_or(0, |fault| fault.time_ms)),
-            task: ManagerTask::LeaveEvasiveProvider { detection_timeout },
+            task: ManagerTask::LeaveEvasiveProvider {
+                detection_timeout,
+                discard: Discard::new(self.get_fraction(), false),
+                tactic_count: self.scale_count(TACTICS.len() as f64, 1) as usize,
+            },
         });
         plan
     }
@@ -380,7 +396,7 @@ impl ScenarioOptions {
             network: Network::New { provider_count: self.providers.into(), window },
             bucket_numbers: (0..bucket_count).collect(),
             placement: Placement::new(),
-            workload: Workload::Trace(arrivals.into()),
+            workload: Workload::Trace { arrivals: arrivals.into(), max_live_blob_count: None },
             migrations: MigrationPlan::default(),
             abandoned_writes: None,
             faults,

@@ -82,7 +82,7 @@ impl Generator {
                 let get_end_us = move || generator.get_end_us();
                 vec![tokio::spawn(self.devices.clone().run_schedules(plan.clone(), self.recorder.clone(), get_end_us))]
             }
-            Workload::Trace(arrivals) => {
+            Workload::Trace { arrivals, .. } => {
                 // One thread replays all of a bucket's rows, so they are submitted in order.
                 let spawn_stream = |index| {
                     let (generator, arrivals) = (self.clone(), arrivals.clone());

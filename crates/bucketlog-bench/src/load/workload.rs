@@ -35,7 +35,10 @@ pub enum Workload {
         duration_us: u64,
     },
     /// Arrivals in order of time.
-    Trace(Arc<[Arrival]>),
+    Trace {
+        arrivals: Arc<[Arrival]>,
+        max_live_blob_count: Option<u32>,
+    },
     Devices(Arc<DevicePlan>),
 }
 
@@ -110,7 +113,7 @@ impl Workload {
     pub fn get_duration_us(&self) -> u64 {
         match self {
             Self::OpenLoop { duration_us, .. } | Self::ClosedLoop { duration_us, .. } => *duration_us,
-            Self::Trace(arrivals) => arrivals.last().map_or(0, |arrival| arrival.time_us),
+            Self::Trace { arrivals, .. } => arrivals.last().map_or(0, |arrival| arrival.time_us),
             Self::Devices(plan) => plan.duration_us,
         }
     }
@@ -118,7 +121,7 @@ impl Workload {
     pub fn get_max_live_blob_count(&self) -> Option<u32> {
         match self {
             Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.max_live_blob_count,
-            Self::Trace(_) => None,
+            Self::Trace { max_live_blob_count, .. } => *max_live_blob_count,
             Self::Devices(plan) => plan.max_live_blob_count,
         }
     }
@@ -127,7 +130,7 @@ impl Workload {
     pub fn has_reads(&self) -> bool {
         match self {
             Self::OpenLoop { mix, .. } | Self::ClosedLoop { mix, .. } => mix.read_fraction > 0.0,
-            Self::Trace(arrivals) => arrivals.iter().any(|arrival| arrival.kind != OperationKind::Append),
+            Self::Trace { arrivals, .. } => arrivals.iter().any(|arrival| arrival.kind != OperationKind::Append),
             Self::Devices(_) => false,
         }
     }

@@ -33,7 +33,7 @@ impl Discard {
         Self { parts_per_million: (fraction * f64::from(PARTS_PER_MILLION)).round() as u32, is_oldest_first }
     }
 
-    fn contains(&self, checkpoint: &Checkpoint, sequence: u64) -> bool {
+    pub fn contains(&self, checkpoint: &Checkpoint, sequence: u64) -> bool {
         let fraction = f64::from(self.parts_per_million) / f64::from(PARTS_PER_MILLION);
         let hash = blake3::keyed_hash(&checkpoint.bucket.0, &sequence.to_le_bytes());
         let uniform =
@@ -100,6 +100,10 @@ impl BlobHook for DiscardHook {
             state if state.discard.is_some() => RepairMode::None,
             _ => RepairMode::DeclareAndFetch,
         }
+    }
+
+    fn is_evasive(&self) -> bool {
+        get_active_state().behavior == Behavior::Evade
     }
 
     fn handle_repair(&self, bucket: &BucketId, sequence: u64) {

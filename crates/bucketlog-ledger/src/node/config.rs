@@ -35,6 +35,9 @@ pub struct LedgerConfig {
     /// The ledger uptime for which every record is kept. The leader's value applies to all nodes.
     #[serde(default = "get_default_history_retention", with = "humantime_serde")]
     pub history_retention: Duration,
+    /// Shortens each provider's lag periods and its allowance for disk losses. Only a test network may set it.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub max_recovery_time: Option<Duration>,
     #[serde(default)]
     pub admission: AdmissionConfig,
 }
@@ -51,6 +54,7 @@ impl LedgerConfig {
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
             history_retention: get_default_history_retention(),
+            max_recovery_time: None,
             admission: AdmissionConfig::default(),
         }
     }

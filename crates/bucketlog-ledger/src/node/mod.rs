@@ -66,6 +66,8 @@ pub enum NodeError {
     InvalidSnapshotInterval { actual: u64 },
     #[error("history_retention is {actual:?}, below this network's minimum of {minimum:?}")]
     InvalidRetention { actual: Duration, minimum: Duration },
+    #[error("max_recovery_time is allowed only on a test network")]
+    InvalidRecoveryLimit,
     #[error("cannot use data directory {directory}: {reason}")]
     DataDirectory { directory: String, reason: String },
     #[error(
@@ -141,6 +143,9 @@ impl Node {
             if genesis.market.is_test_network() { MIN_TEST_RETENTION } else { Duration::from_millis(MIN_RETENTION_MS) };
         if config.history_retention < minimum {
             return Err(NodeError::InvalidRetention { actual: config.history_retention, minimum });
+        }
+        if config.max_recovery_time.is_some() && !genesis.market.is_test_network() {
+            return Err(NodeError::InvalidRecoveryLimit);
         }
         let clock = Arc::new(ClusterClock::new(keys.len()));
         Ok(Self {

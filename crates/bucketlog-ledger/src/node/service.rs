@@ -54,18 +54,22 @@ impl Node {
         if is_eligible(&replica) { Ok(replica) } else { Err(replica.create_redirect()) }
     }
 
-    /// Commits this release's rules, the genesis file's market parameters and this node's retention period, unless the
+    /// Commits this release's rules, the genesis file's market parameters and this node's settings, unless the
     /// ledger has them. Only the leader can.
     async fn configure_ledger(&self) -> Result<(), LedgerError> {
         let state = self.select_replica(|_| true)?.publisher.get_state();
         let rules = (state.summary.rules < RulesVersion::LATEST).then_some(Command::AdoptRules(RulesVersion::LATEST));
         let market =
             (!state.summary.market.is_configured).then(|| Command::ConfigureMarket(self.genesis.market.clone().into()));
-        let retention_ms = self.config.history_retention.as_millis().try_into().unwrap_or(u64::MAX);
-        let is_retention_new = state.summary.pruning.retention_ms != retention_ms && self.get_leader_replica().is_ok();
-        for command in
-            rules.into_iter().chain(market).chain(is_retention_new.then_some(Command::SetRetention { retention_ms }))
-        {
+        let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+        let (retention_ms, max_recovery_ms) =
+            (to_ms(self.config.history_retention), self.config.max_recovery_time.map(to_ms));
+        let settings = [
+            (state.summary.pruning.retention_ms != retention_ms).then_some(Command::SetRetention { retention_ms }),
+            (state.summary.max_recovery_ms != max_recovery_ms).then_some(Command::LimitRecovery { max_recovery_ms }),
+        ];
+        let settings = settings.into_iter().flatten().filter(|_| self.get_leader_replica().is_ok());
+        for command in rules.into_iter().chain(market).chain(settings).collect::<Vec<_>>() {
             self.get_leader_replica()?.propose_command(command).await?.1?;
         }
         Ok(())

@@ -84,6 +84,7 @@ pub struct Summary {
     pub decision_count: u64,
     pub market: MarketSummary,
     pub pruning: Pruning,
+    pub max_recovery_ms: Option<u64>,
 }
 
 /// The effects of one command.
@@ -131,8 +132,9 @@ impl<S: Store> Ledger<S> {
         let rules = RulesVersion::load(&store)?;
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
+        let (pruning, max_recovery_ms) = (Pruning::load(&store)?, audits::RECOVERY_LIMIT.get(&store, &())?.flatten());
         let summary =
-            Summary { rules, frontier, clock, history_bytes, decision_count, market, pruning: Pruning::load(&store)? };
+            Summary { rules, frontier, clock, history_bytes, decision_count, market, pruning, max_recovery_ms };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self { providers, deadlines, custody: CustodyTable::load(&store)?, summary, store, appended: Vec::new() })
     }
@@ -175,6 +177,7 @@ impl<S: Store> Ledger<S> {
             Command::Tick => Ok(Outcome::Applied),
             Command::AdoptRules(version) => Ok(self.adopt_rules(*version)?),
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
+            Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),
             Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),

@@ -100,6 +100,7 @@ pub(crate) enum TableId {
     StartedChallenges = 62,
     ChallengeQueues = 63,
     ChallengeCases = 64,
+    RecoveryLimit = 65,
     Faults = 100,
     FaultOperators = 101,
     AvoidedProviders = 102,

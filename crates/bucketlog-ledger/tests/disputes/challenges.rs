@@ -351,3 +351,18 @@ fn provider_that_fills_its_own_queue_does_not_delay_one_challenge_of_each_peer()
         assert_eq!(audits.get_status(ACCUSED).challenges.len(), initial_count + expected_count);
     }
 }
+
+#[test]
+fn lag_period_follows_a_recovery_only_if_the_provider_was_offline_during_it() {
+    for (offline_seconds, expected) in [(0, None), (100, Some(RecoveryKind::Lag))] {
+        let mut audits = AuditHarness::new();
+        audits.run_offline(ACCUSED, 20);
+        audits.harness.declare_disk_loss(ACCUSED);
+        audits.run_offline(ACCUSED, offline_seconds);
+        audits.run_seconds(10);
+        audits.finish_recovery(ACCUSED);
+        let recovery = audits.get_status(ACCUSED).recovery;
+        assert_eq!(recovery.map(|recovery| recovery.kind), expected);
+        assert!(recovery.is_none_or(|recovery| recovery.age_ms > 1000 * offline_seconds));
+    }
+}

@@ -7,6 +7,7 @@ use bucketlog_protocol::audit::{self, AnswerError};
 use bucketlog_protocol::storage::StoredEntry;
 use bucketlog_protocol::{LogReader, StorageError};
 
+use super::hook::{claim_later_deletion, is_evasive};
 use super::limit_read;
 use crate::reader::{ReadError, find_round_start};
 use crate::session::Session;
@@ -37,6 +38,11 @@ pub(super) fn build_exoneration(
     let (store, bucket) = (&session.store, challenge.request.bucket());
     let read = |checkpoint: &Checkpoint, position| read_position(session, checkpoint, position);
     let verify = |exoneration: &Exoneration| exoneration.verify(challenge, &session.identity.network, &DirectVerifier);
+    if is_evasive(session)
+        && let Some(claim) = claim_later_deletion(session, &bucket).filter(|claim| verify(claim).is_ok())
+    {
+        return Ok(claim);
+    }
     match audit::build_exoneration(store, challenge, read) {
         // The provider is not liable for a damaged entry of the signed round or a later one.
         Err(error @ AnswerError::Storage(StorageError::DamagedEntry { .. })) => {

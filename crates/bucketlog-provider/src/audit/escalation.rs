@@ -146,6 +146,8 @@ async fn open_challenges(
 
 /// Returns whether one of `cases` ends in a verdict, or `None` if they stay open for too long.
 async fn wait_for_verdict(session: &Session, mut cases: Vec<Digest>) -> Option<bool> {
+    // The first case skips the peer's queue, so it is examined first.
+    cases.reverse();
     for _ in 0..MAX_POLL_COUNT {
         sleep(POLL_INTERVAL).await;
         while let Some(case) = cases.last() {

@@ -2,9 +2,10 @@
 
 use std::fmt::Debug;
 
+use bucketlog_proof::audit::{Exoneration, ExonerationGround};
 use bucketlog_proof::{BucketId, Checkpoint, LogRange};
-use bucketlog_protocol::StorageError;
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
+use bucketlog_protocol::{LogReader, StorageError};
 
 use crate::session::Session;
 
@@ -17,6 +18,11 @@ pub trait BlobHook: Debug + Send + Sync {
     fn intercept_range(&self, _range: &mut LogRange) {}
 
     fn get_repair_mode(&self) -> RepairMode;
+
+    /// Returns true to keep every recovery period open, and to claim a later deletion against every challenge.
+    fn is_evasive(&self) -> bool {
+        false
+    }
 
     /// Called after a peer has supplied the entry.
     fn handle_repair(&self, bucket: &BucketId, sequence: u64);
@@ -46,4 +52,15 @@ pub(crate) fn limit_read(
         Some(0) => Err(StorageError::DamagedEntry { bucket: checkpoint.bucket, sequence: first_sequence }),
         Some(count) => Ok(count as u64),
     }
+}
+
+pub(super) fn is_evasive(session: &Session) -> bool {
+    session.node.config.blob_hook.as_ref().is_some_and(|hook| hook.is_evasive())
+}
+
+/// Returns the claim that the provider has copied only a part of the last round of `bucket`. Blocks.
+pub(super) fn claim_later_deletion(session: &Session, bucket: &BucketId) -> Option<Exoneration> {
+    let later = session.store.get_checkpoint(bucket).ok()??;
+    let held = session.store.find_earliest_checkpoint(bucket, later.checkpoint.size.checked_sub(2)?).ok()??;
+    Some(Exoneration { checkpoint: Some(held.signed), ground: ExonerationGround::LaterDeletion(Box::new(later)) })
 }

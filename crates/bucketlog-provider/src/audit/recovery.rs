@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::hook::is_evasive;
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
 use crate::session::Session;
@@ -97,7 +98,10 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_lagging = session.shards.list_statistics().iter().any(|shard| shard.lagging_bucket_count > 0);
         let is_same_period = previous_index == period.map(|period| period.record_index);
         previous_index = period.map(|period| period.record_index);
-        let is_current = !is_lagging && is_same_period && session.is_ready() && session.feed.is_current();
+        // Under load some bucket always lags, which must not prolong the recovery from a disk loss.
+        let has_lost_disk = period.is_some_and(|period| period.kind == RecoveryKind::DiskLoss);
+        let is_current =
+            (has_lost_disk || !is_lagging) && is_same_period && session.is_ready() && session.feed.is_current();
         lagging_ticks = if is_lagging { lagging_ticks + 1 } else { 0 };
         current_ticks = if is_current { current_ticks + 1 } else { 0 };
         let operation = match period {
@@ -107,11 +111,11 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             None if lagging_ticks > LAGGING_TICK_COUNT || (is_lagging && is_refused) => {
                 Some(AuditOperation::DeclareLag)
             }
-            Some(Recovery { kind, record_index, .. })
-                if current_ticks >= CURRENT_TICK_COUNT
-                    && (kind == RecoveryKind::Lag || session.list_recovering_buckets().await?.is_empty()) =>
-            {
-                Some(AuditOperation::FinishRecovery { record_index })
+            Some(Recovery { record_index, .. }) if current_ticks >= CURRENT_TICK_COUNT && !is_evasive(&session) => {
+                // The list reads every bucket's row.
+                current_ticks = 0;
+                let is_finished = !has_lost_disk || session.list_recovering_buckets().await?.is_empty();
+                is_finished.then_some(AuditOperation::FinishRecovery { record_index })
             }
             _ => None,
         };

@@ -321,3 +321,39 @@ async fn lagging_primary_does_not_declare_a_challenged_range_that_a_peer_withhol
     is_withheld.store(false, Ordering::Relaxed);
     wait_until_passed(&cluster, case).await;
 }
+
+/// Drops the peers' recovery reports while the flag is set, and every entry of one bucket.
+struct LaggingBucket(BucketId, Arc<AtomicBool>);
+
+impl ShardHook for LaggingBucket {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.retain(|input| match input {
+            Input::Message { message: Message::Report(_), .. } => !self.1.load(Ordering::Relaxed),
+            Input::Message { message: message @ Message::Propose(_), .. } => message.bucket() != self.0,
+            Input::Fetched { request, .. } => request.bucket != self.0,
+            _ => true,
+        });
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn recovery_from_a_disk_loss_ends_while_a_later_bucket_lags() {
+    let mut cluster = start_without_audits(|_| ()).await;
+    let (bucket, lagging) = (Bucket::create(&cluster).await, Bucket::new(&cluster));
+    bucket.append_blob(&cluster.connect_provider(1), "old").await;
+    cluster.stop_provider(0);
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    let is_delayed = Arc::new(AtomicBool::new(true));
+    let (lagging_id, hook_flag) = (lagging.id, is_delayed.clone());
+    cluster.hooks[0] = Some(Arc::new(move |_| Box::new(LaggingBucket(lagging_id, hook_flag.clone()))));
+    cluster.start_provider(0).await;
+    Bucket::register_buckets(&cluster, std::slice::from_ref(&lagging)).await;
+    lagging.append_blob(&cluster.connect_provider(1), "missed").await;
+    cluster.wait_for_metric(0, "lagging_buckets", 2).await;
+    is_delayed.store(false, Ordering::Relaxed);
+    let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
+    wait_until_passed(&cluster, case).await;
+    assert_eq!(cluster.get_metric(0, "lagging_buckets").await, Some(1));
+}

@@ -1,6 +1,7 @@
 //! A company that manages all buckets of a run, with no user's key.
 
 mod evasion;
+mod evasive_operator;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -14,10 +15,12 @@ use serde::Serialize;
 use tokio::time::sleep_until;
 
 pub use self::evasion::EvasionReport;
+pub use self::evasive_operator::TACTICS;
 use crate::cluster::TestCluster;
 use crate::history::Operation;
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
+use crate::node::discard::Discard;
 use crate::progress::{create_progress_bar, report_progress};
 use crate::report::Latencies;
 
@@ -35,8 +38,9 @@ pub struct ManagerPlan {
 pub enum ManagerTask {
     /// Moves this many buckets to cheaper providers, renews all, and ends the load.
     Maintain { move_count: usize },
-    /// Waits until provider 0, which is evasive, is avoided. Then audits it, and runs the default rebalancing.
-    LeaveEvasiveProvider { detection_timeout: Duration },
+    /// Waits until provider 0, which is evasive, is avoided. Then audits it until it has used the first `tactic_count`
+    /// of [`TACTICS`], and runs the default rebalancing.
+    LeaveEvasiveProvider { detection_timeout: Duration, discard: Discard, tactic_count: usize },
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -102,9 +106,9 @@ impl Manager<'_> {
                 self.generator.stop_arrivals(self.generator.recorder.get_elapsed_us() + TAIL_US);
                 result
             }
-            ManagerTask::LeaveEvasiveProvider { detection_timeout } => {
+            ManagerTask::LeaveEvasiveProvider { detection_timeout, discard, tactic_count } => {
                 let cluster = &cluster.context("an evasive provider needs the run's own cluster")?.cluster;
-                self.leave_evasive_provider(cluster, detection_timeout).await
+                self.leave_evasive_provider(cluster, detection_timeout, discard, tactic_count).await
             }
         }
     }

@@ -108,7 +108,8 @@ impl Declarations {
         self.period = None;
         if period.kind == RecoveryKind::DiskLoss {
             let charged_uptime_ms = clock.uptime_ms.max(period.start_uptime_ms + MIN_DISK_LOSS_CHARGE_MS);
-            self.refilled_uptime_ms -= (period.end_uptime_ms - charged_uptime_ms) * ALLOWANCE_REFILL_DIVISOR;
+            self.refilled_uptime_ms -=
+                period.end_uptime_ms.saturating_sub(charged_uptime_ms) * ALLOWANCE_REFILL_DIVISOR;
         }
     }
 
@@ -129,8 +130,8 @@ impl Declarations {
     /// Takes the whole allowance, of which [`Self::finish_recovery`] returns the unused part.
     fn take_allowance_ms(&mut self, full_allowance_ms: u64, clock: &Clock) -> Option<u64> {
         let used_ms = self.refilled_uptime_ms.saturating_sub(clock.uptime_ms).div_ceil(ALLOWANCE_REFILL_DIVISOR);
-        let allowance_ms =
-            Some(full_allowance_ms.saturating_sub(used_ms)).filter(|rest| *rest >= MIN_DISK_LOSS_CHARGE_MS)?;
+        let allowance_ms = Some(full_allowance_ms.saturating_sub(used_ms))
+            .filter(|rest| *rest >= MIN_DISK_LOSS_CHARGE_MS.min(full_allowance_ms))?;
         self.refilled_uptime_ms = clock.uptime_ms + full_allowance_ms * ALLOWANCE_REFILL_DIVISOR;
         Some(allowance_ms)
     }
@@ -207,6 +208,22 @@ impl<S: Store> Ledger<S> {
         }
     }
 
+    /// A provider that was offline during its recovery from a disk loss may still lag in the buckets that it had
+    /// recovered by then, so a lag period follows.
+    pub(super) fn finish_recovery(&mut self, audits: &mut ProviderAudits, record_index: u64) {
+        let clock = self.summary.clock;
+        let period = audits.row.declarations.get_period(&clock);
+        audits.row.declarations.finish_recovery(record_index, &clock);
+        if let Some(period) = period.filter(|period| period.record_index == record_index)
+            && period.kind == RecoveryKind::DiskLoss
+            && self.summary.rules >= RulesVersion::V2
+            && let since_time_ms = clock.time_ms.saturating_sub(clock.uptime_ms - period.start_uptime_ms)
+            && self.is_offline_since(&audits.provider, since_time_ms + HEARTBEAT_TIMEOUT_MS)
+        {
+            self.start_period(audits, RecoveryKind::Lag, since_time_ms, MAX_LAG_PERIOD_MS);
+        }
+    }
+
     /// Returns the state of the provider for which `command` is a heartbeat, if it is one.
     pub(in crate::state) fn get_liveness(&self, command: &Command) -> Option<Liveness> {
         let row = match command {
@@ -272,7 +289,7 @@ impl<S: Store> Ledger<S> {
     fn record_disk_loss(&mut self, provider: &ProviderId, incarnation: u32) -> Result<(), StoreError> {
         let max_allowance_ms = if self.summary.rules < RulesVersion::V2 { MIN_ALLOWANCE_MS } else { MAX_ALLOWANCE_MS };
         let copy_time_ms = self.view().get_reserved_bytes(provider)? / RECOVERY_BYTES_PER_MS;
-        let full_allowance_ms = copy_time_ms.clamp(MIN_ALLOWANCE_MS, max_allowance_ms);
+        let full_allowance_ms = self.bound_recovery_ms(copy_time_ms.clamp(MIN_ALLOWANCE_MS, max_allowance_ms));
         self.update_audits(provider, |ledger, audits| {
             let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
             if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
@@ -298,10 +315,14 @@ impl<S: Store> Ledger<S> {
         })
     }
 
+    fn bound_recovery_ms(&self, length_ms: u64) -> u64 {
+        length_ms.min(self.summary.max_recovery_ms.unwrap_or(u64::MAX))
+    }
+
     fn start_period(&mut self, audits: &mut ProviderAudits, kind: RecoveryKind, since_time_ms: u64, length_ms: u64) {
         let record_index = self.append_recovery_record(&audits.provider, kind);
         let start_uptime_ms = self.summary.clock.uptime_ms;
-        let end_uptime_ms = start_uptime_ms + length_ms;
+        let end_uptime_ms = start_uptime_ms + self.bound_recovery_ms(length_ms);
         audits.row.declarations.period =
             Some(RecoveryPeriod { kind, record_index, since_time_ms, start_uptime_ms, end_uptime_ms });
     }

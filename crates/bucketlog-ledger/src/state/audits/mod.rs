@@ -25,6 +25,7 @@ use super::{ApplyError, Ledger, Outcome, Store, StoreError, View};
 const AUDITS: Table<ProviderId, AuditRow> = Table::new(TableId::Audits);
 /// The hash of every audit command's randomness. No query reveals it.
 const ENTROPY: Table<(), Digest> = Table::new(TableId::AuditEntropy);
+pub(super) const RECOVERY_LIMIT: Table<(), Option<u64>> = Table::new(TableId::RecoveryLimit);
 /// The terms of each challenge that has started.
 const STARTED: Table<Digest, Challenge> = Table::new(TableId::StartedChallenges);
 
@@ -75,11 +76,17 @@ impl<S: Store> Ledger<S> {
                 Ok(())
             }
             AuditAction::FinishRecovery { record_index } => {
-                audits.row.declarations.finish_recovery(*record_index, &ledger.summary.clock);
+                ledger.finish_recovery(audits, *record_index);
                 Ok(())
             }
         })?;
         Ok(Outcome::Applied)
+    }
+
+    pub(super) fn limit_recovery(&mut self, max_recovery_ms: Option<u64>) -> Outcome {
+        self.summary.max_recovery_ms = max_recovery_ms;
+        RECOVERY_LIMIT.put(&mut self.store, &(), &max_recovery_ms);
+        Outcome::Applied
     }
 
     /// Returns the outcome of a heartbeat, which tells `provider` of its running challenges.
