@@ -103,3 +103,37 @@ impl FrameWriter {
         self.0.lock().poll_flush(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::NetworkId;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_keep_their_bounds_across_records_and_reads() {
+        const LENGTHS: [usize; 9] = [0, 1, 0, 16_380, 16_381, 3, MAX_READ_BYTES, 5 << 20, 2];
+        let identity = TlsIdentity::generate(NetworkId([0; 32]));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, key) = (listener.local_addr().unwrap().to_string(), identity.public_key());
+        let build_frame = |length: usize| Vec::from_iter((0..length).map(|index| ((index + length) % 251) as u8));
+        let send = async {
+            let mut link = LinkStream::connect(&identity, &address, key).await.unwrap();
+            for length in LENGTHS {
+                link.writer.write_frame(&build_frame(length)).await.unwrap();
+            }
+        };
+        let receive = async {
+            let acceptor = TlsAcceptor::from(Arc::new(identity.build_server_config()));
+            let stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+            let mut link = LinkStream::new(stream.into_inner(), key).unwrap();
+            for length in LENGTHS {
+                assert!(link.reader.read_frame().await.unwrap() == build_frame(length), "length {length}");
+            }
+            assert_eq!(link.reader.read_frame().await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        };
+        tokio::join!(send, receive);
+    }
+}

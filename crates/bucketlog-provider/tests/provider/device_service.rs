@@ -214,3 +214,17 @@ async fn cancelled_downloads_release_their_memory_and_a_small_response_overtakes
     assert_eq!(device.count_buffered_responses(ids[0]), 0);
     assert_eq!(list_blob_lengths(&bucket, 0, device.receive_response(ids[0]).await.unwrap()), [MAX_BLOB_BYTES]);
 }
+
+#[tokio::test]
+async fn fresh_head_reaches_the_statements_of_a_round_that_ends_during_the_read() {
+    let cluster = Cluster::start().await;
+    let (bucket, mut device) = (Bucket::create(&cluster).await, Device::connect(&cluster, 0, 1).await);
+    device.append_entry(&bucket, &bucket.sign_blob("first")).await;
+    for saved_count in 1..30 {
+        let entry = bucket.sign_blob("note");
+        device.queue_request(&Request::Append(entry.clone()));
+        // `read_fresh` verifies that the head reaches each statement.
+        assert!(device.read_fresh(&cluster, &bucket).await.unwrap().0.size >= saved_count);
+        device.append_entry(&bucket, &entry).await;
+    }
+}
