@@ -1,6 +1,6 @@
-//! Append-only files of recomputable state, which processes share.
+//! Append-only files of state, which processes share.
 //!
-//! A frame is `length || BLAKE3 hash || value`. The files are never synced, and a damaged frame ends the file.
+//! A frame is `length || BLAKE3 hash || value`. A damaged frame ends the file.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -46,7 +46,7 @@ pub(super) fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
     [&(payload.len() as u64).to_le_bytes()[..], blake3::hash(&payload).as_bytes(), &payload].concat()
 }
 
-fn parse_frame<T: BorshDeserialize>(bytes: &[u8]) -> Option<(T, &[u8])> {
+pub(super) fn parse_frame<T: BorshDeserialize>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (length, bytes) = bytes.split_first_chunk()?;
     let (hash, bytes) = bytes.split_first_chunk::<32>()?;
     let (payload, rest) = bytes.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;

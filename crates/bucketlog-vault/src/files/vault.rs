@@ -97,7 +97,7 @@ impl Vault {
                 directory.join(format!("cache-{:.16}", log.get_bucket_id().unwrap_or(access.bucket())));
             cache = Cache(Some(cache_directory.clone()));
             let prepare = move || prepare_directory(&directory, &cache_directory, device).with_path(&directory);
-            device = join_task(tokio::task::spawn_blocking(prepare)).await?;
+            device = run_blocking(prepare).await?;
         }
         let vault = Self(Arc::new(Shared {
             log: Box::new(log),
@@ -192,13 +192,14 @@ impl Vault {
     }
 
     pub(super) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
-        // The simulation of `sync` needs a deterministic order, and reaches its hooks through thread-local state.
-        if cfg!(test) {
-            return task(&self.0);
-        }
         let shared = self.0.clone();
-        join_task(tokio::task::spawn_blocking(move || task(&shared))).await
+        run_blocking(move || task(&shared)).await
     }
+}
+
+async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
+    // The simulation of `sync` needs a deterministic order, and reaches its hooks through thread-local state.
+    if cfg!(test) { task() } else { join_task(tokio::task::spawn_blocking(task)).await }
 }
 
 /// Returns the task's output. Dropping the future aborts the task.

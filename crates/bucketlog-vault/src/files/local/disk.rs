@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_OMIT};
 
-use super::{Fingerprint, LocalItem};
+use super::{Fingerprint, LocalItem, SkipReason};
 use crate::files::envelope::PACK_BYTES;
 use crate::files::packs::hash_chunk;
 use crate::files::record::MODE_MASK;
@@ -40,27 +40,37 @@ pub(in crate::files) fn flush_paths(paths: &[PathBuf]) -> io::Result<()> {
     let mut flushed_devices = BTreeSet::new();
     for path in paths {
         let Ok(metadata) = path.symlink_metadata() else { continue };
-        if metadata.is_symlink() || flushed_devices.contains(&metadata.dev()) {
+        if !(metadata.is_file() || metadata.is_dir()) || flushed_devices.contains(&metadata.dev()) {
             continue;
         }
         let result = match LocalItem::open(path) {
-            Ok(file) if paths.len() <= MAX_FSYNC_COUNT => file.sync_all(),
+            Ok(file) if paths.len() <= MAX_FSYNC_COUNT => flush_file(&file),
             Ok(file) => {
                 flushed_devices.insert(metadata.dev());
+                #[cfg(test)]
+                crate::files::tree::simulation::record_flush(None);
                 rustix::fs::syncfs(file).map_err(io::Error::from)
             }
             Err(error) => Err(error),
         };
         // A read-only file system has no `fsync`, and a path that is gone or unreadable is never compared.
-        let is_harmless =
-            |kind| matches!(kind, ErrorKind::InvalidInput | ErrorKind::NotFound | ErrorKind::PermissionDenied);
-        result.or_else(|error| if is_harmless(error.kind()) { Ok(()) } else { Err(error) })?;
+        result.or_else(|error| match error.kind() {
+            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem | ErrorKind::Unsupported => Ok(()),
+            ErrorKind::NotFound | ErrorKind::PermissionDenied => Ok(()),
+            _ => Err(error),
+        })?;
     }
     Ok(())
 }
 
-/// Returns true if `path` has the contents `expected`, or is absent as expected. It reads the whole file.
-fn is_unchanged(path: &Path, expected: Option<&Content>) -> io::Result<bool> {
+pub(in crate::files) fn flush_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    crate::files::tree::simulation::record_flush(Some(file));
+    file.sync_all()
+}
+
+/// Returns true if `path` has the contents and mode of `expected`, or is absent as expected. It reads the whole file.
+fn is_unchanged(path: &Path, expected: Option<&Node>) -> io::Result<bool> {
     let metadata = match path.symlink_metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(expected.is_none()),
         result => result?,
@@ -74,7 +84,8 @@ fn is_unchanged(path: &Path, expected: Option<&Content>) -> io::Result<bool> {
             chunks.push(hash_chunk(&chunk));
         }
     }
-    Ok(Some(&node.content) == expected && Fingerprint::new(&path.symlink_metadata()?) == fingerprint)
+    let is_equal = expected.is_some_and(|expected| (&expected.content, expected.mode) == (&node.content, node.mode));
+    Ok(is_equal && Fingerprint::new(&path.symlink_metadata()?) == fingerprint)
 }
 
 /// Removes a directory if it is empty, or anything else if it still has the contents of `node`. Returns true if it did.
@@ -86,19 +97,34 @@ pub(in crate::files) fn remove_item(path: &Path, node: &Node) -> io::Result<bool
             result => result.map(|()| true),
         };
     }
-    if is_unchanged(path, Some(&node.content))? { fs::remove_file(path).map(|()| true) } else { Ok(false) }
+    if is_unchanged(path, Some(node))? { fs::remove_file(path).map(|()| true) } else { Ok(false) }
 }
 
-/// Renames `source` if `destination` has the contents `expected`, or is absent as expected. Returns true if it did.
-pub(in crate::files) fn rename_path(source: &Path, destination: &Path, expected: Option<&Content>) -> io::Result<bool> {
+/// Renames `source` if `destination` has the contents and mode of `expected`, or is absent as expected. Returns true if it did.
+pub(in crate::files) fn rename_path(source: &Path, destination: &Path, expected: Option<&Node>) -> io::Result<bool> {
     check_fault()?;
     if is_unchanged(destination, expected)? { fs::rename(source, destination).map(|()| true) } else { Ok(false) }
 }
 
-/// Sets the nine permission bits of a file or directory, and keeps its other mode bits.
-pub(in crate::files) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
+/// Renames `source` if it has the contents and mode of `expected` and `destination` is absent. Returns true if it did.
+pub(in crate::files) fn rename_unchanged(
+    source: &Path,
+    destination: &Path,
+    expected: Option<&Node>,
+) -> io::Result<bool> {
     check_fault()?;
-    set_file_mode(&LocalItem::open(path)?, mode)
+    let is_allowed = is_unchanged(source, expected)? && is_unchanged(destination, None)?;
+    if is_allowed { fs::rename(source, destination).map(|()| true) } else { Ok(false) }
+}
+
+/// Sets the nine permission bits of a file or directory, and keeps its other mode bits.
+pub(in crate::files) fn set_mode(path: &Path, is_directory: bool, mode: u32) -> io::Result<()> {
+    check_fault()?;
+    let file = LocalItem::open(path)?;
+    if file.metadata()?.is_dir() != is_directory {
+        return Err(io::Error::other(SkipReason::Changing.to_string()));
+    }
+    set_file_mode(&file, mode)
 }
 
 pub(super) fn set_file_mode(file: &File, mode: u32) -> io::Result<()> {
@@ -118,7 +144,7 @@ pub(super) fn set_file_mode(file: &File, mode: u32) -> io::Result<()> {
 /// Sets a directory's mode to `mode`, if it is still `mode` with [`OWNER_ACCESS`].
 pub(in crate::files) fn restore_mode(path: &Path, mode: u32) -> io::Result<()> {
     let is_widened = |metadata: fs::Metadata| metadata.is_dir() && metadata.mode() & MODE_MASK == mode | OWNER_ACCESS;
-    if path.symlink_metadata().is_ok_and(is_widened) { set_mode(path, mode) } else { Ok(()) }
+    if path.symlink_metadata().is_ok_and(is_widened) { set_mode(path, true, mode) } else { Ok(()) }
 }
 
 pub(in crate::files) fn set_modified(path: &Path, time: Timestamp) -> io::Result<()> {

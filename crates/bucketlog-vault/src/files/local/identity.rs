@@ -63,7 +63,7 @@ pub(in crate::files) fn is_within_resolution(left: Timestamp, right: Timestamp) 
 }
 
 /// Identifies a directory across renames and mounts. A field is `None` if the file system does not store it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(in crate::files) struct DirectoryId {
     pub inode: Option<u64>,
     pub created: Option<Timestamp>,

@@ -11,7 +11,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 pub(super) use self::disk::{
-    OWNER_ACCESS, check_fault, flush_paths, remove_item, rename_path, restore_mode, set_mode, set_modified,
+    OWNER_ACCESS, check_fault, flush_file, flush_paths, remove_item, rename_path, rename_unchanged, restore_mode,
+    set_mode, set_modified,
 };
 pub(super) use self::identity::{DirectoryId, Fingerprint, is_within_resolution, read_clock};
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
@@ -76,6 +77,10 @@ pub enum SkipReason {
     Outdated,
     /// It equals a version that was deleted from the vault, in a directory that never synchronized that version.
     Deleted,
+    /// A copy of a synchronized directory lacks it, so it was either deleted or not copied.
+    MissingFromCopy,
+    /// In such a copy, it equals an old version and also a missing file, so it is either outdated or renamed.
+    PossiblyRenamed,
     /// Its upload or download failed, with this message.
     Failed(String),
 }
@@ -83,7 +88,15 @@ pub enum SkipReason {
 impl SkipReason {
     /// Returns true if the path holds data that the user expects to be transferred.
     pub fn is_failure(&self) -> bool {
-        matches!(self, Self::Changing | Self::Unreadable(_) | Self::Unmounted | Self::Failed(_))
+        matches!(
+            self,
+            Self::Changing
+                | Self::Unreadable(_)
+                | Self::Unmounted
+                | Self::MissingFromCopy
+                | Self::PossiblyRenamed
+                | Self::Failed(_)
+        )
     }
 }
 
@@ -101,6 +114,14 @@ impl fmt::Display for SkipReason {
                 "it is unchanged, and was replaced or removed in the bucket; `bucketlog sync` updates the local copy"
             }
             Self::Deleted => "it was deleted from the bucket; remove it, or store it again with `bucketlog put`",
+            Self::MissingFromCopy => {
+                "this copy of a synchronized directory lacks it; if you deleted it, run `bucketlog rm --keep-history` \
+                 on it, and otherwise restore it with `bucketlog get`"
+            }
+            Self::PossiblyRenamed => {
+                "it equals an old version; if you renamed a file to it, run `bucketlog put` on its directory, and \
+                 otherwise remove it"
+            }
             Self::Unreadable(message) | Self::Failed(message) => message,
         })
     }

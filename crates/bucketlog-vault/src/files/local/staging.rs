@@ -167,7 +167,7 @@ pub(in crate::files) fn create_chunkless_item(path: &Path, node: &Node) -> io::R
     check_fault()?;
     match &node.content {
         Content::File { .. } => StagedFile::new(path.into()).write_chunk(node, 0, &[]).map(drop),
-        Content::Directory => fs::create_dir(path).and_then(|()| set_mode(path, node.mode | OWNER_ACCESS)),
+        Content::Directory => fs::create_dir(path).and_then(|()| set_mode(path, true, node.mode | OWNER_ACCESS)),
         Content::Symlink { target } => {
             std::os::unix::fs::symlink(OsStr::from_bytes(target), path).and_then(|()| set_modified(path, node.modified))
         }

@@ -8,7 +8,7 @@ use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
-use crate::files::{Item, NodeSummary, SkipReason, VaultPath};
+use crate::files::{Item, NodeSummary, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
@@ -18,15 +18,10 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
         let base = match intent {
-            Intent::Compare => continue,
-            Intent::Upload { base, node } => {
-                let is_upload =
-                    |summary: &VersionSummary| summary.number >= base.version && summary.node == Some(*node);
-                let summary = remote.list_summaries(path).into_iter().find(is_upload);
-                summary
-                    .map(|summary| Base { version: summary.number, content_version: summary.number, ..base.clone() })
-                    .or(state.base.clone())
-            }
+            Intent::Compare | Intent::ConfirmRename { .. } => continue,
+            Intent::Upload { base, node } => find_upload(remote, path, base, *node)
+                .map(|version| Base { version, content_version: version, ..base.clone() })
+                .or(state.base.clone()),
             Intent::RemoveRemote { version } => {
                 let summaries = remote.list_summaries(path);
                 let Some(next) = summaries.iter().find(|summary| summary.number > *version) else { continue };
@@ -43,6 +38,12 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         bases.push((path.clone(), base));
     }
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
+}
+
+/// Returns the number of the version that an [`Intent::Upload`] has created.
+pub(super) fn find_upload(remote: &Catalog, path: &VaultPath, base: &Base, node: NodeSummary) -> Option<u64> {
+    let is_upload = |summary: &VersionSummary| summary.number >= base.version && summary.node == Some(node);
+    remote.list_summaries(path).into_iter().find(is_upload).map(|summary| summary.number)
 }
 
 /// Removes the versions that are not in the log from the bases, as after the import of an older archive. The contents
@@ -79,101 +80,6 @@ pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> O
     // One record can give a path two versions, of which devices see only the last.
     let summary = remote.list_summaries(path).into_iter().rfind(|summary| summary.number == base.version);
     summary.filter(|summary| summary.node.is_some_and(|node| node.content_id == base.content_id))
-}
-
-/// Handles the directories that are on another file system than their bases describe.
-///
-/// A former mount point that has none of its synced files is skipped. Any other counts as a copy, and is returned.
-pub(super) fn check_mounts(
-    remote: &Catalog,
-    local: &mut LocalTree,
-    synced: &mut SyncedTree,
-    command: Command,
-) -> BTreeSet<VaultPath> {
-    let root = &local.mapping.remote;
-    let former = synced.walk_tree(root).filter(|(_, state)| state.mount.is_some()).map(|(path, _)| path);
-    let current = local.items.iter().filter(|(_, item)| item.mount.is_some()).map(|(path, _)| path);
-    let has_changed = |path: &&VaultPath| match local.items.get(*path) {
-        _ if *path == root => false,
-        Some(item) => item.mount.as_deref() != synced.get_mount(path),
-        None => local.is_known_absent(path, true),
-    };
-    let changed: BTreeSet<VaultPath> = former.chain(current).filter(has_changed).cloned().collect();
-    let mut copies = BTreeSet::new();
-    for directory in changed {
-        let has_remote_child = remote.has_children(&directory);
-        let is_synced_file = |(path, base)| {
-            local.items.get(path).is_some_and(|item| !item.node.is_directory() && has_content(item, base))
-        };
-        let is_restore = matches!(command, Command::Get | Command::GetVersion);
-        if is_restore {
-            synced.clear_tree(&directory);
-        }
-        if is_restore
-            || synced.get_mount(&directory).is_none()
-            || synced.walk_bases(&directory).any(is_synced_file)
-            || !has_remote_child && local.items.range(directory.get_descendant_range()).next().is_some()
-        {
-            synced.set_mount(&directory, local.items.get(&directory).and_then(|item| item.mount.clone()));
-            copies.insert(directory);
-        } else if has_remote_child {
-            local.skip_path(directory, SkipReason::Unmounted);
-        } else {
-            local.ignore_path(directory);
-        }
-    }
-    copies
-}
-
-/// Returns the paths that an earlier pass could not compare with the history, and that are readable now. Marks the
-/// paths below those and below `copies` that this pass cannot compare.
-pub(super) fn update_uncompared_paths(
-    local: &LocalTree,
-    synced: &mut SyncedTree,
-    copies: &BTreeSet<VaultPath>,
-) -> BTreeSet<VaultPath> {
-    let states =
-        synced.walk_tree(&local.mapping.remote).filter(|(_, state)| state.intent.as_deref() == Some(&Intent::Compare));
-    let is_known = |path: &VaultPath| local.items.contains_key(path) || local.is_known_absent(path, false);
-    let paths: BTreeSet<VaultPath> = states.map(|(path, _)| path.clone()).filter(is_known).collect();
-    paths.iter().for_each(|path| synced.set_intent(path, None));
-    for path in local.list_unknown_paths() {
-        if path.list_ancestors().any(|root| copies.contains(&root) || paths.contains(&root)) {
-            synced.clear_tree(path);
-            synced.set_intent(path, Some(Intent::Compare));
-        }
-    }
-    paths
-}
-
-/// Takes from `other`, the synced tree of a directory that this one may be a copy of, the bases of the equal items
-/// at and below `root`.
-pub(super) fn inherit_bases(
-    remote: &Catalog,
-    local: &LocalTree,
-    synced: &mut SyncedTree,
-    other: &SyncedTree,
-    root: &VaultPath,
-) {
-    for (path, state) in other.walk_tree(root) {
-        let Some(item) = local.items.get(path) else { continue };
-        // With current contents, the base only shows that the mode is unchanged.
-        let is_outdated = remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content);
-        let downloaded =
-            if let Some(Intent::Download { base, .. }) = state.intent.as_deref() { Some(base) } else { None };
-        let is_equal = |base: &&Base| has_content(item, base) && (is_outdated || base.local_mode == item.node.mode);
-        let Some(inherited) = downloaded.into_iter().chain(&state.base).find(is_equal) else { continue };
-        // An import may have dropped the base's own version.
-        let to_base = |summary: VersionSummary| {
-            let node = summary.node.filter(|node| node.content_id == inherited.content_id)?;
-            let base =
-                Base { content_version: inherited.content_version, ..Base::for_copy(summary.number, node, item) };
-            (summary.number >= inherited.content_version).then_some(base)
-        };
-        if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base) {
-            synced.set_base(path, Some(base));
-        }
-    }
 }
 
 /// Gives a base to each local item that equals a version which the synced tree cannot know, as with a profile from a
@@ -245,6 +151,6 @@ pub(super) fn find_copy_removal(remote: &Catalog, path: &VaultPath, base: &Base)
         .then_some(Change::Remove { path, base: version })
 }
 
-fn has_content(item: &LocalItem, base: &Base) -> bool {
+pub(super) fn has_content(item: &LocalItem, base: &Base) -> bool {
     item.node.content.compute_id() == base.content_id
 }

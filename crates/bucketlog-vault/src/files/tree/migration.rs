@@ -94,5 +94,8 @@ pub fn decode_sync_state(bytes: &[u8]) {
     if let Ok(updates) = decode(bytes).map(compact) {
         assert_eq!(encode(&updates), encode(&compact(updates)));
     }
+    let frame = crate::files::frames::encode_frame(&bytes);
+    assert_eq!(crate::files::frames::parse_frame(&frame), Some((bytes.to_vec(), &[][..])));
+    drop(crate::files::frames::parse_frame::<Vec<super::synced::Update>>(bytes));
     drop((decode::<DirectoryState>(bytes), decode::<SeenFrame>(bytes)));
 }

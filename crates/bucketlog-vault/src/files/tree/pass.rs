@@ -5,11 +5,11 @@ use std::error::Error as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use itertools::iproduct;
 use parking_lot::Mutex;
 
-use super::bases::{
-    check_mounts, infer_bases, inherit_bases, remove_unknown_bases, resolve_intents, update_uncompared_paths,
-};
+use super::bases::{has_content, infer_bases, remove_unknown_bases, resolve_intents};
+use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::migration::{find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
@@ -17,7 +17,7 @@ use super::state::SyncState;
 use super::synced::Update;
 use super::{Command, SyncReport};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, flush_paths};
+use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, flush_paths, read_clock};
 use crate::files::vault::Shared;
 use crate::files::{SkipReason, Skipped, Vault, VaultPath};
 
@@ -190,7 +190,21 @@ impl Trees {
         flush_paths(&uncached.map(|(path, _)| mapping.to_local(path)).collect::<Vec<_>>()).with_path(&mapping.local)
     }
 
+    /// Makes the next save flush the user's changes. If a power loss reverted one after that, it would count as an edit.
+    fn flush_changes_before_save(&mut self) {
+        let (local, synced) = (&self.local, &self.state.tree);
+        let is_changed = |(path, item): &(&VaultPath, &LocalItem)| {
+            synced.get_base(path).is_none_or(|base| base.local_mode != item.node.mode || !has_content(item, base))
+        };
+        let changed = local.items.iter().filter(|item| !item.0.is_root()).filter(is_changed).map(|(path, _)| path);
+        let removed = synced.walk_tree(&local.mapping.remote).map(|(path, _)| path);
+        let removed = removed.filter(|path| !local.items.contains_key(*path) && local.is_known_absent(path, false));
+        let paths: Vec<PathBuf> = changed.chain(removed).map(|path| local.mapping.to_local(path)).collect();
+        paths.into_iter().for_each(|path| self.state.flush_before_save(path));
+    }
+
     fn correct_bases(&mut self, shared: &Shared) {
+        self.flush_changes_before_save();
         let (remote, local, synced) = (&shared.state.read().catalog, &mut self.local, &mut self.state.tree);
         let root = local.mapping.remote.clone();
         // This comes first, because an unmounted disk shows nothing about the intents below it.
@@ -205,11 +219,22 @@ impl Trees {
                 copies.append(&mut update_uncompared_paths(local, synced, &copies));
                 infer_bases(remote, local, synced, self.command, &copies);
                 if !copies.is_empty() && local.items.len() > 1 {
-                    let predecessors = shared.tree_states.load_predecessors(&root);
-                    predecessors.for_each(|other| {
-                        copies.iter().for_each(|copy| inherit_bases(remote, local, synced, &other, copy))
-                    });
+                    let others = shared.tree_states.load_synchronized_trees(&root);
+                    for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), &copies) {
+                        inherit_bases(remote, local, synced, other, copy);
+                    }
+                    for copy in &copies {
+                        mark_missing_paths(
+                            remote,
+                            local,
+                            synced,
+                            others.iter().map(|other| &other.0),
+                            copy,
+                            read_clock(),
+                        );
+                    }
                 }
+                resolve_missing_paths(remote, local, synced, self.command);
             }
             Command::Put => synced.clear_tree(&root),
             _ => {}

@@ -2,7 +2,7 @@
 //!
 //! A side has changed a path if its contents differ from the base. Attributes never decide which contents win.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, merge_join_by};
@@ -19,7 +19,7 @@ use crate::files::{Content, Item, Node, SkipReason, VaultPath};
 /// All lists have children before their parents.
 #[derive(Default)]
 pub(super) struct Plan {
-    /// The new bases of the paths whose contents are equal on both sides.
+    /// The new bases of the paths whose contents or modes are equal on both sides.
     pub bases: Vec<(VaultPath, Option<Base>)>,
     pub uploads: Vec<PlannedUpload>,
     /// Removals and changes of attributes.
@@ -50,6 +50,8 @@ pub(super) struct PlannedDownload {
     pub keeps_copy: bool,
     /// True if the local contents lost the name in a conflict.
     pub follows_conflict: bool,
+    /// A change of the local file's mode that the vault lacks, and that the new contents keep.
+    pub local_mode: Option<u32>,
 }
 
 /// One path in the three trees.
@@ -64,28 +66,33 @@ struct Row<'a> {
 /// Plans `sync` or `put`. A local file must have been read if its path has a base or a history.
 pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedTree, command: Command) -> Plan {
     let root = &local.mapping.remote;
-    let mut planner = Planner { remote, root, command, plan: Plan::default() };
-    // The directories with a child that will exist remotely, and those with a child that is uploaded.
-    let (mut remote_parents, mut upload_parents) = (BTreeSet::new(), BTreeSet::new());
+    let mut planner = Planner { remote, synced, root, command, plan: Plan::default() };
+    let (mut parents, mut undecided_paths) = (BTreeMap::<&[u8], Children>::new(), BTreeSet::new());
     for row in list_rows(remote, local, synced) {
         let is_directory = row.remote.is_some_and(|(_, node)| node.is_directory());
         let effect = match row.local.is_some() || local.is_known_absent(row.path, is_directory) {
-            true => {
-                let [has_remote_child, has_uploaded_child] =
-                    [&mut remote_parents, &mut upload_parents].map(|parents| parents.remove(row.path.as_bytes()));
-                planner.plan_path(&row, has_remote_child, has_uploaded_child)
-            }
+            true => planner.plan_path(&row, parents.remove(row.path.as_bytes()).unwrap_or_default()),
             false => RemoteEffect::Kept,
         };
         let bytes = row.path.as_bytes();
-        let parent = &bytes[..(bytes.len() - row.path.name().len()).saturating_sub(1)];
-        if effect == RemoteEffect::Written {
-            upload_parents.insert(parent);
-        }
-        if effect == RemoteEffect::Written || effect == RemoteEffect::Kept && row.remote.is_some() {
-            remote_parents.insert(parent);
+        let siblings = parents.entry(&bytes[..(bytes.len() - row.path.name().len()).saturating_sub(1)]).or_default();
+        match effect {
+            RemoteEffect::Kept => siblings.has_remote_child |= row.remote.is_some(),
+            RemoteEffect::Written => (siblings.has_remote_child, siblings.has_uploaded_child) = (true, true),
+            RemoteEffect::Removed => {}
+            RemoteEffect::Postponed => {
+                siblings.has_postponed_child = true;
+                siblings.has_remote_child |= row.remote.is_some();
+            }
+            RemoteEffect::Undecided => {
+                siblings.has_undecided_child = true;
+                undecided_paths.insert(row.path);
+            }
         }
     }
+    let is_outermost = |path: &&&VaultPath| path.parent().is_none_or(|parent| !undecided_paths.contains(&parent));
+    let undecided = undecided_paths.iter().rev().filter(is_outermost);
+    planner.plan.skipped.extend(undecided.map(|path| ((*path).clone(), SkipReason::MissingFromCopy)));
     planner.plan
 }
 
@@ -111,6 +118,7 @@ pub(super) fn plan_restore(remote: &Catalog, local: &LocalTree, synced: &SyncedT
             item,
             keeps_copy,
             follows_conflict: false,
+            local_mode: None,
         });
     }
     plan
@@ -155,17 +163,33 @@ enum RemoteEffect {
     Kept,
     Written,
     Removed,
+    /// It would be removed, but may just be missing from a copy.
+    Undecided,
+    /// The local item may have been renamed from an undecided path, and stays until that is decided.
+    Postponed,
+}
+
+/// What the plan does with the children of one directory.
+#[derive(Default)]
+struct Children {
+    /// True if a child will exist remotely, apart from the undecided ones.
+    has_remote_child: bool,
+    has_uploaded_child: bool,
+    has_undecided_child: bool,
+    has_postponed_child: bool,
 }
 
 struct Planner<'a> {
     remote: &'a Catalog,
+    synced: &'a SyncedTree,
     root: &'a VaultPath,
     command: Command,
     plan: Plan,
 }
 
 impl Planner<'_> {
-    fn plan_path(&mut self, row: &Row<'_>, has_remote_child: bool, has_uploaded_child: bool) -> RemoteEffect {
+    fn plan_path(&mut self, row: &Row<'_>, children: Children) -> RemoteEffect {
+        let Children { has_remote_child, has_uploaded_child, has_undecided_child, has_postponed_child } = children;
         let local_content = row.local.map(|item| &item.node.content);
         if local_content == row.remote.map(|(_, node)| &node.content) {
             self.merge_attributes(row);
@@ -174,7 +198,19 @@ impl Planner<'_> {
         // `sync` creates its root directory itself, so that is no change by the user.
         let is_sync_root = self.command == Command::Sync && row.path == self.root;
         let is_changed = local_content.map(Content::compute_id) != row.base.map(|base| base.content_id);
+        let is_possible_rename = matches!(row.intent, Some(Intent::ConfirmRename { .. }));
+        let is_undecided =
+            has_undecided_child || row.base.is_none() && self.synced.source_contents().contains_key(row.path);
         match (row.local, row.remote) {
+            (local, Some((_, node)))
+                if is_undecided && !has_remote_child && (local.is_none() || node.is_directory()) =>
+            {
+                return RemoteEffect::Undecided;
+            }
+            _ if !is_changed && !has_uploaded_child && (is_possible_rename || has_postponed_child) => {
+                self.plan.skipped.extend(is_possible_rename.then(|| (row.path.clone(), SkipReason::PossiblyRenamed)));
+                return RemoteEffect::Postponed;
+            }
             _ if (is_sync_root || !is_changed) && !has_uploaded_child => self.accept_remote(row, false),
             (Some(item), _) if has_remote_child && !item.node.is_directory() && self.command == Command::Sync => {
                 self.accept_remote(row, true);
@@ -285,13 +321,25 @@ impl Planner<'_> {
             }
             return;
         };
+        let mut local_mode = None;
         if let (Some(item), Some(base)) = (row.local, row.base)
             && has_same_type(node, &item.node)
-            && node.mode == base.remote_mode
-            && ![base.local_mode, node.mode].contains(&item.node.mode)
+            && item.node.mode != base.local_mode
         {
             let (mode, modified) = (item.node.mode, node.modified);
-            self.plan.remote_changes.push(Change::SetAttributes { path: path.clone(), base: version, mode, modified });
+            if mode == node.mode {
+                self.plan
+                    .bases
+                    .push((path.clone(), Some(Base { local_mode: mode, remote_mode: mode, ..base.clone() })));
+            } else if node.mode == base.remote_mode {
+                self.plan.remote_changes.push(Change::SetAttributes {
+                    path: path.clone(),
+                    base: version,
+                    mode,
+                    modified,
+                });
+                local_mode = Some(mode);
+            }
         }
         let keeps_copy = is_local_edit || is_last_copy;
         // A rename cannot replace a directory with a file, or the reverse.
@@ -303,6 +351,7 @@ impl Planner<'_> {
             content_version: find_content_version(self.remote, &item),
             item,
             keeps_copy,
+            local_mode,
             follows_conflict: has_local_file
                 && !is_local_edit
                 && row.base.is_some_and(|base| find_copy_removal(self.remote, row.path, base).is_some()),

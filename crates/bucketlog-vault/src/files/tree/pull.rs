@@ -20,7 +20,7 @@ use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
     Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, create_chunkless_item, flush_paths,
-    is_within_resolution, read_clock, remove_item, rename_path, restore_mode, set_mode, set_modified,
+    is_within_resolution, read_clock, remove_item, rename_path, rename_unchanged, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::{Conflict, Content, Item, SkipReason, VaultPath};
@@ -70,7 +70,10 @@ impl SyncState {
                 pending_paths.insert(staged_path);
             }
         }
-        bases.into_iter().for_each(|(path, base)| self.tree.set_base(&path, base));
+        for (path, base) in bases {
+            self.tree.set_base(&path, base);
+            self.flush_before_save(self.root.mapping.to_local(&path));
+        }
         self.restore_modes().map(|()| pending_paths)
     }
 
@@ -79,9 +82,10 @@ impl SyncState {
         if self.tree.widened_directories().is_empty() {
             return Ok(());
         }
-        for (path, mode) in self.tree.widened_directories().iter().rev() {
+        for (path, mode) in self.tree.widened_directories().clone().iter().rev() {
             let path = self.root.mapping.to_local(path);
             restore_mode(&path, *mode).with_path(&path)?;
+            self.flush_before_save(path);
         }
         self.tree.add_update(Update::WidenedDirectories(BTreeMap::new()));
         Ok(())
@@ -128,7 +132,7 @@ impl Trees {
         }
         for (path, mode) in existing {
             // If this fails, so do the changes of the children, which are reported.
-            set_mode(&self.local.mapping.to_local(&path), mode | OWNER_ACCESS).ok();
+            set_mode(&self.local.mapping.to_local(&path), true, mode | OWNER_ACCESS).ok();
         }
         Ok(())
     }
@@ -152,7 +156,6 @@ impl Trees {
         }
         self.state.save()?;
         self.check_disks()?;
-        let mut parents = BTreeSet::new();
         for path in paths {
             let local_path = self.local.mapping.to_local(&path);
             self.state.tree.set_cache(&path, None);
@@ -160,7 +163,7 @@ impl Trees {
             let Some(item) = self.local.items.get(&path) else { continue };
             match remove_item(&local_path, &item.node).with_path(&local_path) {
                 Ok(true) => {
-                    parents.extend(local_path.parent().map(Path::to_owned));
+                    self.state.flush_before_save(local_path);
                     self.local.items.remove(&path);
                     self.state.tree.set_base(&path, None);
                     self.report.removed_locally.push(path);
@@ -169,7 +172,7 @@ impl Trees {
                 Err(error) => self.fail_path(&path, error),
             }
         }
-        flush_paths(&Vec::from_iter(parents)).with_path(&self.local.mapping.local)
+        Ok(())
     }
 
     /// Installs the directories, links and empty files among `downloads`, and returns the other files.
@@ -234,8 +237,12 @@ impl Trees {
     fn install_batch(&mut self, batch: Vec<DownloadResult>) -> Result<()> {
         let mut staged = Vec::new();
         for (download, result) in batch {
-            let Download { plan: PlannedDownload { item, .. }, file } = &*download;
-            match result.and_then(|()| read_local_item(&file.path, item).with_path(&file.path)) {
+            let Download { plan: PlannedDownload { item, local_mode, .. }, file } = &*download;
+            // The base has the version's mode, so that `local_mode` remains a change.
+            let set_local_mode =
+                |local| local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode)).map(|()| local);
+            match result.and_then(|()| read_local_item(&file.path, item).and_then(set_local_mode).with_path(&file.path))
+            {
                 Ok(mut local) => {
                     // A directory loses its temporary permissions later.
                     local.node.mode &=
@@ -257,14 +264,13 @@ impl Trees {
             .values_mut()
             .for_each(|directory| directory.pending_paths.extend(staged_paths.clone()));
         self.state.save()?;
-        let mut parents = BTreeSet::new();
         for (download, local, base) in staged {
             let path = &download.plan.item.path;
             self.state.tree.set_cache(path, None);
             self.state.tree.set_intent(path, None);
             match self.has_parent_directory(path).then(|| self.rename_staged_item(&download)) {
                 Some(Ok(true)) => {
-                    parents.extend(self.local.mapping.to_local(path).parent().map(Path::to_owned));
+                    self.state.flush_before_save(self.local.mapping.to_local(path));
                     self.record_download(path, base);
                     self.add_installed_item(path, local);
                 }
@@ -274,7 +280,6 @@ impl Trees {
                 None => {}
             }
         }
-        flush_paths(&Vec::from_iter(parents)).with_path(&self.local.mapping.local)?;
         self.state.save()?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clear());
         Ok(())
@@ -313,8 +318,7 @@ impl Trees {
     /// Returns false if the destination has changed since the scan.
     fn rename_staged_item(&mut self, Download { plan, file }: &Download) -> io::Result<bool> {
         let (path, mapping) = (&plan.item.path, &self.local.mapping);
-        let (local_path, expected) =
-            (mapping.to_local(path), self.local.items.get(path).map(|item| &item.node.content));
+        let (local_path, expected) = (mapping.to_local(path), self.local.items.get(path).map(|item| &item.node));
         if !plan.keeps_copy {
             return rename_path(&file.path, &local_path, expected);
         }
@@ -322,7 +326,7 @@ impl Trees {
         let mut copies = list_labels.map(|label| path.to_conflict_path(&label));
         let is_unused = |copy: &VaultPath| local_path.with_file_name(copy.name()).symlink_metadata().is_err();
         let copy = copies.find(is_unused).expect("the labels do not end");
-        if !rename_path(&local_path, &local_path.with_file_name(copy.name()), None)? {
+        if !rename_unchanged(&local_path, &local_path.with_file_name(copy.name()), expected)? {
             return Ok(false);
         }
         self.report.conflicts.push(Conflict { path: path.clone(), copy });
@@ -360,7 +364,7 @@ impl Trees {
                     set_modified(&local_path, item.node.modified)?;
                 }
                 if local.node.mode != mode & MODE_MASK && !matches!(item.node.content, Content::Symlink { .. }) {
-                    set_mode(&local_path, mode)?;
+                    set_mode(&local_path, item.node.is_directory(), mode)?;
                 }
                 read_local_item(&local_path, &item)
             };
@@ -376,6 +380,7 @@ impl Trees {
                         self.needs_next_pass |= self.command == Command::Sync;
                     }
                     self.record_download(&item.path, base);
+                    self.state.flush_before_save(local_path);
                 }
                 Err(error) => self.fail_attributes(&item.path, error),
             }

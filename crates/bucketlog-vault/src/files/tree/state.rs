@@ -3,6 +3,7 @@
 //! Each target of `sync` or `get` has its own. All other sources of `put` share the *put state*, so that a rebuilt
 //! directory or another file replaces what the profile stored before.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use bucketlog_proof::{Digest, encode};
@@ -12,7 +13,7 @@ use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{DirectoryId, LocalTree, PathMapping};
+use crate::files::local::{DirectoryId, LocalTree, PathMapping, flush_paths};
 use crate::files::packs::hash_chunk;
 
 /// A pair of a local and a remote path that can have a state.
@@ -64,6 +65,8 @@ pub(super) struct SyncState {
     /// True if no file existed.
     pub is_new: bool,
     file: StateFile,
+    /// Local paths whose changes the tree describes, and that may not be durable.
+    unflushed_paths: HashSet<PathBuf>,
 }
 
 impl SyncState {
@@ -85,7 +88,8 @@ impl SyncState {
             |root: &StateRoot| root.is_put_source(&put_tree) && root.has_same_mounts(&put_tree, &mapping.remote);
         let root = roots.swap_remove(roots.iter().position(is_source).unwrap_or(0));
         if command == Command::Put {
-            return Ok(Self { tree: put_tree, root, is_new: !store.contains(PUT_STATE_NAME), file });
+            let is_new = !store.contains(PUT_STATE_NAME);
+            return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: HashSet::new() });
         }
         let mut state = Self::load(store, root, command)?;
         if state.is_new && state.root.is_put_source(&put_tree) {
@@ -100,7 +104,17 @@ impl SyncState {
         self.file.name == PUT_STATE_NAME
     }
 
+    /// Makes the next save flush `path`, if it exists, and its parent.
+    pub fn flush_before_save(&mut self, path: PathBuf) {
+        if let Some(parent) = path.parent().filter(|parent| !self.unflushed_paths.contains(*parent)) {
+            self.unflushed_paths.insert(parent.to_owned());
+        }
+        self.unflushed_paths.insert(path);
+    }
+
+    /// The stored tree never describes a local change that a power loss could revert.
     pub fn save(&mut self) -> Result<()> {
+        flush_paths(&Vec::from_iter(self.unflushed_paths.drain())).with_path(&self.root.mapping.local)?;
         self.file.save(&mut self.tree)
     }
 
@@ -129,6 +143,6 @@ impl SyncState {
         let (file, tree) = StateFile::load(store, &root.get_name())?;
         // Without an origin, the state is merely never inherited or removed.
         store.set_origin(&file.name, &root.directory, command == Command::Sync).ok();
-        Ok(Self { tree, is_new: !store.contains(&file.name), root, file })
+        Ok(Self { tree, is_new: !store.contains(&file.name), root, file, unflushed_paths: HashSet::new() })
     }
 }

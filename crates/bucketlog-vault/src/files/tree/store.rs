@@ -5,19 +5,20 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{Digest, decode, encode};
+use bucketlog_proof::{Digest, encode};
 use parking_lot::Mutex;
 
 use super::synced::{SyncedTree, Update};
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, replace_file};
 use crate::files::error::{IoContext, Result};
 use crate::files::frames::{append_frame, encode_frame, open_locked, read_frames};
-use crate::files::local::{DirectoryId, check_fault};
+use crate::files::local::{DirectoryId, check_fault, flush_file};
 use crate::files::packs::hash_chunk;
 use crate::files::{VaultOptions, VaultPath};
 
@@ -58,24 +59,25 @@ impl StateStore {
         let is_synchronized = is_sync || stored.as_ref().is_some_and(|origin| origin.is_synchronized);
         let origin = Origin::read(store_directory, directory, is_synchronized)?;
         if stored.as_ref() == Some(&origin) {
-            Ok(())
-        } else {
-            fs::write(path.with_extension(LOCK_EXTENSION), encode(&origin))
+            return Ok(());
         }
+        // Other processes wait for the lock of this inode, so the file cannot be replaced.
+        let (file, bytes) = (File::options().write(true).open(path.with_extension(LOCK_EXTENSION))?, encode(&origin));
+        file.write_all_at(&bytes, 0)?;
+        flush_file(&file)
     }
 
-    /// Loads the states of `remote` whose directories a new one may be a copy of: those that were moved to another file
-    /// system, or copied together with the profile.
-    pub(super) fn load_predecessors(&self, remote: &VaultPath) -> impl Iterator<Item = SyncedTree> {
-        let mut paths = Vec::new();
-        if let Self::Directory(directory) = self {
-            let is_predecessor = |origin: Origin| origin.is_synchronized && origin.is_outdated(directory);
-            paths.extend(
-                list_states(directory, &get_state_name(remote, None))
-                    .filter(|path| Origin::load(path).is_some_and(is_predecessor)),
-            );
-        }
-        paths.into_iter().filter_map(|path| Some(load_tree(&path).ok()?.0))
+    /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
+    /// for one that was moved to another file system, or copied together with the profile.
+    pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {
+        let Self::Directory(directory) = self else { return Vec::new() };
+        let load_state = |path: PathBuf| {
+            let origin = Origin::load(&path).filter(|origin| origin.is_synchronized)?;
+            Some((load_tree(&path).ok()?.0, origin.is_outdated(directory)))
+        };
+        let mut trees: Vec<_> = list_states(directory, &get_state_name(remote, None)).filter_map(load_state).collect();
+        trees.sort_by_key(|(tree, _)| tree.first_unsynced_version());
+        trees
     }
 
     /// Removes the old states of restores into temporary directories.
@@ -174,7 +176,7 @@ fn append_updates(path: &Path, updates: &[Update]) -> io::Result<()> {
     let length = file.metadata()?.len();
     // A partial frame would hide all later ones.
     append_frame(&mut file, &updates).inspect_err(|_| drop(file.set_len(length)))?;
-    file.sync_data()
+    flush_file(&file)
 }
 
 /// The states of one remote path have a common prefix.
@@ -199,7 +201,8 @@ impl Origin {
     }
 
     fn load(state_path: &Path) -> Option<Self> {
-        decode(&fs::read(state_path.with_extension(LOCK_EXTENSION)).ok()?).ok()
+        // The end of a longer, earlier origin may follow.
+        Self::deserialize(&mut &fs::read(state_path.with_extension(LOCK_EXTENSION)).ok()?[..]).ok()
     }
 
     /// Returns true if the directory is gone, or the profile is a copy.

@@ -72,6 +72,12 @@ pub(super) enum Intent {
     /// The path is part of a copy, and was unreadable when the rest was compared with the history.
     Compare,
     SetLocalMode(Base),
+    /// The item in a copy equals an old version of its path, and also what `source` had. It is either outdated or renamed.
+    ConfirmRename {
+        source: VaultPath,
+        /// True if a directory that may have been copied had that old version.
+        is_inherited: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +89,9 @@ pub(super) struct PathState {
     /// Set if the bases below the path describe a file system that is mounted there.
     pub mount: Option<Box<DirectoryId>>,
 }
+
+/// A directory, and the file system that is mounted there, if any.
+pub(super) type MountKey = (VaultPath, Option<Box<DirectoryId>>);
 
 /// The local file or directory from which `put` last stored a remote path.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,6 +110,9 @@ pub(in crate::files) enum Update {
     PutSource(VaultPath, PutSource),
     FirstUnsyncedVersion(u64),
     WidenedDirectories(BTreeMap<VaultPath, u32>),
+    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
+    UnmountedStates(MountKey, Vec<(VaultPath, PathState)>),
+    SourceContent(VaultPath, Option<ContentId>),
 }
 
 #[derive(Default)]
@@ -111,6 +123,10 @@ pub(super) struct SyncedTree {
     first_unsynced_version: u64,
     /// The original modes of the directories that a download has made writable.
     widened_directories: BTreeMap<VaultPath, u32>,
+    /// The states of the file systems that are unmounted, or covered by a mount.
+    unmounted_states: BTreeMap<MountKey, Vec<(VaultPath, PathState)>>,
+    /// In a copied directory, what its source had at the paths that differed, while those have no base.
+    source_contents: BTreeMap<VaultPath, ContentId>,
     unsaved_paths: BTreeSet<VaultPath>,
     unsaved_updates: Vec<Update>,
 }
@@ -118,6 +134,14 @@ pub(super) struct SyncedTree {
 impl SyncedTree {
     pub fn get_base(&self, path: &VaultPath) -> Option<&Base> {
         self.paths.get(path)?.base.as_ref()
+    }
+
+    pub fn source_contents(&self) -> &BTreeMap<VaultPath, ContentId> {
+        &self.source_contents
+    }
+
+    pub fn has_unmounted_states(&self, key: &MountKey) -> bool {
+        self.unmounted_states.contains_key(key)
     }
 
     pub fn get_mount(&self, path: &VaultPath) -> Option<&DirectoryId> {
@@ -149,6 +173,12 @@ impl SyncedTree {
         self.paths.get_key_value(root).into_iter().chain(self.paths.range(root.get_descendant_range()))
     }
 
+    /// Like [`Self::walk_tree`], after the states of the unmounted file systems.
+    pub fn walk_all_mounts<'a>(&'a self, root: &'a VaultPath) -> impl Iterator<Item = (&'a VaultPath, &'a PathState)> {
+        let unmounted = self.unmounted_states.values().flatten().map(|(path, state)| (path, state));
+        unmounted.filter(|(path, _)| path.list_ancestors().any(|path| path == *root)).chain(self.walk_tree(root))
+    }
+
     pub fn walk_bases(&self, root: &VaultPath) -> impl DoubleEndedIterator<Item = (&VaultPath, &Base)> + use<'_> {
         self.walk_tree(root).filter_map(|(path, state)| Some((path, state.base.as_ref()?)))
     }
@@ -178,8 +208,18 @@ impl SyncedTree {
         self.change_state(path, |state| state.cache = cache);
     }
 
-    pub fn set_mount(&mut self, path: &VaultPath, mount: Option<Box<DirectoryId>>) {
-        self.change_state(path, |state| state.mount = mount);
+    /// Keeps the states of the directory's previous file system, and restores those of the one in `key`, if it has any.
+    pub fn switch_mount(&mut self, key: MountKey) {
+        let (directory, mount) = key.clone();
+        let previous_key = (directory.clone(), self.get_mount(&directory).copied().map(Box::new));
+        let previous: Vec<_> = self.walk_tree(&directory).map(|(path, state)| (path.clone(), state.clone())).collect();
+        if let Some(states) = self.unmounted_states.remove(&key) {
+            let cleared = previous.iter().map(|(path, _)| (path.clone(), PathState::default()));
+            cleared.chain(states).for_each(|(path, restored)| self.change_state(&path, |state| *state = restored));
+            self.add_update(Update::UnmountedStates(key, Vec::new()));
+        }
+        self.add_update(Update::UnmountedStates(previous_key, previous));
+        self.change_state(&directory, |state| state.mount = mount);
     }
 
     /// Removes the bases and intents of `root` and of all paths below it.
@@ -212,6 +252,10 @@ impl SyncedTree {
             }
             Update::FirstUnsyncedVersion(version) => self.first_unsynced_version = version,
             Update::WidenedDirectories(modes) => self.widened_directories = modes,
+            Update::UnmountedStates(key, states) if states.is_empty() => drop(self.unmounted_states.remove(&key)),
+            Update::UnmountedStates(key, states) => drop(self.unmounted_states.insert(key, states)),
+            Update::SourceContent(path, None) => drop(self.source_contents.remove(&path)),
+            Update::SourceContent(path, Some(id)) => drop(self.source_contents.insert(path, id)),
         }
     }
 
@@ -235,7 +279,10 @@ impl SyncedTree {
             Update::FirstUnsyncedVersion(self.first_unsynced_version),
             Update::WidenedDirectories(self.widened_directories.clone()),
         ];
-        paths.chain(sources).chain(fields).collect()
+        let unmounted =
+            self.unmounted_states.iter().map(|(key, states)| Update::UnmountedStates(key.clone(), states.clone()));
+        let contents = self.source_contents.iter().map(|(path, id)| Update::SourceContent(path.clone(), Some(*id)));
+        paths.chain(sources).chain(unmounted).chain(contents).chain(fields).collect()
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {

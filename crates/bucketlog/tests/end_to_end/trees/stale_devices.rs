@@ -109,3 +109,29 @@ fn files_of_an_interrupted_download_are_no_edit() {
         assert_eq!(second.run_script(&format!("ls -A {directory}")), "new");
     }
 }
+
+#[test]
+fn file_that_a_copy_lacks_is_neither_restored_nor_removed_until_the_user_decides() {
+    let (_cluster, device, _) = start_devices();
+    device.run_script(
+        "mkdir notes; for name in deleted omitted kept; do echo $name > notes/$name; done; bucketlog sync notes tree
+        cp -a notes copy; rm -r notes copy/{deleted,omitted}; echo new > copy/added
+        expect_exit 1 bucketlog sync copy tree; grep copy/deleted stderr; grep copy/omitted stderr",
+    );
+    assert_eq!(device.read_files("copy"), ["added=new", "kept=kept"]);
+    assert_eq!(device.read_remote_files("tree"), ["added=new", "deleted=deleted", "kept=kept", "omitted=omitted"]);
+    device.run_script("bucketlog rm --keep-history tree/deleted; bucketlog get tree copy");
+    device.sync_without_upload("copy");
+    assert_eq!(device.read_files("copy"), ["added=new", "kept=kept", "omitted=omitted"]);
+}
+
+#[test]
+fn restored_backup_receives_the_later_files() {
+    let (_cluster, device, _) = start_devices();
+    device.run_script(
+        "mkdir notes; echo old > notes/kept; touch -d yesterday notes; bucketlog sync notes tree; cp -a notes backup
+        echo new > notes/added; bucketlog sync notes tree; rm -r notes; cp -a backup notes",
+    );
+    device.sync_without_upload("notes");
+    assert_eq!(device.read_files("notes"), ["added=new", "kept=old"]);
+}

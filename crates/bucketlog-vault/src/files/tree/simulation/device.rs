@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use super::history::PassStart;
 use super::machine::Machine;
 use super::oracle::{Listing, list_tree};
 use super::process::{DIRECTORY_NAME, Process};
@@ -16,8 +17,8 @@ const UNMOUNTED_DISK_NAME: &str = "unmounted";
 const COVERED_DIRECTORY_NAME: &str = "covered";
 
 pub(super) struct Device {
-    /// The running command, and [`Self::edit_count`] at its start unless a disk was absent since.
-    pub process: Option<(Process, Option<usize>)>,
+    /// The running command, with [`Self::edit_count`] and the history at its start unless a disk was absent since.
+    pub process: Option<(Process, Option<(usize, PassStart)>)>,
     /// A process between two commands.
     pub idle_process: Option<Process>,
     pub home: PathBuf,
@@ -74,24 +75,30 @@ impl Device {
         if path.ends_with(MOUNT_NAME) && covered.exists() { fs::rename(covered, &path) } else { fs::create_dir(&path) }
             .unwrap();
         self.unmounted_path = Some(path.strip_prefix(&self.home).unwrap().to_owned());
+        self.flush_disks();
     }
 
     pub fn mount_disk(&mut self) {
         let Some(path) = self.unmounted_path.take().map(|path| self.home.join(path)) else { return };
-        self.process.iter_mut().for_each(|(_, start_edit_count)| *start_edit_count = None);
+        self.process.iter_mut().for_each(|(_, start)| *start = None);
         let covered = self.home.join(COVERED_DIRECTORY_NAME);
         if path.ends_with(MOUNT_NAME) { fs::rename(&path, covered) } else { fs::remove_dir_all(&path) }.unwrap();
         fs::rename(self.home.join(UNMOUNTED_DISK_NAME), &path).unwrap();
         if path != self.get_directory() {
             self.machine.mount_point.replace(Some(path));
         }
+        self.flush_disks();
+    }
+
+    pub fn flush_disks(&self) {
+        self.machine.update_write_cache(|cache| cache.flush_all(&self.home));
     }
 
     /// Gives the directory and the profile new paths. A copy also has new inodes.
     pub fn move_home(&mut self, home: PathBuf, is_copy: bool) {
         if is_copy {
             copy_tree(&self.home, &home);
-            self.edit_count.set(0);
+            self.edit_count.set(self.has_unsynced_edit().into());
             self.synced_edit_count = None;
         } else {
             fs::rename(&self.home, &home).unwrap();
@@ -100,6 +107,7 @@ impl Device {
         if let Some(mount_point) = &mut *self.machine.mount_point.borrow_mut() {
             *mount_point = self.get_directory().join(MOUNT_NAME);
         }
+        self.flush_disks();
     }
 }
 

@@ -1,13 +1,15 @@
 //! The clock, mounts and faults of one device. The real code reaches them through the hooks in this file.
 
 use std::cell::{Cell, RefCell};
-use std::fs::Metadata;
+use std::collections::HashMap;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use super::power::WriteCache;
 use crate::files::Timestamp;
 use crate::files::local::Fingerprint;
 
@@ -31,6 +33,10 @@ pub(in crate::files) struct Machine {
     /// The number of further disk steps that fail with `ENOSPC`.
     pub failing_step_count: Cell<usize>,
     pub scheduled_action: RefCell<Option<ScheduledAction>>,
+    /// Set if the machine may lose power.
+    pub(super) write_cache: RefCell<Option<WriteCache>>,
+    /// The inode numbers that the items had before a power loss, by their current ones.
+    pub original_inodes: RefCell<HashMap<u64, u64>>,
 }
 
 /// Returns the machine whose process is running on this thread.
@@ -45,6 +51,7 @@ pub(in crate::files) fn run_disk_step() -> io::Result<()> {
         Some((0, action)) => action(&machine),
         scheduled => drop(machine.scheduled_action.replace(scheduled.map(|(count, action)| (count - 1, action)))),
     }
+    machine.update_write_cache(WriteCache::begin_change);
     if machine.is_killed.get() {
         return Err(io::Error::other("the process is killed"));
     }
@@ -54,7 +61,18 @@ pub(in crate::files) fn run_disk_step() -> io::Result<()> {
     }
 }
 
+/// Precedes the `fsync` of `file`, or else a `syncfs`.
+pub(in crate::files) fn record_flush(file: Option<&File>) {
+    if let Some(machine) = get_machine().filter(|machine| !machine.is_killed.get()) {
+        machine.update_write_cache(|cache| cache.record_flush(file));
+    }
+}
+
 impl Machine {
+    pub(super) fn update_write_cache(&self, update: impl FnOnce(&mut WriteCache)) {
+        self.write_cache.borrow_mut().as_mut().map(update);
+    }
+
     pub fn run_process<T>(self: &Rc<Self>, run: impl FnOnce() -> T) -> T {
         CURRENT_MACHINE.set(Some(self.clone()));
         let output = run();
@@ -75,7 +93,8 @@ impl Machine {
         if self.has_coarse_times {
             modified = Timestamp { seconds: modified.seconds & !1, nanoseconds: 0 };
         }
-        Fingerprint { inode: metadata.ino(), size: metadata.len(), modified, changed: modified }
+        let inode = self.original_inodes.borrow().get(&metadata.ino()).copied().unwrap_or(metadata.ino());
+        Fingerprint { inode, size: metadata.len(), modified, changed: modified }
     }
 
     pub fn get_mount_id(&self, path: &Path) -> u64 {

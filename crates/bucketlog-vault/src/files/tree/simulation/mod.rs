@@ -7,12 +7,15 @@
 //! - Nothing deleted returns unless someone edited it.
 //! - A device that edits nothing uploads nothing.
 //! - If only one device edits, no pass changes its directory.
+//! - Each text ends at a path where a user put it, and a change that follows all others sets the path's text and mode.
 //! - All directories become equal once the faults stop.
 
 mod device;
+mod history;
 mod machine;
 mod network;
 mod oracle;
+mod power;
 mod process;
 mod scripts;
 mod user;
@@ -24,7 +27,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::Mutex;
 
-pub(in crate::files) use self::machine::{get_machine, run_disk_step};
+pub(in crate::files) use self::machine::{get_machine, record_flush, run_disk_step};
 use self::world::World;
 
 /// The events of one seed.
@@ -37,8 +40,8 @@ impl Trace {
     }
 }
 
-fn run_seed(seed: u64) -> (Result<(), String>, Trace) {
-    let mut world = World::new(seed);
+fn run_seed(seed: u64, has_all_faults: bool) -> (Result<(), String>, Trace) {
+    let mut world = World::new(seed, has_all_faults);
     let result = catch_unwind(AssertUnwindSafe(|| world.run_seed())).unwrap_or_else(|_| Err("panic".to_owned()));
     (result, std::mem::take(&mut world.users.borrow_mut().trace))
 }
@@ -55,7 +58,7 @@ fn three_devices_keep_every_edit_and_converge() {
     let take_seed = || seeds.lock().next();
     let run_seeds = || {
         while let Some(seed) = take_seed() {
-            let (result, trace) = run_seed(seed);
+            let (result, trace) = run_seed(seed, true);
             trace.0.iter().for_each(|(name, _)| *event_counts.lock().entry(name).or_default() += 1);
             if let Err(violation) = result {
                 println!("seed {seed}: {violation}");
@@ -73,7 +76,14 @@ fn three_devices_keep_every_edit_and_converge() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [45991, 79817, 85829, 99604, 99678] {
+        assert_eq!(run_seed(seed, false).0, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn seed_determines_the_events() {
-    let list_events = |seed| run_seed(seed).1.0.into_iter().map(|(name, _)| name).collect::<Vec<_>>();
+    let list_events = |seed| run_seed(seed, true).1.0.into_iter().map(|(name, _)| name).collect::<Vec<_>>();
     (0..10).for_each(|seed| assert_eq!(list_events(seed), list_events(seed), "seed {seed}"));
 }

@@ -13,23 +13,31 @@ use super::machine::Machine;
 use super::network::Connection;
 use crate::files::error::Result;
 use crate::files::{GarbageOptions, SyncReport, SyncSession, Vault, VaultOptions, VaultPath};
-use crate::{Keys, RecoveryPhrase};
+use crate::{BucketAccess, Keys, RecoveryPhrase};
 
 /// The names of the synchronized directory and of the profile in a device's home directory.
 pub(super) const DIRECTORY_NAME: &str = "notes";
-const PROFILE_NAME: &str = "profile";
+pub(super) const PROFILE_NAME: &str = "profile";
 /// More than any command sends.
 pub(super) const ALL_MESSAGES: usize = 100_000;
 
 static KEYS: LazyLock<Keys> = LazyLock::new(|| Keys::derive(&RecoveryPhrase::generate()));
+static ACCESS: LazyLock<BucketAccess> = LazyLock::new(|| KEYS.derive_owner_access());
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Program {
-    Sync { is_continuous: bool },
+    Sync {
+        is_continuous: bool,
+    },
     Put,
     Get,
     CollectGarbage,
-    Remove(VaultPath),
+    /// The paths are relative to the synchronized directory.
+    GetPath(String),
+    Remove {
+        path: String,
+        keeps_history: bool,
+    },
 }
 
 pub(super) struct Process {
@@ -53,9 +61,9 @@ struct Application {
 impl Application {
     async fn run_program(self: Rc<Self>, program: Program) -> Result<SyncReport> {
         let Self { vault, connection, options, directory, remote } = &*self;
-        let open_vault =
-            || async { Vault::open(connection.clone(), &KEYS, &KEYS.derive_owner_access(), options.clone()).await };
+        let open_vault = || async { Vault::open(connection.clone(), &KEYS, &ACCESS, options.clone()).await };
         let vault = vault.get_or_try_init(open_vault).await?;
+        let to_remote = |path: &str| format!("{remote}/{path}").parse::<VaultPath>().unwrap();
         match program {
             Program::Sync { is_continuous } => {
                 return SyncSession::new(vault, directory, remote, is_continuous).run_sync().await?.into_result();
@@ -66,7 +74,9 @@ impl Application {
                 let options = GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..Default::default() };
                 vault.collect_garbage(&options).await.map(drop)?;
             }
-            Program::Remove(path) => vault.delete_tree(&path).await.map(drop)?,
+            Program::GetPath(path) => vault.get_tree(&to_remote(&path), &directory.join(path), None).await.map(drop)?,
+            Program::Remove { path, keeps_history: true } => vault.remove_tree(&to_remote(&path)).await.map(drop)?,
+            Program::Remove { path, .. } => vault.delete_tree(&to_remote(&path)).await.map(drop)?,
         }
         Ok(SyncReport::default())
     }

@@ -2,7 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::fmt::Debug;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,16 +15,17 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
-use super::Trace;
 use super::device::Device;
+use super::history::BUCKET;
 use super::machine::Machine;
 use super::network::{Bucket, Connection};
-use super::oracle::{Listing, Oracle, list_tree};
+use super::oracle::{Listing, TextEvent, list_tree};
+use super::power::WriteCache;
 use super::process::{ALL_MESSAGES, DIRECTORY_NAME, Process, Program};
 use super::user::{MOUNT_NAME, Users, list_files};
-use crate::files::{FileError, SyncReport, VaultPath};
+use crate::files::{FileError, SkipReason, Skipped, SyncReport, VaultPath};
 
-const DEVICE_COUNT: usize = 3;
+pub(super) const DEVICE_COUNT: usize = 3;
 const SYNC: Program = Program::Sync { is_continuous: false };
 /// Without faults and edits, the directories must be equal after this many passes of each device.
 const CONVERGENCE_ROUND_COUNT: usize = 2;
@@ -32,6 +34,10 @@ pub(super) struct World {
     devices: Vec<Device>,
     pub users: Rc<RefCell<Users>>,
     random: StdRng,
+    /// Draws the power losses and the changes of copies, so that they do not shift a seed's other events.
+    fault_random: StdRng,
+    /// True if a copy may be incomplete, have unstored edits, or lose files before its first pass.
+    has_changed_copies: bool,
     bucket: Arc<Mutex<Bucket>>,
     archive: Option<Bucket>,
     import_count: usize,
@@ -46,33 +52,39 @@ pub(super) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    /// Without `has_all_faults`, no device loses power and no copy differs from a synchronized directory.
+    pub fn new(seed: u64, has_all_faults: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let users = Users {
-            random: StdRng::seed_from_u64(random.random()),
-            oracle: Oracle::default(),
-            trace: Trace::default(),
-            write_count: 0,
-        };
+        let users = Users::new(StdRng::seed_from_u64(random.random()));
+        let mut fault_random = StdRng::seed_from_u64(!seed);
+        let (remote, has_single_editor) = (if random.random() { "/" } else { "tree" }, random.random_ratio(1, 4));
         let mut world = Self {
             devices: Vec::new(),
             users: Rc::new(RefCell::new(users)),
             bucket: Arc::default(),
             archive: None,
             import_count: 0,
-            remote: if random.random() { "/" } else { "tree" }.parse().unwrap(),
+            remote: remote.parse().unwrap(),
             time: Rc::new(Cell::new(Duration::from_secs(1_700_000_000))),
-            has_single_editor: random.random_ratio(1, 4),
+            has_single_editor,
+            has_changed_copies: has_all_faults && !has_single_editor && fault_random.random(),
             edited_listing: Rc::default(),
             home_count: 0,
             // On tmpfs, `fsync` costs nothing.
             directory: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             random,
+            fault_random,
         };
-        for _ in 0..DEVICE_COUNT {
+        for index in 0..DEVICE_COUNT {
             let machine =
                 Machine { time: world.time.clone(), has_coarse_times: world.random.random(), ..Machine::default() };
             let device = Device::create(world.generate_home(), machine, world.random.random());
+            if has_all_faults && world.fault_random.random_ratio(1, 3) {
+                let random = StdRng::seed_from_u64(world.fault_random.random());
+                device.machine.write_cache.replace(Some(WriteCache::new(&device.home, random)));
+            }
+            let listings = [&Listing::new(), &device.list_directory()];
+            world.users.borrow_mut().history.record_action(index, Vec::new(), listings);
             world.devices.push(device);
         }
         world.edited_listing.replace(world.devices[0].list_directory());
@@ -85,11 +97,14 @@ impl World {
             self.time.update(|time| time + Duration::from_millis(self.random.random_range(1..700)));
             let index = self.random.random_range(0..DEVICE_COUNT);
             self.run_event(index)?;
+            if self.fault_random.random_ratio(1, if self.devices[index].machine.is_killed.get() { 3 } else { 12 }) {
+                self.cut_power(index);
+            }
             self.check_single_editor()?;
         }
         self.check_convergence()?;
         self.check_single_editor()?;
-        self.users.borrow().oracle.check_result(&self.devices[0].list_directory())
+        self.users.borrow().history.check_result(&self.devices[0].list_directory())
     }
 
     fn run_event(&mut self, index: usize) -> Result<(), String> {
@@ -106,13 +121,7 @@ impl World {
                 self.devices[index].unmount_disk(prefers_nested);
                 self.record_event("unmount", index, &self.devices[index].unmounted_path);
             }
-            33..36 if !is_running && is_mounted => {
-                // In a copy, a deleted file cannot be told from one that was not copied, so a `sync` comes between.
-                let is_copy = !device.has_unsynced_edit();
-                self.record_event(if is_copy { "copy profile and directory" } else { "rename directory" }, index, ());
-                let home = self.generate_home();
-                self.devices[index].move_home(home, is_copy);
-            }
+            33..36 if !is_running && is_mounted => self.move_home(index),
             36 => self.archive = Some(self.bucket.lock().clone()),
             37 => self.import_bucket()?,
             38 if !is_running && !self.has_single_editor => self.remove_remote_tree(index)?,
@@ -129,7 +138,16 @@ impl World {
                     self.schedule_disk_event(index);
                 }
                 let message_count = if self.random.random() { ALL_MESSAGES } else { self.random.random_range(1..14) };
-                self.run_process(index, message_count)?;
+                // After a pause or an edit, the report may be outdated.
+                let edit_count = self.devices[index].edit_count.get();
+                if let Some(Ok(report)) = self.run_process(index, message_count)?
+                    && !is_running
+                    && is_mounted
+                    && self.devices[index].edit_count.get() == edit_count
+                    && self.fault_random.random()
+                {
+                    self.resolve_missing_paths(index, &report)?;
+                }
             }
         }
         Ok(())
@@ -138,19 +156,96 @@ impl World {
     fn create_user_action(&self, index: usize) -> impl FnOnce() + use<> {
         let device = &self.devices[index];
         let (users, time, edit_count) = (self.users.clone(), self.time.clone(), device.edit_count.clone());
-        let (root, is_mounted, may_remove) =
+        let (root, is_mounted, has_bases) =
             (device.get_directory(), device.unmounted_path.is_none(), device.synced_edit_count.is_some());
         // An edit in a copy that has not synchronized yet has no base, and so is a conflict.
-        let is_allowed = is_mounted && (!self.has_single_editor || index == 0 && may_remove);
+        let is_allowed = is_mounted && (!self.has_single_editor || index == 0 && has_bases);
         let edited_listing = self.has_single_editor.then(|| self.edited_listing.clone());
+        let (machine, may_remove) = (device.machine.clone(), has_bases || self.has_changed_copies);
         move || {
             if is_allowed {
                 time.update(|time| time + Duration::from_millis(1));
-                let is_edit = users.borrow_mut().change_directory(index, &root, time.get(), may_remove);
-                edit_count.update(|count| count + usize::from(is_edit));
-                edited_listing.inspect(|listing| drop(listing.replace(list_tree(&root))));
+                machine.update_write_cache(WriteCache::begin_change);
+                let action = users.borrow_mut().run_action(index, &root, time.get(), may_remove);
+                if !has_bases {
+                    users.borrow_mut().history.remove_bases(index);
+                }
+                machine.update_write_cache(|cache| cache.record_action(action.id, action.written_path));
+                edit_count.update(|count| count + usize::from(action.is_edit));
+                edited_listing.inspect(|listing| drop(listing.replace(action.listing)));
             }
         }
+    }
+
+    /// Renames or copies the device's home directory. A copy may be incomplete.
+    fn move_home(&mut self, index: usize) {
+        let is_copy = !self.devices[index].has_unsynced_edit() || self.has_changed_copies && self.fault_random.random();
+        self.record_event(if is_copy { "copy profile and directory" } else { "rename directory" }, index, ());
+        let home = self.generate_home();
+        let device = &mut self.devices[index];
+        device.move_home(home, is_copy);
+        if !is_copy {
+            return;
+        }
+        self.users.borrow_mut().history.remove_bases(index);
+        if self.has_changed_copies && !device.has_unsynced_edit() && self.fault_random.random_ratio(1, 3) {
+            let paths = device.list_directory().into_keys().filter(|path| path != MOUNT_NAME);
+            let Some(path) = paths.choose(&mut self.fault_random) else { return };
+            let local_path = device.get_directory().join(&path);
+            fs::remove_file(&local_path).or_else(|_| fs::remove_dir_all(&local_path)).unwrap();
+            self.record_event("omit from the copy", index, path);
+        }
+    }
+
+    /// Does nothing on a device that never loses power.
+    fn cut_power(&mut self, index: usize) {
+        let machine = self.devices[index].machine.clone();
+        if machine.write_cache.borrow().is_some() {
+            self.devices[index].kill_process();
+        }
+        machine.update_write_cache(|cache| {
+            let action_ids = cache.cut_power(&mut machine.original_inodes.borrow_mut());
+            self.record_event("power loss, reverting user actions:", index, action_ids.len());
+            action_ids.iter().for_each(|id| self.users.borrow_mut().history.revert_action(*id));
+            if self.has_single_editor && !action_ids.is_empty() {
+                self.edited_listing.replace(self.devices[index].list_directory());
+            }
+        });
+    }
+
+    /// Follows the advice for each path of a copy that `sync` cannot decide. Returns false if `report` has none.
+    fn resolve_missing_paths(&mut self, index: usize, report: &SyncReport) -> Result<bool, String> {
+        let (root, mut renames, mut has_paths) = (self.devices[index].get_directory(), Vec::new(), false);
+        for Skipped { path: local_path, reason } in &report.skipped {
+            let path = local_path.strip_prefix(&root).unwrap().to_str().unwrap();
+            let is_removed = self.users.borrow().history.has_removed(index, path) || local_path.exists();
+            let is_renamed = self.users.borrow().history.has_renamed_to(index, path);
+            match reason {
+                SkipReason::MissingFromCopy if is_removed => {
+                    let listing = self.list_remote_tree()?;
+                    self.remove_remote_path(index, &listing, path, true)?;
+                }
+                SkipReason::MissingFromCopy => drop(self.run_program(index, Program::GetPath(path.into()))?),
+                SkipReason::PossiblyRenamed if is_renamed => {
+                    let (text, source) = (fs::read_to_string(local_path).unwrap(), path.to_owned());
+                    renames.push(TextEvent::Rename { destination: source.clone(), source, text });
+                }
+                SkipReason::PossiblyRenamed => {
+                    fs::remove_file(local_path).unwrap();
+                    self.devices[index].flush_disks();
+                }
+                _ => continue,
+            }
+            self.record_event("decide a path of a copy", index, (path, reason));
+            has_paths = true;
+        }
+        if !renames.is_empty() {
+            // An earlier pass may have stored the rename, so the `put` counts as another edit.
+            self.users.borrow_mut().history.record_action(index, renames, [&Listing::new(); 2]);
+            self.bucket.lock().is_full = false;
+            self.run_program(index, Program::Put)?;
+        }
+        Ok(has_paths)
     }
 
     fn choose_program(&mut self, index: usize) -> Program {
@@ -169,9 +264,9 @@ impl World {
         let name = match program {
             Program::Sync { .. } => "sync",
             Program::Put => "put",
-            Program::Get => "get",
+            Program::Get | Program::GetPath(_) => "get",
             Program::CollectGarbage => "gc",
-            Program::Remove(_) => "rm",
+            Program::Remove { .. } => "rm",
         };
         self.record_event(name, index, &program);
         let (device, connection) = (&mut self.devices[index], Connection::new(self.bucket.clone()));
@@ -183,7 +278,7 @@ impl World {
             Some(process) => process.continue_with(program),
             None => Process::start(program, &device.machine, connection, &device.home, &self.remote, self.import_count),
         };
-        device.process = Some((process, Some(device.edit_count.get())));
+        device.process = Some((process, Some((device.edit_count.get(), self.users.borrow().history.start_pass()))));
     }
 
     /// Schedules a kill, a full disk or a user's change between two disk steps of the process.
@@ -239,18 +334,23 @@ impl World {
         message_count: usize,
     ) -> Result<Option<Result<SyncReport, FileError>>, String> {
         let device = &mut self.devices[index];
-        let (mut process, start_edit_count) = device.process.take().unwrap();
+        let (mut process, mut start) = device.process.take().unwrap();
         let result = process.run_steps(if process.program == Program::Get { ALL_MESSAGES } else { message_count });
         let is_sync = matches!(process.program, Program::Sync { .. });
         if is_sync && process.connection.append_count.load(Ordering::Relaxed) > 0 && !device.has_unsynced_edit() {
             return Err(format!("upload without an edit: device {index}, {result:?}"));
         }
         let is_complete = is_sync && matches!(&result, Some(Ok(report)) if report.skipped.is_empty());
-        if is_complete && device.unmounted_path.is_none() {
-            device.synced_edit_count = start_edit_count.or(device.synced_edit_count);
+        if let Some((edit_count, start)) = start.take_if(|_| is_complete && device.unmounted_path.is_none()) {
+            // Actions that cancel each other leave nothing that a pass could flush.
+            if process.connection.append_count.load(Ordering::Relaxed) == 0 && device.has_unsynced_edit() {
+                device.machine.update_write_cache(WriteCache::commit_actions);
+            }
+            device.synced_edit_count = Some(edit_count);
+            self.users.borrow_mut().history.complete_pass(index, start, process.program != SYNC);
         }
         match result {
-            None => device.process = Some((process, start_edit_count)),
+            None => device.process = Some((process, start)),
             Some(_) => device.idle_process = Some(process),
         }
         self.record_event(
@@ -282,11 +382,12 @@ impl World {
             *self.bucket.lock() = archive;
             for device in &mut self.devices {
                 device.mount_disk();
+                device.flush_disks();
                 device.edit_count.update(|count| count + 1);
             }
             let listings: Vec<Listing> = self.devices.iter().map(Device::list_directory).collect();
             let remote_listing = self.list_remote_tree()?;
-            self.users.borrow_mut().oracle.record_rollback(&remote_listing, &listings);
+            self.users.borrow_mut().history.record_rollback(remote_listing, listings);
         }
         Ok(())
     }
@@ -296,9 +397,26 @@ impl World {
         let Some(path) = listing.keys().filter(|path| *path != MOUNT_NAME).choose(&mut self.random) else {
             return Ok(());
         };
-        list_files(&listing, path).for_each(|(path, text)| self.users.borrow_mut().oracle.record_removal(path, text));
+        self.remove_remote_path(index, &listing, path, false)
+    }
+
+    /// With `is_confirmation`, it repeats a local removal or rename, and so gives up no text that the user has moved.
+    fn remove_remote_path(
+        &mut self,
+        index: usize,
+        listing: &Listing,
+        path: &str,
+        is_confirmation: bool,
+    ) -> Result<(), String> {
+        let oracle = self.users.borrow().history.build_oracle();
+        let files =
+            list_files(listing, path).filter(|(path, text)| !(is_confirmation && oracle.is_removed(path, text)));
+        let events = files.map(|(path, text)| TextEvent::Removal { path: path.clone(), text: text.clone() }).collect();
+        let mut remaining = listing.clone();
+        remaining.retain(|other, _| !Path::new(other).starts_with(path));
+        self.users.borrow_mut().history.record_action(BUCKET, events, [listing, &remaining]);
         self.bucket.lock().is_full = false;
-        self.run_program(index, Program::Remove(format!("{}/{path}", self.remote).parse().unwrap())).map(drop)
+        self.run_program(index, Program::Remove { path: path.into(), keeps_history: is_confirmation }).map(drop)
     }
 
     /// Returns what a new device downloads.
@@ -328,7 +446,11 @@ impl World {
         self.devices.iter_mut().for_each(Device::kill_process);
         self.devices.iter_mut().for_each(Device::mount_disk);
         for pass_index in 0..CONVERGENCE_ROUND_COUNT * DEVICE_COUNT {
-            self.run_program(pass_index % DEVICE_COUNT, SYNC)?;
+            let index = pass_index % DEVICE_COUNT;
+            let report = self.run_program(index, SYNC)?;
+            if self.resolve_missing_paths(index, &report)? {
+                self.run_program(index, SYNC)?;
+            }
         }
         let expected = self.list_remote_tree()?;
         for index in 0..DEVICE_COUNT {
