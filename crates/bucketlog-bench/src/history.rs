@@ -129,6 +129,11 @@ impl Operation {
             && !matches!(self.kind, OperationKind::ReadHead | OperationKind::Migrate | OperationKind::Audit)
     }
 
+    /// Returns true for a read that found its entry in a collapsed run, which has no hash.
+    pub fn is_collapsed(&self) -> bool {
+        !self.is_append() && self.deleted_sequence.is_some() && self.blob_hash == [0; 32]
+    }
+
     pub fn has_checkpoint(&self) -> bool {
         matches!(self.outcome, Outcome::Ok | Outcome::Empty | Outcome::Evidence)
     }

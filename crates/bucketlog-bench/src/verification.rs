@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{Bucket, Error};
+use bucketlog_client::{Bucket, Error, Refusal};
 use bucketlog_proof::ProviderId;
 use bytes::Bytes;
 use futures::future::{join_all, ready, try_join_all};
@@ -18,8 +18,8 @@ use tokio::time::timeout;
 use crate::checker::epochs::{Epoch, check_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
-    LogEntry, ReplicaLog, ViolationKind, Violations, check_operations, check_receipts, check_replicas, find_sequence,
-    list_timeouts_with_quorum, list_unhonored_receipts,
+    LogEntry, ReplicaLog, Run, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
+    count_collapses, count_unexplained_entries, find_sequence, list_timeouts_with_quorum, list_unhonored_receipts,
 };
 use crate::faults::outages::Outages;
 use crate::history::{Operation, OperationKind, Outcome};
@@ -64,6 +64,9 @@ pub struct CheckSummary {
     /// Replicas that were not read back because their provider was still faulty, or had failed too many others.
     pub skipped_replica_count: u64,
     pub checked_statement_count: u64,
+    pub collapse_entry_count: u64,
+    /// Collapsed writes that were sent again after the run, and refused.
+    pub refused_replay_count: u64,
     /// Includes those that lapsed while their bucket had no quorum, which are not violations.
     pub lapsed_receipt_count: u64,
     /// Writes and reads that timed out in a bucket with a quorum. They are no violations, because overload may cause them.
@@ -174,13 +177,15 @@ impl Verification {
         // A repair moves a bucket without any client noticing.
         let may_have_moved = honest.iter().any(|statement| statement.epoch > 0)
             || operations.iter().any(|operation| operation.epoch > 0 || operation.kind == OperationKind::Migrate);
+        // Only the log tells collapse entries from a gap.
+        let is_read_back = is_read_back || count_unexplained_entries(operations) > 0;
         let start = Instant::now();
         let FinalState { epochs, replicas, mut violations } =
             self.fetch_final_state(&bucket, operations, is_read_back, may_have_moved, progress).await;
         let first_indexes = self.buckets.get_provider_indexes(bucket_index);
         let provider_indexes = epochs.last().map_or(first_indexes, |epoch| epoch.provider_indexes);
 
-        check_operations(operations, &mut violations);
+        check_operations(operations, count_collapses(&replicas), &mut violations);
         check_statements(&honest, &mut violations);
         if !epochs.is_empty() {
             check_epochs(&epochs, operations, &honest, &mut violations);
@@ -194,12 +199,16 @@ impl Verification {
         let mut equivocations = Violations::default();
         check_statements(&byzantine, &mut equivocations);
 
+        let mut is_replay_refused = false;
         if !replicas.is_empty() {
             check_replicas(&bucket.id().0, &replicas, operations, &honest, &epochs, &mut violations);
             let is_suspect = epochs.len() > 1
                 || self.outages.is_affected(provider_indexes, u64::MAX)
                 || operations.iter().any(|operation| operation.outcome == Outcome::Unavailable);
             let is_stalled = violations.counts.contains_key(&ViolationKind::StalledBucket);
+            if !is_stalled && replicas.len() > 1 {
+                is_replay_refused = self.check_replay(&bucket, operations, &mut violations).await;
+            }
             if is_suspect
                 && !is_stalled
                 && replicas.len() > 1
@@ -218,6 +227,8 @@ impl Verification {
         *timed_out_bucket_count += usize::from(has_timed_out);
         summary.unhonored_receipts.extend(unhonored_receipts);
         summary.skipped_replica_count += if replicas.is_empty() { 0 } else { 3 - replicas.len() as u64 };
+        summary.collapse_entry_count += count_collapses(&replicas);
+        summary.refused_replay_count += u64::from(is_replay_refused);
         summary.checked_statement_count += honest.len() as u64;
         summary.lapsed_receipt_count += lapsed_writes.len() as u64;
         summary.timeout_with_quorum_count += timeouts.len() as u64;
@@ -232,6 +243,26 @@ impl Verification {
         summary
             .violations
             .merge(violations, format_args!("bucket {number} ({:?}) on {provider_indexes:?}: ", bucket.id()));
+    }
+
+    /// Sends a saved write again. It must keep its sequence number or, only if it is collapsed, be refused. Returns true in
+    /// that case.
+    async fn check_replay(&self, bucket: &Bucket, operations: &[Operation], violations: &mut Violations) -> bool {
+        let Some(entry) = self.buckets.take_replay_entry(operations[0].bucket_index) else { return false };
+        let mut writes =
+            operations.iter().filter(|write| write.is_append() && write.blob_hash == entry.entry.header.blob_hash.0);
+        let (Some(write), None) = (writes.next().filter(|write| write.is_saved()), writes.next()) else { return false };
+        match bucket.submit_batch(vec![entry]).await.map(|saved| saved[0].sequence) {
+            Ok(sequence) if sequence == write.sequence => {}
+            Err(Error::Refused { refusal: Refusal::Expired { .. }, .. })
+                if bucket.read(write.sequence).await.is_ok_and(|entry| entry.collapsed_run.is_some()) =>
+            {
+                return true;
+            }
+            result => violations
+                .add(ViolationKind::Duplicate, format!("sending entry {} again gave {result:?}", write.sequence)),
+        }
+        false
     }
 
     /// Reads back a bucket that is in the sample or has moved. One that neither is nor `may_have_moved` is assumed to be
@@ -306,8 +337,8 @@ impl Verification {
         if record.epoch > epoch.number {
             return None;
         }
-        let known = Some(bucket.get_known_checkpoint()).filter(|known| known.round > 0);
-        let attach_bucket = || self.buckets.attach_record(bucket_index, record, known);
+        let known = bucket.get_checkpoint_with_peaks();
+        let attach_bucket = || self.buckets.attach_record(bucket_index, record, Some(known.clone()));
         let read_replica = async |(provider, provider_index)| {
             let attempt_read = || async {
                 let result = read_log(attach_bucket(), provider, size).await;
@@ -327,7 +358,7 @@ impl Verification {
 /// Reads all that `provider` holds, which must extend the handle's checkpoint and have at least `min_size` entries.
 async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result<Vec<LogEntry>, Error> {
     let bucket = bucket.pin_provider(provider)?;
-    let (mut log, known_size) = (Vec::new(), bucket.get_known_checkpoint().size);
+    let (mut log, known_size) = (Vec::<LogEntry>::new(), bucket.get_known_checkpoint().size);
     let mut size = match known_size.max(min_size) {
         0 => bucket.read_latest().await?.map_or(0, |entry| entry.checkpoint.size),
         // A range beyond the known checkpoint would need a quorum, and a single entry needs only `provider`.
@@ -339,14 +370,29 @@ async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result
         while let Some(entry) = entries.try_next().await? {
             size = size.max(entry.checkpoint.size);
             let (blob_length, blob_hash) = describe_blob(&entry);
-            log.push(LogEntry {
+            let run = entry.collapsed_run.map(|run| {
+                let previous = log.last().and_then(|last| last.run.clone());
+                previous.filter(|previous| previous.sequences == run.bounds.sequences).unwrap_or_else(|| {
+                    let subtrees = run.subtrees.iter().map(|hash| hash.0).collect();
+                    Run { sequences: run.bounds.sequences.clone(), end_offset: run.bounds.bytes.end, subtrees }.into()
+                })
+            });
+            let converted = LogEntry {
                 kind: entry.header.kind as u8,
                 is_deleted: entry.deleted_by.is_some(),
                 write_id: entry.header.write_id.0,
                 writer: entry.header.writer.0,
                 blob_length,
                 blob_hash,
-            });
+                run,
+            };
+            // A run that has grown since the previous page replaces what that page had of it.
+            if let Some(run) =
+                converted.run.as_ref().filter(|_| log.last().is_some_and(|last| last.run != converted.run))
+            {
+                log[run.sequences.start as usize..].fill(converted.clone());
+            }
+            log.push(converted);
         }
     }
     Ok(log)

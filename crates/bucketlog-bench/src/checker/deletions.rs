@@ -2,13 +2,19 @@
 
 use std::collections::HashMap;
 
+use super::runs::is_target_collapsed;
 use super::{LogEntry, ViolationKind, Violations};
 use crate::history::{Operation, OperationKind, Outcome};
 
 /// Checks each read of one bucket against the deletion of the entry that it returned.
 pub(super) fn check_deleted_reads(operations: &[Operation], violations: &mut Violations) {
     let deletions = list_deletions(operations);
+    let writes = list_saved_writes(operations, operations.iter().any(Operation::is_collapsed));
     for read in operations.iter().filter(|operation| !operation.is_append() && operation.has_entry()) {
+        // The final log shows whether a collapsed entry that is no saved blob may be missing.
+        if read.is_collapsed() && writes.get(&read.sequence).is_none_or(|write| write.deleted_sequence.is_some()) {
+            continue;
+        }
         let (Operation { kind, sequence, start_us, .. }, deletion) = (read, deletions.get(&read.sequence));
         let is_known = |deletion: &&Operation| {
             let is_visible = deletion.device == read.device || *kind == OperationKind::ReadFresh;
@@ -32,7 +38,12 @@ pub(super) fn check_deleted_entries(
     violations: &mut Violations,
 ) {
     let deletions = list_deletions(operations);
+    let writes = list_saved_writes(operations, log.iter().any(|entry| entry.run.is_some()));
     for (sequence, entry) in (0..).zip(log) {
+        // `check_runs` counts the collapsed entries that are no saved write.
+        if entry.run.is_some() && writes.get(&sequence).is_none_or(|write| is_target_collapsed(log, write)) {
+            continue;
+        }
         let deletion = deletions.get(&sequence);
         if entry.is_deleted && deletion.is_none() {
             let description =
@@ -49,4 +60,9 @@ pub(super) fn check_deleted_entries(
 fn list_deletions(operations: &[Operation]) -> HashMap<u64, &Operation> {
     let sent = operations.iter().filter(|operation| operation.is_append() && operation.outcome != Outcome::Dropped);
     sent.filter_map(|operation| Some((operation.deleted_sequence?, operation))).collect()
+}
+
+/// Returns the saved writes by their sequence numbers, or none unless `is_needed`.
+fn list_saved_writes(operations: &[Operation], is_needed: bool) -> HashMap<u64, &Operation> {
+    operations.iter().filter(|write| is_needed && write.is_saved()).map(|write| (write.sequence, write)).collect()
 }

@@ -68,9 +68,9 @@ pub fn check_epochs(
 }
 
 /// Checks that each epoch was sealed at a prefix of the final log, whose prefix roots are `roots`.
-pub(super) fn check_seals(epochs: &[Epoch], roots: &[Hash], violations: &mut Violations) {
+pub(super) fn check_seals(epochs: &[Epoch], roots: &[Option<Hash>], violations: &mut Violations) {
     for (number, seal) in epochs.iter().filter_map(|epoch| Some((epoch.number, epoch.seal?))) {
-        if roots.get(seal.size as usize) != Some(&seal.root) {
+        if roots.get(seal.size as usize).is_none_or(|root| root.is_some_and(|root| root != seal.root)) {
             let description = format!("the final log does not extend the seal of epoch {number} at size {}", seal.size);
             violations.add(ViolationKind::BrokenMigration, description);
         }
@@ -125,7 +125,7 @@ mod tests {
         corrupt(&mut history);
         let mut violations = Violations::default();
         check_epochs(&history.epochs, &history.operations, &history.statements, &mut violations);
-        check_seals(&history.epochs, &[0, 1, 2, 3].map(|size| [size; 32]), &mut violations);
+        check_seals(&history.epochs, &[0, 1, 2, 3].map(|size| Some([size; 32])), &mut violations);
         violations.get_total_count()
     }
 

@@ -6,6 +6,7 @@ mod deletions;
 pub mod epochs;
 mod log;
 mod operations;
+mod runs;
 pub mod statements;
 #[cfg(test)]
 mod tests;
@@ -14,8 +15,9 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 
-pub use self::log::{LogEntry, ReplicaLog, check_replicas, find_sequence, list_unhonored_receipts};
-pub use self::operations::{check_operations, check_receipts, list_timeouts_with_quorum};
+pub use self::log::{LogEntry, ReplicaLog, check_replicas, count_collapses, find_sequence, list_unhonored_receipts};
+pub use self::operations::{check_operations, check_receipts, count_unexplained_entries, list_timeouts_with_quorum};
+pub use self::runs::Run;
 
 /// The most descriptions of one kind that are kept, and that a report shows.
 pub const MAX_DESCRIPTION_COUNT: usize = 100_000;

@@ -1,6 +1,6 @@
 //! Checks that need only the operations of one bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::deletions::check_deleted_reads;
 use super::{ViolationKind, Violations};
@@ -8,8 +8,15 @@ use crate::history::{Operation, OperationKind, Outcome};
 
 const RECEIPT_DEADLINE_US: u64 = 30_000_000;
 
-/// Checks the operations of one bucket that was empty before them.
-pub fn check_operations(operations: &[Operation], violations: &mut Violations) {
+/// Checks the operations of one bucket that was empty before them, and to which primaries appended `collapse_count` entries.
+pub fn check_operations(operations: &[Operation], collapse_count: u64, violations: &mut Violations) {
+    let count = count_unexplained_entries(operations);
+    if count > collapse_count {
+        violations.add(
+            ViolationKind::Gap,
+            format!("{count} entries are of no write, and {collapse_count} are collapse entries"),
+        );
+    }
     check_sequences(operations, violations);
     check_roots(operations, violations);
     check_read_order(operations, violations);
@@ -30,7 +37,9 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
             Outcome::Ok if !operation.has_entry() => true,
             Outcome::Ok => {
                 sequence < size
-                    && saved_hashes.get(sequence).is_none_or(|hash| **hash == operation.blob_hash)
+                    && saved_hashes
+                        .get(sequence)
+                        .is_none_or(|hash| **hash == operation.blob_hash || operation.is_collapsed())
                     && (matches!(kind, OperationKind::Append | OperationKind::ReadRandom | OperationKind::Receive)
                         || sequence + 1 == *size)
             }
@@ -44,15 +53,14 @@ fn check_sequences(operations: &[Operation], violations: &mut Violations) {
             violations.add(ViolationKind::WrongAnswer, description);
         }
     }
-    // Each sequence number belongs to a saved write, or to a write whose outcome is unknown.
+}
+
+/// Returns the fewest sequence numbers that belong neither to a saved write nor to one whose outcome is unknown.
+pub fn count_unexplained_entries(operations: &[Operation]) -> u64 {
     let is_unknown = |operation: &&Operation| matches!(operation.outcome, Outcome::Unavailable | Outcome::Failed);
     let unknown_count = operations.iter().filter(|operation| operation.is_append()).filter(is_unknown).count();
-    let size = get_observed_size(operations);
-    if size > (saved_hashes.len() + unknown_count) as u64 {
-        let saved_count = saved_hashes.len();
-        let description = format!("size is {size} after {saved_count} saved and {unknown_count} unsaved writes");
-        violations.add(ViolationKind::Gap, description);
-    }
+    let saved: BTreeSet<u64> = operations.iter().filter(|write| write.is_saved()).map(|write| write.sequence).collect();
+    get_observed_size(operations).saturating_sub((saved.len() + unknown_count) as u64)
 }
 
 /// Returns the largest size of any checkpoint that a client verified.

@@ -25,6 +25,7 @@ fn build_log(entry_count: u8) -> Vec<LogEntry> {
         writer: [9; 32],
         blob_length: 10,
         blob_hash: [index; 32],
+        run: None,
     };
     (0..entry_count).map(build_entry).collect()
 }
@@ -41,7 +42,7 @@ impl History {
             blob_hash: log[sequence].blob_hash,
             sequence: sequence as u64,
             size: size as u64,
-            root: roots[size],
+            root: roots[size].unwrap(),
             ..Operation::new(kind, 0, device, start_us)
         };
         let mut operations: Vec<_> = (0..3)
@@ -57,7 +58,7 @@ impl History {
             provider_index,
             incarnation: 1,
             size: 1,
-            digest: *roots[1].first_chunk().unwrap(),
+            digest: *roots[1].unwrap().first_chunk().unwrap(),
         };
         Self {
             operations,
@@ -74,7 +75,7 @@ impl History {
     fn set_checkpoint(&mut self, operation_index: usize, sequence: u8, size: usize) {
         let operation = &mut self.operations[operation_index];
         (operation.sequence, operation.blob_hash) = (sequence.into(), [sequence; 32]);
-        (operation.size, operation.root) = (size as u64, list_prefix_roots(&BUCKET, &build_log(9))[size]);
+        (operation.size, operation.root) = (size as u64, list_prefix_roots(&BUCKET, &build_log(9))[size].unwrap());
     }
 }
 
@@ -82,7 +83,7 @@ fn list_violations(corrupt: impl FnOnce(&mut History)) -> Vec<ViolationKind> {
     let mut history = History::new();
     corrupt(&mut history);
     let mut violations = Violations::default();
-    check_operations(&history.operations, &mut violations);
+    check_operations(&history.operations, count_collapses(&history.replicas), &mut violations);
     check_receipts(
         &history.operations,
         |write| find_sequence(&history.replicas, write),
@@ -119,7 +120,7 @@ fn prefix_roots_equal_those_of_the_product() {
         position.append_entry(header.bucket, header.id(), header.blob_length, |_, _| ());
         expected.push(position.frontier.root().0);
     }
-    assert_eq!(list_prefix_roots(&BUCKET, &log), expected);
+    assert_eq!(list_prefix_roots(&BUCKET, &log), Vec::from_iter(expected.into_iter().map(Some)));
 }
 
 #[test]
@@ -164,7 +165,7 @@ fn two_writes_at_one_sequence_number_are_duplicates() {
 
 #[test]
 fn write_that_is_in_the_log_twice_is_a_duplicate() {
-    assert_eq!(list_violations(|history| history.get_log(0).push(build_log(1)[0])), [Duplicate]);
+    assert_eq!(list_violations(|history| history.get_log(0).push(build_log(1).remove(0))), [Duplicate]);
 }
 
 #[test]
@@ -350,4 +351,70 @@ fn receipt_of_a_timed_out_write_needs_a_checkpoint_that_was_verified_by_its_dead
     };
     assert_eq!(list_with_reads_at(30_000_021), []);
     assert_eq!(list_with_reads_at(30_000_022), [LapsedReceipt]);
+}
+
+impl History {
+    /// Makes the third append delete entry 1. Then appends `hidden` and a collapse entry with `number`, and collapses all
+    /// from `start` up to that entry on two of the replicas.
+    fn collapse_log(&mut self, start: u64, hidden: &[LogEntry], number: u128) {
+        use bucketlog_proof::{
+            BucketId, CollapsedRun, Digest, EntryHeader, LogPosition, PublicKey, RunBounds, WriteId, decode,
+        };
+        (self.operations[2].deleted_sequence, self.operations[READ_RANDOM].deleted_sequence) = (Some(1), Some(1));
+        self.operations[READ_RANDOM].blob_hash = [0; 32];
+        let collapse = LogEntry { kind: 3, write_id: number.to_be_bytes(), ..build_log(9).remove(8) };
+        let mut log = [&build_log(3), hidden, &[collapse]].concat();
+        log[1].is_deleted = true;
+        let (mut position, mut nodes, bucket) = (LogPosition::default(), BTreeMap::new(), BucketId(BUCKET));
+        for &LogEntry { kind, write_id, writer, blob_length, blob_hash, .. } in &log {
+            let (write_id, writer, blob_hash) = (WriteId(write_id), PublicKey(writer), Digest(blob_hash));
+            let header =
+                EntryHeader { bucket, kind: decode(&[kind]).unwrap(), write_id, writer, blob_length, blob_hash };
+            position.append_entry(bucket, header.id(), blob_length, |node, hash| _ = nodes.insert(node, hash));
+        }
+        let (end, whole_log) = (log.len() as u64 - 1, log.clone());
+        let run = CollapsedRun::load(RunBounds { sequences: start..end, bytes: 0..0 }, |node| {
+            nodes.get(&node).copied().ok_or(node)
+        });
+        let subtrees = run.unwrap().subtrees.iter().map(|hash| hash.0).collect();
+        let run = Some(Run { sequences: start..end, end_offset: 10 * end, subtrees }.into());
+        log[start as usize..end as usize].fill(LogEntry { is_deleted: true, run, ..build_log(1).remove(0) });
+        (0..3).for_each(|index| *self.get_log(index) = log.clone());
+        if hidden.is_empty() {
+            *self.get_log(0) = whole_log;
+        }
+    }
+}
+
+#[test]
+fn run_may_hide_only_deleted_blobs_their_delete_entries_and_collapse_entries() {
+    let earlier_collapse = [LogEntry { kind: 3, ..build_log(8).remove(7) }];
+    assert_eq!(list_violations(|history| history.collapse_log(1, &[], 1)), []);
+    assert_eq!(list_violations(|history| history.collapse_log(1, &earlier_collapse, 2)), []);
+    // A live blob, and a delete entry without its blob.
+    assert_eq!(list_violations(|history| history.collapse_log(0, &[], 1)), [LostWrite]);
+    assert!(list_violations(|history| history.collapse_log(2, &[], 1)).contains(&LostWrite));
+    // A replay inside the run, and a collapse entry that cannot have existed.
+    assert_eq!(list_violations(|history| history.collapse_log(1, &build_log(2)[1..], 1)), [Gap]);
+    assert_eq!(list_violations(|history| history.collapse_log(1, &[], 2)), [Gap]);
+}
+
+#[test]
+fn collapsed_log_is_checked_for_replays_forks_and_early_reads() {
+    let list_after_collapse = |corrupt: fn(&mut History)| {
+        list_violations(|history| {
+            history.collapse_log(1, &[], 1);
+            corrupt(history);
+        })
+    };
+    assert_eq!(list_after_collapse(|history| history.get_log(2).push(build_log(2).remove(1))), [Duplicate]);
+    let alter_subtree = |history: &mut History| {
+        std::sync::Arc::make_mut(history.get_log(1)[1].run.as_mut().unwrap()).subtrees[0][0] ^= 1;
+    };
+    assert_eq!(list_after_collapse(alter_subtree), [Fork]);
+    assert_eq!(list_after_collapse(|history| history.operations[1].root[0] ^= 1), [Fork]);
+    let read_early = |history: &mut History| {
+        (history.operations[READ_RANDOM].start_us, history.operations[READ_RANDOM].end_us) = (16, 17);
+    };
+    assert!(list_after_collapse(read_early).contains(&LostWrite));
 }

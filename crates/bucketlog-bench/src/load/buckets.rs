@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucketlog_client::{Bucket, Client, Error};
+use bucketlog_client::{Bucket, Client, Error, KnownCheckpoint};
 use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
 use bucketlog_proof::{
-    BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, ProviderRecord, SigningKey, Transaction,
+    BucketId, BucketRecord, BucketRequest, Operation, Primaries, ProviderRecord, SignedEntry, SigningKey, Transaction,
 };
 use bucketlog_rpc::ledger::Outcome;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -23,6 +24,7 @@ use crate::retry::retry_for;
 const CREATION_BATCH_SIZE: usize = 2048;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 const MAX_DESTINATION_ATTEMPTS: usize = 8;
+const MAX_REPLAY_COUNT: usize = 256;
 const FEED_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct BucketTable {
@@ -32,6 +34,7 @@ pub struct BucketTable {
     keys: Vec<SigningKey>,
     placements: Vec<[u16; 3]>,
     payer: SigningKey,
+    replay_entries: Vec<Mutex<Option<SignedEntry>>>,
 }
 
 impl BucketTable {
@@ -63,6 +66,7 @@ impl BucketTable {
             keys: Vec::with_capacity(placements.len()),
             placements,
             payer: SigningKey::generate(),
+            replay_entries: (0..MAX_REPLAY_COUNT).map(|_| Mutex::default()).collect(),
         };
         table.create_range(0..numbers.len()).await?;
         table.create_range(marker_indexes.clone()).await?;
@@ -119,12 +123,11 @@ impl BucketTable {
     }
 
     /// Returns a new client handle, which has seen `known`.
-    pub fn attach_bucket(&self, index: u32, known: Option<Checkpoint>) -> Bucket {
-        let key = self.keys[index as usize].clone();
-        let owner = key.public_key();
+    pub fn attach_bucket(&self, index: u32, known: Option<KnownCheckpoint>) -> Bucket {
+        let owner = self.keys[index as usize].public_key();
         let primaries = self.get_primaries(index as usize);
         let record = BucketRecord { bucket: self.get_bucket_id(index), owner, epoch: 0, primaries };
-        self.client.attach_bucket(record, key, known)
+        self.attach_record(index, record, known)
     }
 
     /// Opens a bucket with the stored state of `client`.
@@ -145,8 +148,23 @@ impl BucketTable {
     }
 
     /// Like [`Self::attach_bucket`], for a client that has learned the later `record`.
-    pub fn attach_record(&self, index: u32, record: BucketRecord, known: Option<Checkpoint>) -> Bucket {
-        self.client.attach_bucket(record, self.keys[index as usize].clone(), known)
+    pub fn attach_record(&self, index: u32, record: BucketRecord, known: Option<KnownCheckpoint>) -> Bucket {
+        let key = self.keys[index as usize].clone();
+        match known {
+            Some(known) => self.client.resume_bucket(record, key, known),
+            None => self.client.attach_bucket(record, key, None),
+        }
+    }
+
+    /// Keeps `entry` for a replay after the run, if it is the first of one of the first [`MAX_REPLAY_COUNT`] buckets.
+    pub fn keep_replay_entry(&self, index: u32, entry: &SignedEntry) {
+        if let Some(slot) = self.replay_entries.get(index as usize) {
+            slot.lock().get_or_insert_with(|| entry.clone());
+        }
+    }
+
+    pub fn take_replay_entry(&self, index: u32) -> Option<SignedEntry> {
+        self.replay_entries.get(index as usize)?.lock().take()
     }
 
     /// Returns the providers of `indexes`, or else random ones that are not exactly `current`.

@@ -158,10 +158,12 @@ impl Generator {
             self.recorder.moved_buckets.insert_bucket(bucket_index);
         }
         let known = self.recorder.get_known_checkpoint(bucket_index, device);
-        let bucket = self.recorder.moved_buckets.get_handle((bucket_index, device), known, |record| match record {
-            Some(record) => self.buckets.attach_record(bucket_index, record, known),
-            None => self.buckets.attach_bucket(bucket_index, known),
-        });
+        let checkpoint = known.as_ref().map(|known| known.checkpoint);
+        let bucket =
+            self.recorder.moved_buckets.get_handle((bucket_index, device), checkpoint, |record| match record {
+                Some(record) => self.buckets.attach_record(bucket_index, record, known),
+                None => self.buckets.attach_bucket(bucket_index, known),
+            });
         run_operation(bucket, arrival, pending, &self.buckets, random)
     }
 }

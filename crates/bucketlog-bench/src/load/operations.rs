@@ -28,6 +28,7 @@ pub fn run_operation(
     random: &mut SmallRng,
 ) -> bool {
     let Arrival { kind, bucket_index, blob_length, destination, .. } = arrival;
+    pending.set_handle(&bucket);
     if kind == OperationKind::Migrate {
         match buckets.select_destination(destination, &bucket.record().primaries, random) {
             Ok(primaries) => drop(tokio::spawn(run_migration(bucket, primaries, pending))),
@@ -57,6 +58,7 @@ pub fn run_operation(
         bucket.sign_blob(generate_write_id(), blob.into())
     };
     let entry = entry.expect("the plan validates blob lengths");
+    buckets.keep_replay_entry(bucket_index, &entry);
     let header = &entry.entry.header;
     (pending.operation.blob_length, pending.operation.blob_hash) = (header.blob_length, header.blob_hash.0);
     pending.operation.submit_latency_us = pending.get_latency_us();

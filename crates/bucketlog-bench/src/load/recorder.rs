@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use bucketlog_client::{AppendObserver, Error, ErrorKind, Saved};
+use bucketlog_client::{AppendObserver, Bucket, Error, ErrorKind, KnownCheckpoint, Saved};
 use bucketlog_proof::{Checkpoint, Receipt};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -44,7 +44,7 @@ pub struct Counters {
 struct Shard {
     chunks: Vec<Vec<Operation>>,
     /// The highest checkpoint that each (bucket index, device) has seen.
-    known_checkpoints: HashMap<(u32, u32), Checkpoint>,
+    known_checkpoints: HashMap<(u32, u32), KnownCheckpoint>,
     /// The sequence numbers of each bucket's saved blobs that no operation has tried to delete.
     live_sequences: HashMap<u32, Vec<u64>>,
 }
@@ -52,7 +52,8 @@ struct Shard {
 /// An operation that has started. Dropping it records it.
 pub struct PendingOperation {
     pub operation: Operation,
-    checkpoint: Option<Checkpoint>,
+    /// The handle whose checkpoint the device keeps for its next operation.
+    handle: Option<Bucket>,
     pub recorder: Arc<Recorder>,
     /// Closes when the operation has been recorded.
     _completion: Option<oneshot::Sender<()>>,
@@ -76,9 +77,9 @@ impl Recorder {
         self.start.elapsed().as_micros() as u64
     }
 
-    pub fn get_known_checkpoint(&self, bucket_index: u32, device: u32) -> Option<Checkpoint> {
+    pub fn get_known_checkpoint(&self, bucket_index: u32, device: u32) -> Option<KnownCheckpoint> {
         let shard = self.has_reads.then(|| self.shards[bucket_index as usize % SHARD_COUNT].lock())?;
-        shard.known_checkpoints.get(&(bucket_index, device)).copied()
+        shard.known_checkpoints.get(&(bucket_index, device)).cloned()
     }
 
     /// Selects a blob to delete, if the bucket has reached the workload's limit of live blobs.
@@ -95,7 +96,7 @@ impl Recorder {
         completion: Option<oneshot::Sender<()>>,
     ) -> PendingOperation {
         self.counters.in_flight_count.fetch_add(1, Ordering::Relaxed);
-        PendingOperation { operation, checkpoint: None, recorder: self.clone(), _completion: completion }
+        PendingOperation { operation, handle: None, recorder: self.clone(), _completion: completion }
     }
 
     /// Moves the recorded operations to `operations`.
@@ -114,13 +115,16 @@ impl PendingOperation {
         self.recorder.get_elapsed_us().saturating_sub(self.operation.start_us).try_into().unwrap_or(u32::MAX)
     }
 
+    pub fn set_handle(&mut self, handle: &Bucket) {
+        self.handle = self.recorder.has_reads.then(|| handle.clone());
+    }
+
     pub fn set_success(&mut self, outcome: Outcome, checkpoint: Checkpoint) {
         let operation = &mut self.operation;
         operation.set_checkpoint(outcome, &checkpoint);
         if checkpoint.epoch > 0 {
             self.recorder.moved_buckets.insert_bucket(operation.bucket_index);
         }
-        self.checkpoint = Some(checkpoint);
     }
 
     pub fn set_error(&mut self, error: &Error) {
@@ -152,11 +156,13 @@ impl AppendObserver for PendingOperation {
 impl Drop for PendingOperation {
     fn drop(&mut self) {
         let Self { operation, recorder, .. } = self;
+        let latest =
+            self.handle.take().filter(|_| operation.has_checkpoint()).map(|handle| handle.get_checkpoint_with_peaks());
         let mut shard = recorder.shards[operation.bucket_index as usize % SHARD_COUNT].lock();
-        if let Some(checkpoint) = self.checkpoint.filter(|checkpoint| recorder.has_reads && checkpoint.size > 0) {
-            let known = shard.known_checkpoints.entry((operation.bucket_index, operation.device)).or_insert(checkpoint);
-            if checkpoint.round > known.round {
-                *known = checkpoint;
+        if let Some(latest) = latest.filter(|latest| latest.checkpoint.size > 0) {
+            let key = (operation.bucket_index, operation.device);
+            if shard.known_checkpoints.get(&key).is_none_or(|known| latest.checkpoint.round > known.checkpoint.round) {
+                shard.known_checkpoints.insert(key, latest);
             }
         }
         if recorder.max_live_blob_count.is_some() && operation.is_saved() && operation.deleted_sequence.is_none() {
