@@ -1,20 +1,19 @@
 //! Index rows that have not been flushed.
 
-use std::collections::{BTreeSet, HashMap};
-use std::hash::BuildHasherDefault;
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use bucketlog_protocol::StorageError;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::rows::IdentityHasher;
 use super::{Key, Table, decode_row};
 use crate::journal::frame::Location;
-
-/// A value's offset and length in the arena.
-type Span = (u32, u32);
 
 /// The memtable that takes new rows, and the one that is being flushed.
 #[derive(Default)]
@@ -65,30 +64,50 @@ impl Memtables {
     }
 }
 
-/// Rows are hashed, and sorted only once, by the thread that flushes them.
+/// A write only appends its rows. A table's hash index is built when it is read, and a flush sorts the rows.
 #[derive(Default)]
 pub(crate) struct Memtable {
-    tables: [HashMap<Key, Span, BuildHasherDefault<IdentityHasher>>; Table::COUNT],
+    tables: [Vec<Row>; Table::COUNT],
+    hash_indexes: Box<[Mutex<HashIndex>; Table::COUNT]>,
     /// The keys of [`Table::Runs`], which is searched by range.
     run_keys: BTreeSet<Key>,
     arena: Vec<u8>,
+    row_count: usize,
     /// The rows that delete or replace the row of an entry.
     pub obsolete_count: u64,
+}
+
+/// A key and the bounds of its value in the arena. A later row of the same key replaces it.
+struct Row {
+    key: Key,
+    offset: u32,
+    length: u32,
+}
+
+/// For each key among a table's first `row_count` rows, the index of its latest row.
+#[derive(Default)]
+struct HashIndex {
+    row_indexes: HashTable<u32>,
+    row_count: usize,
 }
 
 impl Memtable {
     /// Returns an empty memtable that takes as many rows as this one without reallocating.
     fn build_successor(&self) -> Self {
-        let build_table = |table: &HashMap<_, _, _>| HashMap::with_capacity_and_hasher(table.len(), Default::default());
-        let arena = Vec::with_capacity(self.arena.len() * 9 / 8);
-        Self { tables: self.tables.each_ref().map(build_table), run_keys: BTreeSet::new(), arena, obsolete_count: 0 }
+        let tables = self.tables.each_ref().map(|rows| Vec::with_capacity(rows.len() * 9 / 8));
+        Self { tables, arena: Vec::with_capacity(self.arena.len() * 9 / 8), ..Self::default() }
     }
 
     /// Returns the encoded value.
     pub fn insert_row(&mut self, key: Key, value: &impl BorshSerialize) -> &[u8] {
         let offset = self.arena.len();
         value.serialize(&mut self.arena).expect("writing to memory cannot fail");
-        self.tables[key.get_table_index()].insert(key, (offset as u32, (self.arena.len() - offset) as u32));
+        self.tables[key.get_table_index()].push(Row {
+            key,
+            offset: offset as u32,
+            length: (self.arena.len() - offset) as u32,
+        });
+        self.row_count += 1;
         if key.get_table_index() == Table::Runs as usize {
             self.run_keys.insert(key);
         }
@@ -106,18 +125,56 @@ impl Memtable {
     }
 
     pub fn get_value(&self, key: &Key) -> Option<&[u8]> {
-        self.tables[key.get_table_index()].get(key).map(|&span| self.get_span(span))
+        let (rows, hash_index) = (&self.tables[key.get_table_index()], self.update_hash_index(key.get_table_index()));
+        let row_index = hash_index.row_indexes.find(hash_key(key), |&index| rows[index as usize].key == *key)?;
+        Some(self.get_row_value(&rows[*row_index as usize]))
     }
 
     pub fn list_rows(&self, table_index: usize) -> impl Iterator<Item = (Key, &[u8])> {
-        self.tables[table_index].iter().map(|(&key, &span)| (key, self.get_span(span)))
+        let row_indexes: Vec<u32> = self.update_hash_index(table_index).row_indexes.iter().copied().collect();
+        row_indexes.into_iter().map(move |row_index| self.get_row(table_index, row_index))
+    }
+
+    pub fn list_sorted_rows(&self, table_index: usize) -> impl Iterator<Item = (Key, &[u8])> {
+        let mut order: Vec<_> = self.tables[table_index].iter().map(|row| row.key.to_sort_key()).zip(0u32..).collect();
+        order.sort_unstable_by_key(|(sort_key, _)| *sort_key);
+        order.dedup_by(|removed, kept| {
+            let is_same_key = removed.0 == kept.0;
+            if is_same_key {
+                kept.1 = kept.1.max(removed.1);
+            }
+            is_same_key
+        });
+        order.into_iter().map(move |(_, row_index)| self.get_row(table_index, row_index))
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.arena.len() + self.tables.iter().map(HashMap::len).sum::<usize>() * size_of::<(Key, Span)>()
+        self.arena.len() + self.row_count * size_of::<Row>()
     }
 
-    fn get_span(&self, (offset, length): Span) -> &[u8] {
-        &self.arena[offset as usize..][..length as usize]
+    fn update_hash_index(&self, table_index: usize) -> MutexGuard<'_, HashIndex> {
+        let (rows, mut hash_index) = (&self.tables[table_index], self.hash_indexes[table_index].lock());
+        let first_index = mem::replace(&mut hash_index.row_count, rows.len());
+        let hash_row = |&index: &u32| hash_key(&rows[index as usize].key);
+        hash_index.row_indexes.reserve(rows.len() - first_index, hash_row);
+        for (row_index, Row { key, .. }) in (first_index as u32..).zip(&rows[first_index..]) {
+            let has_key = |&index: &u32| rows[index as usize].key == *key;
+            hash_index.row_indexes.entry(hash_key(key), has_key, hash_row).insert(row_index);
+        }
+        hash_index
     }
+
+    fn get_row(&self, table_index: usize, row_index: u32) -> (Key, &[u8]) {
+        let row = &self.tables[table_index][row_index as usize];
+        (row.key, self.get_row_value(row))
+    }
+
+    fn get_row_value(&self, row: &Row) -> &[u8] {
+        &self.arena[row.offset as usize..][..row.length as usize]
+    }
+}
+
+/// A key contains a keyed hash, so a client cannot choose collisions.
+fn hash_key(key: &Key) -> u64 {
+    FixedState::default().hash_one(key.to_sort_key())
 }

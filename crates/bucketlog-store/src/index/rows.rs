@@ -1,6 +1,5 @@
 //! The index's keys and values. Values are in Borsh.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -86,37 +85,6 @@ impl KeyHasher {
 pub(crate) struct Key {
     bytes: [u8; 1 + 2 * HASH_BYTES],
     length: u8,
-}
-
-/// A key already consists of keyed hashes and counters, so a memtable uses this value as it is.
-impl Hash for Key {
-    #[inline]
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        // The rows of 8 consecutive entries get adjacent slots, which saves cache misses in a copy.
-        const SLOT_MASK: u64 = 7 << 32;
-        let [first, second, third] = self.to_sort_key();
-        let product = u128::from(first ^ second.rotate_left(32) ^ (third & !SLOT_MASK)) * 0x9e37_79b9_7f4a_7c15;
-        let slot = (third & SLOT_MASK) >> 32;
-        hasher.write_u64(((product >> 64) as u64 ^ product as u64).wrapping_add(slot << 57 | slot));
-    }
-}
-
-/// Returns the one value that [`Key`] writes.
-#[derive(Default)]
-pub(crate) struct IdentityHasher(u64);
-
-impl Hasher for IdentityHasher {
-    fn write(&mut self, _bytes: &[u8]) {
-        unreachable!("a key writes one u64");
-    }
-
-    fn write_u64(&mut self, value: u64) {
-        self.0 = value;
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
-    }
 }
 
 impl Key {

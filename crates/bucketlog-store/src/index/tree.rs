@@ -120,12 +120,9 @@ impl Tree {
     pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
         let mut writeback = Writeback::new(&self.table_directory);
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
-        let mut rows = Vec::new();
         for table_index in 0..Table::COUNT {
             for memtable in memtables {
-                rows.extend(memtable.list_rows(table_index).map(|(key, value)| (key.to_sort_key(), key, value)));
-                rows.sort_unstable_by_key(|row| row.0);
-                for (_, key, value) in rows.drain(..) {
+                for (key, value) in memtable.list_sorted_rows(table_index) {
                     let result = match value {
                         [] => ingestion.write_tombstone(key.as_slice()),
                         _ => ingestion.write(key.as_slice(), value),
