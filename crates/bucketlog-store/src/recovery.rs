@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use crate::StoreConfig;
 use crate::directory::{Directory, DiskIdentity, Marker};
-use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Table, Tree, decode_row};
+use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row};
 use crate::journal::decode_record;
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
@@ -70,7 +70,7 @@ fn replay_journal<'a>(
 ) -> Result<Recovery<'a>, StorageError> {
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
     let tree = Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?;
-    let snapshot = match tree.get_value(&Key::for_table(Table::Snapshot))? {
+    let snapshot = match tree.get_value(&Key::for_snapshot())? {
         Some(row) => {
             let snapshot: Snapshot = decode_row(&row)?;
             if !contains_snapshot_record(segments, seed, snapshot.id)? {

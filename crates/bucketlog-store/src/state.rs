@@ -16,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, Table, Tree};
+use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, Tree};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
@@ -172,7 +172,7 @@ impl State {
         let global = &mut *self.global.write();
         let id = write_record()?;
         let stripe_summaries: [_; STRIPE_COUNT] = std::array::from_fn(|index| &stripes[index].summary);
-        global.memtables.active.insert_row(Key::for_table(Table::Snapshot), &(id, &global.summary, stripe_summaries));
+        global.memtables.active.insert_row(Key::for_snapshot(), &(id, &global.summary, stripe_summaries));
         self.snapshot_position.store(id.location.get_end(), Ordering::Relaxed);
         self.unflushed_bytes.store(0, Ordering::Relaxed);
         self.is_flushing.store(true, Ordering::Relaxed);

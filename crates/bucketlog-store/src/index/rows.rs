@@ -12,8 +12,11 @@ use crate::journal::frame::Location;
 use crate::pack::Pack;
 use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
-/// 96 bits of a keyed SipHash. Without the key, nobody can search for a collision.
-const HASH_BYTES: usize = 12;
+/// The longest key that `lsm-tree` holds without an allocation.
+const MAX_KEY_BYTES: usize = 20;
+/// A keyed SipHash. Without its key, nobody can search for a collision.
+const HASH_BYTES: usize = MAX_KEY_BYTES - 1 - size_of::<u64>();
+const ENTRY_ID_HASH_BYTES: usize = 16;
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +62,7 @@ impl BucketKey {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct EntryIdKey(pub [u8; HASH_BYTES]);
+pub(crate) struct EntryIdKey([u8; ENTRY_ID_HASH_BYTES]);
 
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHasher(pub [u8; 32]);
@@ -73,7 +76,7 @@ impl KeyHasher {
         EntryIdKey(self.hash_bytes(&entry_id.0))
     }
 
-    fn hash_bytes(&self, bytes: &[u8]) -> [u8; HASH_BYTES] {
+    fn hash_bytes<const LENGTH: usize>(&self, bytes: &[u8]) -> [u8; LENGTH] {
         let key = self.0.first_chunk().expect("the secret is longer than a SipHash key");
         let hash = SipHasher24::new_with_key(key).hash(bytes).as_bytes();
         std::array::from_fn(|index| hash[index])
@@ -83,7 +86,7 @@ impl KeyHasher {
 /// Keys compare as their bytes do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
-    bytes: [u8; 1 + 2 * HASH_BYTES],
+    bytes: [u8; MAX_KEY_BYTES],
     length: u8,
 }
 
@@ -93,17 +96,25 @@ impl Key {
         Self::new(table, &[], &[])
     }
 
+    /// An index with another key length lacks this row, and is therefore rebuilt.
+    pub fn for_snapshot() -> Self {
+        Self::new(Table::Snapshot, &[], &[MAX_KEY_BYTES as u8])
+    }
+
     pub fn for_bucket(bucket: BucketKey) -> Self {
         Self::new(Table::Buckets, &bucket.0, &[])
     }
 
     /// Returns the key that follows all others of `table`.
     pub fn for_table_end(table: Table) -> Self {
-        Self::new(table, &[0xff; HASH_BYTES], &[0xff; HASH_BYTES])
+        Self::new(table, &[0xff; MAX_KEY_BYTES - 1], &[])
     }
 
+    /// The two hashes overlap, since no scan needs a log's entry IDs.
     pub fn for_entry_id(bucket: BucketKey, entry_id: EntryIdKey) -> Self {
-        Self::new(Table::EntryIds, &bucket.0, &entry_id.0)
+        let mut key = Self::new(Table::EntryIds, &bucket.0, &[0; size_of::<u64>()]);
+        key.bytes.iter_mut().rev().zip(entry_id.0).for_each(|(byte, mask)| *byte ^= mask);
+        key
     }
 
     pub fn for_head(bucket: BucketKey) -> Self {
@@ -132,9 +143,9 @@ impl Key {
 
     /// Returns a value that orders the keys of one table, and compares faster than their bytes.
     #[inline]
-    pub fn to_sort_key(self) -> [u64; 3] {
-        let (words, _) = self.bytes[1..].as_chunks();
-        [u64::from_be_bytes(words[0]), u64::from_be_bytes(words[1]), u64::from_be_bytes(words[2])]
+    pub fn to_sort_key(self) -> (u64, u64, u64) {
+        let read_word = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| self.bytes[offset + index]));
+        (read_word(1), read_word(9), read_word(MAX_KEY_BYTES - 8))
     }
 
     pub fn get_table_index(&self) -> usize {
