@@ -34,8 +34,10 @@ pub(crate) fn has_precedence(round: u64, first_index: usize, second_index: usize
 }
 
 /// Returns the shard, of `shard_count`, that owns `bucket`.
+///
+/// Shards are ranges, so a larger count subdivides them. The keys of a store's index depend on this function.
 pub fn get_shard_index(bucket: &BucketId, shard_count: usize) -> usize {
-    (read_u64(&bucket.0, 8) % shard_count as u64) as usize
+    ((u128::from(read_u64(&bucket.0, 8)) * shard_count as u128) >> 64) as usize
 }
 
 fn read_u64(bytes: &[u8; 32], offset: usize) -> u64 {

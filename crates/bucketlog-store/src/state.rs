@@ -16,14 +16,12 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, Tree};
+use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, STRIPE_COUNT, Tree};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
 use crate::usage::JournalUsage;
 
-/// Part of the index's format.
-const STRIPE_COUNT: usize = 32;
 /// Older boots are forgotten, so their positions count as not covered.
 const MAX_BOOT_COUNT: usize = 4096;
 
@@ -105,11 +103,11 @@ impl State {
     }
 
     pub fn get_stripe(&self, bucket: BucketKey) -> &RwLock<Stripe> {
-        &self.stripes[bucket.get_partition(STRIPE_COUNT)]
+        &self.stripes[bucket.get_stripe_index()]
     }
 
     pub fn lock_rows(&self, bucket: BucketKey) -> MutexGuard<'_, ()> {
-        self.row_locks[bucket.get_partition(STRIPE_COUNT)].lock()
+        self.row_locks[bucket.get_stripe_index()].lock()
     }
 
     /// Returns the newest value at `key`, which belongs to `bucket`.

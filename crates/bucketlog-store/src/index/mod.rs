@@ -17,6 +17,6 @@ mod writeback;
 pub(crate) use head::{Head, HeadPrefix, ProviderTable};
 pub(crate) use head_table::HeadTable;
 pub(crate) use memtable::{Memtable, Memtables};
-pub(crate) use rows::{BlobState, BucketKey, EntryRow, IndexedEntry, Key, KeyHasher, Table, decode_row};
+pub(crate) use rows::{BlobState, BucketKey, EntryRow, IndexedEntry, Key, KeyHasher, STRIPE_COUNT, Table, decode_row};
 pub(crate) use tree::Tree;
 pub(crate) use varint::Varint;

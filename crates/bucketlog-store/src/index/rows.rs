@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Digest, LogPosition};
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::leader::get_shard_index;
 use siphasher::sip128::SipHasher24;
 
 use super::varint;
@@ -17,6 +18,9 @@ const MAX_KEY_BYTES: usize = 20;
 /// A keyed SipHash. Without its key, nobody can search for a collision.
 const HASH_BYTES: usize = MAX_KEY_BYTES - 1 - size_of::<u64>();
 const ENTRY_ID_HASH_BYTES: usize = 16;
+/// The buckets' keys form this many equal ranges, each with its own lock.
+pub(crate) const STRIPE_COUNT: usize = 32;
+const FIRST_BYTES_PER_STRIPE: u8 = (256 / STRIPE_COUNT) as u8;
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,13 +52,12 @@ impl Table {
 pub(crate) struct BucketKey([u8; HASH_BYTES]);
 
 impl BucketKey {
-    /// Returns which of `partition_count` equal key ranges contains the bucket. Requires `partition_count <= 256`.
-    pub fn get_partition(self, partition_count: usize) -> usize {
-        usize::from(self.0[0]) * partition_count / 256
+    pub fn get_stripe_index(self) -> usize {
+        usize::from(self.0[0] / FIRST_BYTES_PER_STRIPE)
     }
 
     /// Returns the key of the rows of the bucket's log that began at journal position `log_start`. It lies in the
-    /// bucket's partition, and differs for each log, so deleting a log hides all of its rows at once.
+    /// bucket's stripe, and differs for each log, so deleting a log hides all of its rows at once.
     pub fn to_log_key(mut self, log_start: u64) -> Self {
         self.0[HASH_BYTES - 8..].iter_mut().zip(log_start.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         self
@@ -68,8 +71,12 @@ pub(crate) struct EntryIdKey([u8; ENTRY_ID_HASH_BYTES]);
 pub(crate) struct KeyHasher(pub [u8; 32]);
 
 impl KeyHasher {
+    /// The first bits select the stripe as the ID selects the shard, so that a stripe stays in one core's cache.
     pub fn hash_bucket(&self, bucket: &BucketId) -> BucketKey {
-        BucketKey(self.hash_bytes(&bucket.0))
+        let mut key = BucketKey(self.hash_bytes(&bucket.0));
+        key.0[0] =
+            get_shard_index(bucket, STRIPE_COUNT) as u8 * FIRST_BYTES_PER_STRIPE + key.0[0] % FIRST_BYTES_PER_STRIPE;
+        key
     }
 
     pub fn hash_entry_id(&self, entry_id: &Digest) -> EntryIdKey {
