@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 use bucketlog_protocol::StorageError;
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
@@ -30,9 +31,9 @@ pub(crate) struct State {
     pub stripes: Vec<RwLock<Stripe>>,
     /// One for each stripe. It is held from reading an entry's row until that row is replaced.
     row_locks: [Mutex<()>; STRIPE_COUNT],
-    pub global: RwLock<GlobalState>,
+    pub global: CachePadded<RwLock<GlobalState>>,
     /// The size of the rows that writes have added since the last snapshot.
-    pub unflushed_bytes: AtomicUsize,
+    pub unflushed_bytes: CachePadded<AtomicUsize>,
     /// The journal position of the last snapshot.
     pub snapshot_position: AtomicU64,
     /// That of the last snapshot that has reached the tree.
@@ -94,8 +95,8 @@ impl State {
                 .map(|summary| RwLock::new(Stripe::new(summary, hasher, head_cache_bytes as usize / STRIPE_COUNT)))
                 .collect(),
             row_locks: Default::default(),
-            global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }),
-            unflushed_bytes: AtomicUsize::new(0),
+            global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }).into(),
+            unflushed_bytes: AtomicUsize::new(0).into(),
             snapshot_position: AtomicU64::new(snapshot.id.location.get_end()),
             flushed_position: AtomicU64::new(snapshot.id.location.get_end()),
             is_flushing: AtomicBool::new(false),

@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
+use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
@@ -51,8 +52,9 @@ pub(crate) struct Journal {
     pub is_disk_full: AtomicBool,
     identity: EncodedIdentity,
     pub segments: Segments,
-    end: AtomicU64,
-    queue: Mutex<Queue>,
+    /// Each append changes these two, so they share no cache line with the fields that it only reads.
+    end: CachePadded<AtomicU64>,
+    queue: CachePadded<Mutex<Queue>>,
     recent_batches: RecentBatches,
     /// Wakes the sync thread.
     work_available: Condvar,
@@ -93,7 +95,7 @@ impl Journal {
             is_disk_full: AtomicBool::new(false),
             identity,
             segments,
-            end: AtomicU64::new(open_batch.get_end()),
+            end: AtomicU64::new(open_batch.get_end()).into(),
             queue: Mutex::new(Queue {
                 open_batch,
                 closed_batch: None,
@@ -101,7 +103,8 @@ impl Journal {
                 is_segment_ending: false,
                 is_idle: false,
                 is_closing: false,
-            }),
+            })
+            .into(),
             recent_batches: RecentBatches::default(),
             work_available: Condvar::new(),
             sync_completed: Condvar::new(),

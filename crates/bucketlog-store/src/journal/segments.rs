@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_fs::sync_directory;
 use parking_lot::RwLock;
@@ -31,6 +32,8 @@ pub(crate) struct Segments {
     directories: Vec<PathBuf>,
     /// By start position.
     segments: RwLock<BTreeMap<u64, Segment>>,
+    /// The start of the last segment, or `u64::MAX` if it is not known without `segments`.
+    last_start: AtomicU64,
     open_files: Cache<u64, Arc<SegmentReader>>,
 }
 
@@ -75,7 +78,12 @@ impl Segments {
                 segments.insert(start, segment);
             }
         }
-        Ok(Self { directories, segments: RwLock::new(segments), open_files: Cache::new(MAX_OPEN_FILES) })
+        Ok(Self {
+            directories,
+            segments: RwLock::new(segments),
+            last_start: u64::MAX.into(),
+            open_files: Cache::new(MAX_OPEN_FILES),
+        })
     }
 
     pub fn directories(&self) -> &[PathBuf] {
@@ -128,6 +136,10 @@ impl Segments {
 
     /// Returns the start of the segment that contains `position`.
     pub fn find_start(&self, position: u64) -> Option<u64> {
+        let last_start = self.last_start.load(Ordering::Relaxed);
+        if position >= last_start {
+            return Some(last_start);
+        }
         self.segments.read().range(..=position).next_back().map(|(&start, _)| start)
     }
 
@@ -137,7 +149,9 @@ impl Segments {
 
     /// Registers the segment at `start`, or changes its directory before its file is created.
     pub fn add_segment(&self, start: u64, directory_index: usize) {
-        self.segments.write().insert(start, Segment { directory_index, ..Segment::default() });
+        let mut segments = self.segments.write();
+        segments.insert(start, Segment { directory_index, ..Segment::default() });
+        self.last_start.store(segments.keys().next_back().copied().unwrap_or(start), Ordering::Relaxed);
     }
 
     /// Durably replaces the segments at `positions` with the first one's temporary file, which is durable and has
