@@ -23,6 +23,8 @@ pub struct StoreConfig {
     pub min_free_bytes: u64,
     /// `has_capacity` is false while more journal bytes than this wait for a sync.
     pub max_unsynced_bytes: u64,
+    /// The longest that a busy store delays a requested sync, so that it covers more records.
+    pub max_sync_delay: Duration,
     /// The size at which the journal starts a new segment file at the latest. At most 2 GiB.
     pub segment_bytes: u64,
     /// The journal is compacted while deleted blobs and logs take a fifth of it, and at least this many bytes.
@@ -53,6 +55,7 @@ impl StoreConfig {
             cache_bytes: 64 << 20,
             min_free_bytes: 1 << 30,
             max_unsynced_bytes: 64 << 20,
+            max_sync_delay: Duration::from_millis(4),
             segment_bytes: 1 << 30,
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,

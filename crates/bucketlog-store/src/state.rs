@@ -107,6 +107,10 @@ impl State {
         &self.stripes[bucket.get_stripe_index()]
     }
 
+    pub fn count_pending_buckets(&self) -> usize {
+        self.stripes.iter().map(|stripe| stripe.read().summary.pending.len()).sum()
+    }
+
     pub fn lock_rows(&self, bucket: BucketKey) -> MutexGuard<'_, ()> {
         self.row_locks[bucket.get_stripe_index()].lock()
     }

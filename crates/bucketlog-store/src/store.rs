@@ -257,7 +257,7 @@ impl Store {
         };
         StoreStatistics {
             bucket_count: sum_stripes(|summary| summary.bucket_count),
-            pending_bucket_count: sum_stripes(|summary| summary.pending.len() as u64),
+            pending_bucket_count: state.count_pending_buckets() as u64,
             entry_count: sum_stripes(|summary| summary.entry_count),
             blob_bytes: sum_stripes(|summary| summary.blob_bytes),
             live_blob_bytes: sum_stripes(|summary| summary.live_blob_bytes),
@@ -330,7 +330,9 @@ struct Workers {
 impl Workers {
     fn start(shared: &Arc<Shared>) -> io::Result<Self> {
         let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
-        workers.spawn(SYNC_THREAD_NAME, |shared| SyncWorker::run(&shared.journal, &shared.config))?;
+        workers.spawn(SYNC_THREAD_NAME, |shared| {
+            SyncWorker::run(&shared.journal, &shared.config, || shared.state.count_pending_buckets())
+        })?;
         workers.spawn("store-flush", Shared::run_flushes)?;
         workers.spawn("store-compact", Shared::run_first_tier_compactions)?;
         workers.spawn("store-compact", Shared::run_later_tier_compactions)?;

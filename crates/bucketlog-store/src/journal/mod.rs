@@ -9,6 +9,7 @@ mod correction;
 mod encoded;
 pub(crate) mod file;
 pub(crate) mod frame;
+mod pacing;
 mod recent;
 pub(crate) mod scan;
 pub(crate) mod segments;

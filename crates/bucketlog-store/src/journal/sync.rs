@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 use super::Journal;
 use super::batch::{AlignedBuffer, Batch};
 use super::frame::RecordKind;
+use super::pacing::SyncPacer;
 use crate::progress::is_disk_full;
 use crate::{SegmentFile, StoreConfig};
 
@@ -53,7 +54,7 @@ pub(crate) struct SyncWorker<'a> {
 
 impl<'a> SyncWorker<'a> {
     /// Runs until the journal is closed or a write fails.
-    pub fn run(journal: &'a Journal, config: &'a StoreConfig) {
+    pub fn run(journal: &'a Journal, config: &'a StoreConfig, count_pending_buckets: impl Fn() -> usize) {
         let mut worker = Self {
             journal,
             config,
@@ -72,11 +73,15 @@ impl<'a> SyncWorker<'a> {
             is_space_low: false,
         };
         worker.check_space();
+        let mut pacer = SyncPacer::new(config.max_sync_delay);
         while let Some(batch) = worker.wait_for_batch() {
+            let (start_time, batch_bytes) = (Instant::now(), batch.get_end() - batch.start);
             if let Err(error) = worker.commit_batch(batch) {
                 tracing::error!(%error, "cannot write the journal");
                 return journal.set_failure(io::Error::new(error.kind(), format!("journal write: {error}")).into());
             }
+            let interval = pacer.get_interval(start_time, batch_bytes, &count_pending_buckets);
+            std::thread::sleep(interval.saturating_sub(start_time.elapsed()));
         }
     }
 
