@@ -4,14 +4,14 @@ use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::{BucketId, CollapsedRun, Digest, Entry, EntryKind, LogPosition, SignedEntry, encode};
+use bucketlog_proof::{BucketId, CollapsedRun, Digest, Entry, EntryKind, LogPosition, SignedEntry};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
 use crate::index::{BlobState, Head, IndexedEntry, Key};
-use crate::journal::EncodedRecords;
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
+use crate::journal::{EncodedRecords, encode_boxed};
 use crate::progress::build_input_error;
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, RepairRecord, UpdateRecord, list_deletions};
 use crate::update::PreparedUpdate;
@@ -142,7 +142,7 @@ impl Store {
                 .unwrap_or(0),
             deletions: list_deletions(update.entries.iter(), update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
-            pending: update.pending.map(|pending| encode(pending).into_boxed_slice()),
+            pending: update.pending.map(encode_boxed),
             horizon: if update.is_info_changed { update.info.horizon } else { Default::default() },
         };
         let bucket_key = shared.hasher.hash_bucket(&record.bucket);

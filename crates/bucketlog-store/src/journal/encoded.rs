@@ -1,20 +1,34 @@
 //! Records that are encoded and checksummed before the journal is locked, so that the lock covers only a copy.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use borsh::BorshSerialize;
 use bucketlog_proof::Entry;
+use smallvec::SmallVec;
 
 use super::frame::{Header, RecordKind};
 
 /// A longer blob is copied straight into the journal. One checksum over a shorter one's copy is faster than three.
 const MAX_INLINE_BLOB_BYTES: usize = 512;
-/// Fits a typical update, or an entry without its blob.
-const INITIAL_CAPACITY_BYTES: usize = 1024;
+/// A larger buffer is not kept for reuse.
+const MAX_SPARE_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// Unlike a new allocation, this buffer is in the processor's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Returns the encoding of `value` in one allocation of exactly its length.
+pub(crate) fn encode_boxed(value: &impl BorshSerialize) -> Box<[u8]> {
+    let mut scratch = EncodedRecords::with_capacity(0);
+    value.serialize(&mut scratch.bytes).expect("writing to memory cannot fail");
+    scratch.bytes.as_slice().into()
+}
 
 pub(crate) struct EncodedRecords<'a> {
     bytes: Vec<u8>,
-    records: Vec<EncodedRecord<'a>>,
+    records: SmallVec<[EncodedRecord<'a>; 1]>,
 }
 
 struct EncodedRecord<'a> {
@@ -49,7 +63,7 @@ impl<'a> EncodedRecords<'a> {
     }
 
     fn with_capacity(record_count: usize) -> Self {
-        Self { bytes: Vec::with_capacity(INITIAL_CAPACITY_BYTES), records: Vec::with_capacity(record_count) }
+        Self { bytes: SPARE_BUFFER.take(), records: SmallVec::with_capacity(record_count) }
     }
 
     fn push_record(
@@ -71,5 +85,14 @@ impl<'a> EncodedRecords<'a> {
             _ => Header::from_parts(kind, &[&bytes[start..blob_index], blob, &bytes[blob_index..]]),
         };
         self.records.push(EncodedRecord { header, indexes: start..bytes.len(), blob_index, blob });
+    }
+}
+
+impl Drop for EncodedRecords<'_> {
+    fn drop(&mut self) {
+        if self.bytes.capacity() <= MAX_SPARE_BYTES {
+            self.bytes.clear();
+            SPARE_BUFFER.set(std::mem::take(&mut self.bytes));
+        }
     }
 }

@@ -27,7 +27,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
 use self::correction::correct_record;
-pub(crate) use self::encoded::EncodedRecords;
+pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
 use self::segments::Segments;
