@@ -19,6 +19,7 @@ use crate::update::PreparedUpdate;
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
 const MAX_WRITE_ENTRIES: usize = 1 << 20;
 const MAX_WRITE_BYTES: usize = 128 << 20;
+const FLUSH_STEP_COUNT: usize = 1024;
 
 impl Storage for Store {
     fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
@@ -184,7 +185,10 @@ impl Store {
         if changes_rows {
             shared.journal_compactor.signal.request_work();
         }
-        shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
+        // All shards share the count of unflushed bytes, so an update adds to it only in whole steps.
+        let step_bytes = shared.config.memtable_bytes / FLUSH_STEP_COUNT + 1;
+        let step_count = stripe.memtables.active.get_byte_count() / step_bytes - previous_byte_count / step_bytes;
+        shared.schedule_flush(step_count * step_bytes);
         Ok(location.get_end())
     }
 
