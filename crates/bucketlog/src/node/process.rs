@@ -12,7 +12,7 @@ pub(crate) const PARENT_PID_VARIABLE: &str = "BUCKETLOG_PARENT_PID";
 
 const MAX_THREADS: usize = 1024;
 
-/// Starts logging to stderr, binds the process to its parent if requested, and raises the open-file limit.
+/// Sets up logging and the allocator, binds the process to its parent if requested, and raises the open-file limit.
 pub(super) fn prepare_process() -> Result<()> {
     if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
         #[cfg(target_os = "linux")]
@@ -20,6 +20,8 @@ pub(super) fn prepare_process() -> Result<()> {
         let is_parent_running = getppid().is_some_and(|pid| pid.as_raw_pid().to_string() == parent_pid);
         ensure!(is_parent_running, "parent process {parent_pid} has exited");
     }
+    // Most messages are freed by another thread. By default their full pages are abandoned and then reclaimed, at a cost.
+    mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, -1);
     let filter = EnvFilter::try_from_env("BUCKETLOG_LOG").unwrap_or_else(|_| "warn,bucketlog=info".into());
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
