@@ -15,6 +15,10 @@ use parking_lot::{Mutex, MutexGuard};
 use super::{Key, Table, decode_row};
 use crate::journal::frame::Location;
 
+const CHUNK_BYTES: usize = 8 << 10;
+/// A longer value can make its chunk grow.
+const TYPICAL_MAX_VALUE_BYTES: usize = 640;
+
 /// The memtable that takes new rows, and the one that is being flushed.
 #[derive(Default)]
 pub(crate) struct Memtables {
@@ -51,8 +55,7 @@ impl Memtables {
     }
 
     pub fn freeze(&mut self) -> Arc<Memtable> {
-        let successor = self.active.build_successor();
-        Arc::clone(self.frozen.insert(Arc::new(mem::replace(&mut self.active, successor))))
+        Arc::clone(self.frozen.insert(Arc::new(mem::take(&mut self.active))))
     }
 
     pub fn drop_frozen(&mut self) {
@@ -71,16 +74,19 @@ pub(crate) struct Memtable {
     hash_indexes: Box<[Mutex<HashIndex>; Table::COUNT]>,
     /// The keys of [`Table::Runs`], which is searched by range.
     run_keys: BTreeSet<Key>,
-    arena: Vec<u8>,
-    row_count: usize,
+    /// The values. Small chunks need no copy when they grow, and no large allocation while a flush holds every lock.
+    full_chunks: Vec<Vec<u8>>,
+    chunk: Vec<u8>,
+    byte_count: usize,
     /// The rows that delete or replace the row of an entry.
     pub obsolete_count: u64,
 }
 
-/// A key and the bounds of its value in the arena. A later row of the same key replaces it.
+/// A key and the bounds of its value. A later row of the same key replaces it.
 struct Row {
     key: Key,
-    offset: u32,
+    chunk_index: u32,
+    offset: u16,
     length: u32,
 }
 
@@ -92,26 +98,20 @@ struct HashIndex {
 }
 
 impl Memtable {
-    /// Returns an empty memtable that takes as many rows as this one without reallocating.
-    fn build_successor(&self) -> Self {
-        let tables = self.tables.each_ref().map(|rows| Vec::with_capacity(rows.len() * 9 / 8));
-        Self { tables, arena: Vec::with_capacity(self.arena.len() * 9 / 8), ..Self::default() }
-    }
-
     /// Returns the encoded value.
     pub fn insert_row(&mut self, key: Key, value: &impl BorshSerialize) -> &[u8] {
-        let offset = self.arena.len();
-        value.serialize(&mut self.arena).expect("writing to memory cannot fail");
-        self.tables[key.get_table_index()].push(Row {
-            key,
-            offset: offset as u32,
-            length: (self.arena.len() - offset) as u32,
-        });
-        self.row_count += 1;
+        if self.chunk.len() > CHUNK_BYTES - TYPICAL_MAX_VALUE_BYTES {
+            self.full_chunks.push(mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK_BYTES)));
+        }
+        let (chunk_index, offset) = (self.full_chunks.len() as u32, self.chunk.len());
+        value.serialize(&mut self.chunk).expect("writing to memory cannot fail");
+        let length = (self.chunk.len() - offset) as u32;
+        self.tables[key.get_table_index()].push(Row { key, chunk_index, offset: offset as u16, length });
+        self.byte_count += length as usize + size_of::<Row>();
         if key.get_table_index() == Table::Runs as usize {
             self.run_keys.insert(key);
         }
-        &self.arena[offset..]
+        &self.chunk[offset..]
     }
 
     /// Like `insert_row`, for a key whose earlier value takes space until a merge drops it.
@@ -149,7 +149,7 @@ impl Memtable {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.arena.len() + self.row_count * size_of::<Row>()
+        self.byte_count
     }
 
     fn update_hash_index(&self, table_index: usize) -> MutexGuard<'_, HashIndex> {
@@ -170,7 +170,8 @@ impl Memtable {
     }
 
     fn get_row_value(&self, row: &Row) -> &[u8] {
-        &self.arena[row.offset as usize..][..row.length as usize]
+        &self.full_chunks.get(row.chunk_index as usize).unwrap_or(&self.chunk)[row.offset as usize..]
+            [..row.length as usize]
     }
 }
 
