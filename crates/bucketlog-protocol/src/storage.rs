@@ -265,6 +265,9 @@ pub trait LogReader {
 
 /// One shard's write access. Only one shard writes a given bucket. No method waits for the disk.
 pub trait Storage: LogReader {
+    /// A hint that `buckets` are about to be loaded or updated. It has no visible effect.
+    fn prefetch_buckets(&self, _buckets: impl Iterator<Item = BucketId>) {}
+
     /// Journals a candidate's entries. They are durable when the bucket's next update is.
     fn stage_entries(&mut self, bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError>;
 

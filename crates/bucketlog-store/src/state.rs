@@ -134,6 +134,26 @@ impl State {
         self.read_head_row(tree, bucket, |_, row| HeadPrefix::from_row(row))
     }
 
+    /// Brings the cached heads of `buckets` into the processor's cache. No lock is taken inside the two inner loops, so
+    /// their cache misses overlap.
+    pub fn prefetch_heads(&self, buckets: &[BucketKey]) {
+        const GROUP_LENGTH: usize = 32;
+        const CACHE_LINE_BYTES: usize = 64;
+        for group in buckets.chunks(GROUP_LENGTH) {
+            let mut stripes = [const { None }; STRIPE_COUNT];
+            for index in group.iter().map(|bucket| bucket.get_stripe_index()) {
+                stripes[index] = stripes[index].take().or_else(|| self.stripes[index].try_read());
+            }
+            let mut rows: [&[u8]; GROUP_LENGTH] = [&[]; _];
+            for (row, &bucket) in rows.iter_mut().zip(group) {
+                let stripe = stripes[bucket.get_stripe_index()].as_ref();
+                *row = stripe.and_then(|stripe| stripe.heads.get_row(bucket)).unwrap_or_default();
+            }
+            let bytes = rows.iter().flat_map(|row| row.iter().step_by(CACHE_LINE_BYTES));
+            std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
+        }
+    }
+
     fn read_head_row<T>(
         &self,
         tree: &Tree,

@@ -22,6 +22,11 @@ const MAX_WRITE_BYTES: usize = 128 << 20;
 const FLUSH_STEP_COUNT: usize = 1024;
 
 impl Storage for Store {
+    fn prefetch_buckets(&self, buckets: impl Iterator<Item = BucketId>) {
+        let keys: Vec<_> = buckets.map(|bucket| self.shared.hasher.hash_bucket(&bucket)).collect();
+        self.shared.state.prefetch_heads(&keys);
+    }
+
     fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
         check_write_size(entries.iter().map(|signed| &signed.entry))?;
         let records = EncodedRecords::from_entries(entries.iter().map(|signed| (&signed.entry, &signed.signature)));
