@@ -11,7 +11,7 @@ rows, mostly three copies of each release challenge. And a key without credits c
 |---|---|
 | Drop a prefix of the history, and give a provider that is behind it a snapshot of its buckets | Not built. It needs a second way to join, in the provider and in the simulator. Every bucket record would also have to be appended again to stay provable. |
 | Keep anchors in a second log that rotates | Not built. It changes the proof format, and leaves decisions and challenges. |
-| **Prune single records, and keep the hashes that the others' proofs need** | Chosen. No format, provider or client changes, and a feed can be replayed from any index. |
+| **Prune single records, and keep the hashes that the others' proofs need** | Chosen. No format or client changes. |
 
 A cursor examines each record once, when it is 7 days of uptime old. A record that is still current then, such as a bucket's last agreement, is remembered with its
 feeds, and goes when the cursor reaches its replacement. Two pruned siblings merge into their parent's hash, so a stretch of anchors costs a logarithmic number of rows.
@@ -33,13 +33,29 @@ New accounts share one budget, since otherwise one credit could walk through any
 | 2,000 s of anchors, decisions, purchases, posted checkpoints and challenges; 10 s retention | 3.2 MB of records. The state was 47,874, 47,748, 48,000 and 47,874 bytes at each quarter. |
 | 114 logs of the first release, pruned and not | The same roots and results. Every remaining record proves, and each feed keeps its latest records. |
 | A real node, 6,000 decisions and 60 anchors a second for 8 minutes, 10 s retention, 2 MiB snapshots | 20 to 78 MB of state on disk, as compaction comes and goes |
-| One migration among 180 anchors | 4,769 bytes for good |
+| One migration among 180 anchors | 4,769 bytes for good with all its steps; 1,934 with only its continuity proof |
 
 The first test at first grew by 219 bytes a second: each purchase left three emptied rows in the table of expiring loads, which nobody had counted.
 
+## A migration's steps
+
+The first version kept `Opened`, `Confirmed`, `Released` and each epoch's last agreement, because a provider with an old cursor needs them to end its part
+in a bucket. With their feed rows and sibling hashes they were 60% of a migration's bytes, or 31 of 52 GB a year. They also made a provider that lost its
+disk replay every bucket that it had ever held, and a repair scan them: about 550,000 more each year.
+
+| Option | Result |
+|---|---|
+| Prune a step once its provider has been online since | Rejected on paper. A restored disk goes back to before it, and a heartbeat does not show that the feed is current. |
+| Treat a cursor in the pruned part as a lost disk | Rejected on paper. Two primaries that return after eight days may hold the only copies. |
+| Keep a tombstone per provider and step | Not built. About 300 bytes per migration for good, and the feed still grows with the years. |
+| **The provider asks about the buckets on its disk** | Chosen. The ledger derives `Aborted`, `Confirmed`, `Released` or `Closed` from its current rows. |
+
+The provider applies an answer only after its feed has passed the history size of that answer. It is then an old record that is repeated, which the
+epoch checks already ignore. Applied at once, `Aborted` for epoch 3 could overtake the activation of epoch 2 and retire a new primary. A flag in its journal
+makes the pass survive a crash. The pass follows the replay and does not precede it, because pruning can overtake a replay.
+
 ## What remains
 
-By the rows' sizes, continuity needs about a third of a migration's bytes. The rest is `Opened`, `Confirmed` and `Released`, with their feed rows and sibling hashes, which only a provider with an
-old cursor needs. Pruning them takes the first option above.
+An epoch's record, its activation with two co-signed checkpoints, the row that finds them, their sibling hashes and the epoch's cause.
 
 The tree's space overhead with a full week in several levels is not measured. Deleted rows stay on disk until their tombstones are compacted down to them.

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use borsh::BorshDeserialize;
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RulesVersion, Store};
 use bucketlog_proof::mmr::verify_inclusion;
-use bucketlog_proof::{Digest, Record, decode};
+use bucketlog_proof::{Digest, MigrationRecord, Record, decode};
 
 /// The first keys of the tables of accounts and of the supply, and of the table after them.
 const BALANCE_KEYS: [[u8; 1]; 2] = [[201], [203]];
@@ -94,28 +94,44 @@ fn check_pruning(complete: &Ledger<MemoryStore>, pruned: &Ledger<MemoryStore>) -
         if let Some((kept, path)) = pruned.prove_record(item.index).unwrap() {
             verify_inclusion(kept.record.hash_leaf(kept.time_ms), item.index, head.size, &path, &head.root).unwrap();
         } else {
-            assert!(!matches!(item.record, Record::Bucket(_) | Record::Migration(_) | Record::Verdict(_)));
+            assert!(!matches!(
+                item.record,
+                Record::Bucket(_) | Record::Migration(MigrationRecord::Activated { .. }) | Record::Verdict(_)
+            ));
             pruned_indexes.insert(item.index);
         }
     }
     for provider in complete.list_providers().unwrap() {
-        let mut feed = complete.read_feed(&provider.provider, 0, usize::MAX).unwrap().records;
-        let latest_indexes: HashMap<_, _> = feed
-            .iter()
-            .filter_map(|item| match &item.record {
-                Record::Provider(record) => Some((("provider", record.provider.0), item.index)),
-                Record::Agreement(record) => Some((("agreement", record.bucket.0), item.index)),
-                Record::Decision(value)
-                    if complete.get_bucket(&value.bucket).unwrap().unwrap().decision == Some(*value) =>
-                {
-                    Some((("decision", value.bucket.0), item.index))
+        let [feed, pruned_feed] =
+            [&complete, &pruned].map(|view| view.read_feed(&provider.provider, 0, usize::MAX).unwrap().records);
+        let is_of_active_epoch = |bucket, index| {
+            let (record, record_index) = complete.find_active_epoch(&bucket).unwrap().unwrap();
+            index >= record_index
+                && record.primaries.0.contains(&provider.provider)
+                && !complete.get_agreement(&bucket).unwrap().unwrap().is_closed
+        };
+        let kept_indexes: HashSet<u64> = pruned_feed.iter().map(|item| item.index).collect();
+        let mut required = HashMap::new();
+        for item in &feed {
+            let (kind, bucket) = match &item.record {
+                Record::Provider(record) => {
+                    required.insert(("provider", record.provider.0), item.index);
+                    continue;
                 }
-                _ => None,
-            })
-            .collect();
-        assert!(latest_indexes.values().all(|index| !pruned_indexes.contains(index)));
-        feed.retain(|item| !pruned_indexes.contains(&item.index));
-        assert_eq!(pruned.read_feed(&provider.provider, 0, usize::MAX).unwrap().records, feed);
+                Record::Agreement(record) => ("agreement", record.bucket),
+                Record::Decision(value) => ("decision", value.bucket),
+                Record::Bucket(record) | Record::Migration(MigrationRecord::Activated { target: record, .. }) => {
+                    ("epoch", record.bucket)
+                }
+                _ => {
+                    assert_ne!(kept_indexes.contains(&item.index), pruned_indexes.contains(&item.index));
+                    continue;
+                }
+            };
+            required.extend(is_of_active_epoch(bucket, item.index).then_some(((kind, bucket.0), item.index)));
+        }
+        assert!(required.values().all(|index| kept_indexes.contains(index)));
+        assert!(feed.iter().filter(|item| kept_indexes.contains(&item.index)).eq(&pruned_feed));
     }
     pruned_indexes.len()
 }

@@ -125,7 +125,7 @@ impl LedgerService for ScriptedNode {
             Behavior::Redirect(_) => (Vec::new(), 0),
             _ => return stream::pending().boxed(),
         };
-        stream::iter([Ok(FeedBatch { records, next_index, is_current: true })]).boxed()
+        stream::iter([Ok(FeedBatch { records, next_index, is_current: true, is_pruned: false })]).boxed()
     }
 
     async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {

@@ -59,7 +59,7 @@ async fn read_batch(
                     .await;
             }
             RecentFeed::Empty(next_index, _) if Instant::now() >= deadline => {
-                return Ok(FeedBatch { records: Vec::new(), next_index, is_current: true });
+                return Ok(FeedBatch { records: Vec::new(), next_index, is_current: true, is_pruned: false });
             }
             RecentFeed::Empty(next_index, mut receiver) => {
                 from_index = next_index;

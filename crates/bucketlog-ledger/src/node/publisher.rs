@@ -100,7 +100,7 @@ impl Publisher {
         if records.is_empty() {
             return RecentFeed::Empty(next_index, published.waiting_feeds.entry(*provider).or_default().subscribe());
         }
-        RecentFeed::Records(FeedBatch { records, next_index, is_current: next_index >= size })
+        RecentFeed::Records(FeedBatch { records, next_index, is_current: next_index >= size, is_pruned: false })
     }
 
     /// Forgets the providers whose feeds have closed.

@@ -13,7 +13,7 @@ use super::{AppendedRecord, FeedBatch, Ledger, Store, StoreError, View};
 pub(super) type FeedId = Option<ProviderId>;
 
 /// The unpruned indexes among those that one command added to a feed, keyed by the last that it added.
-const FEEDS: Table<(FeedId, OrderedIndex), Vec<u64>> = Table::new(TableId::Feeds);
+pub(super) const FEEDS: Table<(FeedId, OrderedIndex), Vec<u64>> = Table::new(TableId::Feeds);
 
 /// The providers whose feeds include a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,21 +70,6 @@ impl<S: Store> Ledger<S> {
         Ok(feeds)
     }
 
-    /// Removes `indexes`, which are sorted, from `feed`. It reads every row between the first and the last.
-    pub(super) fn remove_from_feed(&mut self, feed: FeedId, indexes: &[u64]) -> Result<(), StoreError> {
-        let (Some(first_index), Some(last_index)) = (indexes.first(), indexes.last()) else { return Ok(()) };
-        for (key, mut row) in self.list_feed_rows(feed, *first_index, *last_index)? {
-            let length = row.len();
-            row.retain(|index| indexes.binary_search(index).is_err());
-            if row.is_empty() {
-                FEEDS.delete(&mut self.store, &(feed, key));
-            } else if row.len() < length {
-                FEEDS.put(&mut self.store, &(feed, key), &row);
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the rows of `feed` that can hold an index in `first_index..=last_index`.
     fn list_feed_rows(
         &self,
@@ -116,6 +101,11 @@ impl<S: Store> View<'_, S> {
         indexes.sort_unstable();
         let next_index = indexes.get(max_count).copied().unwrap_or(size.max(from_index));
         let records = indexes.into_iter().take(max_count).map(|index| get_record(self.store, index));
-        Ok(FeedBatch { records: records.collect::<Result<_, _>>()?, next_index, is_current: next_index >= size })
+        Ok(FeedBatch {
+            records: records.collect::<Result<_, _>>()?,
+            next_index,
+            is_current: next_index >= size,
+            is_pruned: from_index < self.summary.pruning.next_index,
+        })
     }
 }

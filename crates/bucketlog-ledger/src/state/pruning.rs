@@ -1,18 +1,20 @@
 //! Deletes the records that are older than the retention period and that nothing needs any more.
 //!
-//! A cursor examines each record once. A feed stays complete enough that a provider can replay it from any index: it
-//! loses only closed cases, and records that a later one in the same feed replaces. See journal/ledger-growth.md.
+//! A cursor examines each record once. Behind it, a feed holds only what describes its provider's current buckets, and a
+//! provider that reads that part asks for [the records that it has missed](super::View::list_missed_records). See
+//! journal/ledger-growth.md.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::AuditRecord;
 use bucketlog_proof::dispute::{DISPUTE_WINDOW_MS, DisputeRecord};
-use bucketlog_proof::{BucketId, ProviderId, Record};
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, Record};
 
 use super::deadlines::Deadline;
-use super::feeds::FeedId;
+use super::feeds::{FEEDS, FeedId};
 use super::history::get_record;
+use super::migration::MEMBERSHIPS;
 use super::store::{Table, TableId};
 use super::{FeedRecord, Ledger, Outcome, RulesVersion, Store, StoreError};
 
@@ -26,7 +28,8 @@ const BACKLOG_INTERVAL_MS: u64 = 20;
 const IDLE_INTERVAL_MS: u64 = 1000;
 
 const PRUNING: Table<(), Pruning> = Table::new(TableId::Pruning);
-/// The last record of each subject that the cursor has passed and kept, with the feeds that include it.
+/// The last record of each subject that the cursor has passed and kept, with the feeds that include it. A permanent
+/// record is listed without feeds.
 const LATEST_RECORDS: Table<Subject, (u64, Vec<FeedId>)> = Table::new(TableId::LatestRecords);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,12 +48,33 @@ enum Subject {
     Agreement(BucketId),
     /// The first record of an incarnation is permanent, because a provider recovers the buckets that precede it.
     Incarnation(ProviderId, u32),
+    OpenMigration(BucketId),
 }
 
 enum Retention {
     Expired,
     UntilReplaced(Subject),
     Permanent,
+    /// An activation is permanent, and stays in the feeds of these primaries until their epoch ends.
+    Activation(Primaries),
+}
+
+/// What one step of the cursor deletes.
+#[derive(Default)]
+struct Deletions {
+    records: Vec<FeedRecord>,
+    feed_indexes: BTreeMap<FeedId, Vec<u64>>,
+}
+
+impl Deletions {
+    fn add_feed_entries(&mut self, index: u64, feeds: impl IntoIterator<Item = FeedId>) {
+        feeds.into_iter().for_each(|feed| self.feed_indexes.entry(feed).or_default().push(index));
+    }
+
+    fn add_record(&mut self, item: FeedRecord, feeds: Vec<FeedId>) {
+        self.add_feed_entries(item.index, feeds);
+        self.records.push(item);
+    }
 }
 
 impl Default for Pruning {
@@ -100,26 +124,41 @@ impl<S: Store> Ledger<S> {
         } else {
             self.find_feeds(next_index..self.summary.pruning.next_index)?
         };
-        let (mut expired, mut expired_by_feed) = (Vec::new(), BTreeMap::<FeedId, Vec<u64>>::new());
+        let mut deletions = Deletions::default();
         for item in records {
-            let feeds = feeds.remove(&item.index).unwrap_or_default();
-            match self.expire_rows(&item)? {
-                Retention::Expired => {
-                    feeds.into_iter().for_each(|feed| expired_by_feed.entry(feed).or_default().push(item.index));
-                    expired.push(item);
+            let mut feeds = feeds.remove(&item.index).unwrap_or_default();
+            match self.expire_rows(&item, &mut deletions)? {
+                Retention::Expired => deletions.add_record(item, feeds),
+                Retention::UntilReplaced(subject) => {
+                    let is_first = !self.delete_latest_record(subject, &mut deletions)?;
+                    if is_first && matches!(subject, Subject::Incarnation(..)) {
+                        feeds.clear();
+                    }
+                    LATEST_RECORDS.put(&mut self.store, &subject, &(item.index, feeds));
                 }
-                Retention::UntilReplaced(subject) => expired.extend(self.replace_record(subject, item.index, feeds)?),
                 Retention::Permanent => {}
+                Retention::Activation(primaries) => {
+                    feeds.retain(|feed| !primaries.0.map(Some).contains(feed));
+                    deletions.add_feed_entries(item.index, feeds);
+                }
             }
         }
-        expired_by_feed.into_iter().try_for_each(|(feed, indexes)| self.remove_from_feed(feed, &indexes))?;
-        self.remove_records(&expired)
+        for (feed, mut indexes) in deletions.feed_indexes {
+            indexes.sort_unstable();
+            FEEDS.remove_indexes(&mut self.store, feed, &indexes)?;
+        }
+        self.remove_records(&deletions.records)
     }
 
     /// Deletes the rows that are needed only during the retention period of `item`, and returns what becomes of it.
-    fn expire_rows(&mut self, FeedRecord { index, time_ms, record }: &FeedRecord) -> Result<Retention, StoreError> {
+    fn expire_rows(
+        &mut self,
+        FeedRecord { index, time_ms, record }: &FeedRecord,
+        deletions: &mut Deletions,
+    ) -> Result<Retention, StoreError> {
         match record {
-            Record::Bucket(_) | Record::Migration(_) => return Ok(Retention::Permanent),
+            Record::Bucket(_) => return Ok(Retention::Permanent),
+            Record::Migration(record) => return self.expire_migration_record(record, deletions),
             Record::Verdict(verdict) => {
                 self.delete_closed_challenge(&verdict.provider, &verdict.case)?;
                 return Ok(Retention::Permanent);
@@ -171,24 +210,57 @@ impl<S: Store> Ledger<S> {
         Ok(Retention::Expired)
     }
 
-    /// Makes record `index` the latest of `subject`. Returns the previous one if each of its feeds has the new one.
-    fn replace_record(
+    /// Only an activation is kept, because continuity proofs contain its checkpoints.
+    fn expire_migration_record(
         &mut self,
-        subject: Subject,
-        index: u64,
-        mut feeds: Vec<FeedId>,
-    ) -> Result<Option<FeedRecord>, StoreError> {
-        let previous = LATEST_RECORDS.get(&self.store, &subject)?;
-        if previous.is_none() && matches!(subject, Subject::Incarnation(..)) {
-            // A row without feeds stands for a permanent record.
-            feeds.clear();
+        record: &MigrationRecord,
+        deletions: &mut Deletions,
+    ) -> Result<Retention, StoreError> {
+        let bucket = record.bucket();
+        match record {
+            MigrationRecord::Opened { source, target } => {
+                if self.view().get_migration_status(*source)?.target == Some(*target) {
+                    return Ok(Retention::UntilReplaced(Subject::OpenMigration(bucket)));
+                }
+            }
+            MigrationRecord::Aborted { .. } => {
+                _ = self.delete_latest_record(Subject::OpenMigration(bucket), deletions)?
+            }
+            MigrationRecord::Activated { target, seal, .. } => {
+                self.unindex_epoch(self.view().find_epoch(&bucket, seal.checkpoint.epoch)?, deletions)?;
+                return Ok(Retention::Activation(target.primaries));
+            }
+            MigrationRecord::Closed { .. } => self.unindex_epoch(self.view().find_active_epoch(&bucket)?, deletions)?,
+            MigrationRecord::Confirmed { .. } | MigrationRecord::Released { .. } => {}
         }
-        let row = (index, feeds);
-        LATEST_RECORDS.put(&mut self.store, &subject, &row);
-        let is_replaced =
-            |(_, feeds): &(u64, Vec<FeedId>)| !feeds.is_empty() && feeds.iter().all(|feed| row.1.contains(feed));
-        let Some((index, feeds)) = previous.filter(is_replaced) else { return Ok(None) };
-        feeds.into_iter().try_for_each(|feed| self.remove_from_feed(feed, &[index]))?;
-        get_record(&self.store, index).map(Some)
+        Ok(Retention::Expired)
+    }
+
+    /// Removes an `epoch` that has ended, given with the index of its record, from its primaries' feeds and memberships.
+    fn unindex_epoch(
+        &mut self,
+        epoch: Option<(BucketRecord, u64)>,
+        deletions: &mut Deletions,
+    ) -> Result<(), StoreError> {
+        let (record, index) = epoch.ok_or_else(|| StoreError::Corrupt("an epoch that has ended has no row".into()))?;
+        // A later epoch is in the feeds with its activation, which follows its record.
+        deletions.add_feed_entries(index + u64::from(record.epoch > 0), record.primaries.0.map(Some));
+        for provider in record.primaries.0 {
+            MEMBERSHIPS.remove_indexes(&mut self.store, provider, &[index])?;
+        }
+        for to_subject in [Subject::OpenMigration, Subject::Agreement, Subject::Decision] {
+            self.delete_latest_record(to_subject(record.bucket), deletions)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the record that the cursor has kept for `subject`, unless it is permanent. Returns false if there is none.
+    fn delete_latest_record(&mut self, subject: Subject, deletions: &mut Deletions) -> Result<bool, StoreError> {
+        let Some((index, feeds)) = LATEST_RECORDS.get(&self.store, &subject)? else { return Ok(false) };
+        LATEST_RECORDS.delete(&mut self.store, &subject);
+        if !feeds.is_empty() {
+            deletions.add_record(get_record(&self.store, index)?, feeds);
+        }
+        Ok(true)
     }
 }

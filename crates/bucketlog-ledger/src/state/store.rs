@@ -208,3 +208,27 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         decode(bytes).map_err(|error| StoreError::Corrupt(format!("table {:?}: {error}", self.0)))
     }
 }
+
+/// Sorted lists of history indexes. Each row holds a part of one list, and its key bounds that part from above.
+impl<L: Copy + BorshSerialize + BorshDeserialize> Table<(L, OrderedIndex), Vec<u64>> {
+    /// Removes `indexes`, which are sorted, from `list`.
+    pub fn remove_indexes(&self, store: &mut impl Store, list: L, mut indexes: &[u64]) -> Result<(), StoreError> {
+        while let Some(first_index) = indexes.first() {
+            let mut found = None;
+            self.scan_rows(store, &(list, first_index.to_be_bytes()), &(list, [u8::MAX; 8]), |key, row| {
+                found = Some((key, row));
+                ControlFlow::Break(())
+            })?;
+            let Some((key, mut row)) = found else { break };
+            let (removed, rest) = indexes.split_at(indexes.partition_point(|index| index.to_be_bytes() <= key.1));
+            row.retain(|index| removed.binary_search(index).is_err());
+            if row.is_empty() {
+                self.delete(store, &key);
+            } else {
+                self.put(store, &key, &row);
+            }
+            indexes = rest;
+        }
+        Ok(())
+    }
+}

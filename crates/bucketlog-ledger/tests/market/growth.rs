@@ -6,7 +6,10 @@ use bucketlog_ledger::state::{
     AuditAction, AuditCommand, Command, OPERATION_FEE, Rejection, Store, VerifiedRegistration, VerifiedSubmission,
 };
 use bucketlog_proof::market::{MarketAction, Purchase};
-use bucketlog_proof::{AnchorRecord, BatchPosition, Checkpoint, Credits, Digest, MigrationStep, PublicKey, RoundValue};
+use bucketlog_proof::{
+    AnchorRecord, BatchPosition, Checkpoint, Credits, Digest, MigrationRecord, MigrationStep, PublicKey, Record,
+    RoundValue,
+};
 
 use crate::harness::*;
 use crate::migration::{create_seal, label_checkpoint};
@@ -92,7 +95,18 @@ fn a_migration_leaves_less_than_the_documented_size() {
     harness.post_anchors(40);
     let byte_count = (harness.count_stored_bytes() - initial_size) / MIGRATION_COUNT as usize;
     println!("{byte_count} bytes per migration");
-    assert!(byte_count < 4900, "{byte_count}");
+    assert!(byte_count < 2000, "{byte_count}");
+    let (view, mut others) = (harness.view(), Vec::new());
+    for item in view.list_records(0..view.summary.pruning.next_index).unwrap() {
+        match item.record {
+            Record::Provider(_) | Record::Bucket(_) | Record::Migration(MigrationRecord::Activated { .. }) => {}
+            record => others.push(record),
+        }
+    }
+    assert!(matches!(others[..], [Record::Agreement(_)]), "{others:?}");
+    // Each feed has the providers' records, and a primary's also has the last activation and the agreement.
+    let lengths = [0, 3].map(|index| view.read_feed(&get_provider(index), 0, usize::MAX).unwrap().records.len());
+    assert_eq!(lengths, [2, 0].map(|length| length + usize::from(PROVIDER_COUNT)));
 }
 
 #[test]

@@ -17,7 +17,8 @@ pub use self::management::{
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
 pub use self::query::{
     Account, Agreement, BucketFilter, BucketPage, BucketSummaries, BucketSummary, ExpiredBuckets, Finances,
-    Ineligibility, Listing, MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery, RenewalQuote, TrackRecord,
+    Ineligibility, Listing, MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery, MissedRecords, RenewalQuote,
+    TrackRecord,
 };
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 

@@ -5,7 +5,9 @@ use serde::Serialize;
 
 use super::{Delegation, FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal};
 use crate::migration::{AbortReason, Custody};
-use crate::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey};
+use crate::{
+    BucketId, BucketRecord, Credits, MigrationRecord, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey,
+};
 
 /// The most buckets in one [`MarketQuery::Buckets`].
 pub const MAX_SUMMARIES_PER_QUERY: usize = 1024;
@@ -30,6 +32,8 @@ pub enum MarketQuery {
     AccountBuckets(BucketFilter, BucketId),
     /// Buckets beyond the first [`MAX_SUMMARIES_PER_QUERY`] get no answer.
     Buckets(Vec<BucketId>),
+    /// What replaces the pruned part of this provider's feed for these buckets, with the same limit.
+    MissedRecords(ProviderId, Vec<BucketId>),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -46,6 +50,15 @@ pub enum MarketAnswer {
     Renewal(Vec<Result<RenewalQuote, String>>),
     AccountBuckets(BucketPage),
     Buckets(BucketSummaries),
+    MissedRecords(MissedRecords),
+}
+
+/// Records that have no effect on a provider that has missed nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MissedRecords {
+    pub records: Vec<MigrationRecord>,
+    /// The provider must first apply its feed up to this index.
+    pub history_size: u64,
 }
 
 /// Selects buckets that are not deleted.

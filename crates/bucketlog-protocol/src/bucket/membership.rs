@@ -1,7 +1,7 @@
 //! Applies the ledger's migration records to a bucket.
 //!
 //! After a restart the feed may repeat records that the stored state already reflects, so each is applied only if its
-//! epoch is new.
+//! epoch is new. A pruned feed omits records, so none requires an earlier one.
 
 use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Policy, SignedCheckpoint};
 
@@ -30,7 +30,7 @@ impl Bucket {
                 }
             }
             MigrationRecord::Aborted { epoch, .. }
-                if self.info.get_successor().is_some_and(|target| target.epoch == epoch) =>
+                if self.info.get_successor().is_some_and(|target| target.epoch <= epoch) =>
             {
                 match &mut self.info.role {
                     Role::Active { successor, .. } => *successor = None,
@@ -38,8 +38,9 @@ impl Bucket {
                 }
             }
             MigrationRecord::Activated { target, first_checkpoint, .. }
-                if self.info.get_successor() == Some(&target) =>
+                if self.info.get_successor() == Some(&target) || target.epoch > self.info.latest_epoch =>
             {
+                self.info.latest_epoch = target.epoch;
                 if target.primaries.0.contains(&own_id) {
                     return self.activate(context, target, *first_checkpoint);
                 }
@@ -57,6 +58,12 @@ impl Bucket {
             MigrationRecord::Released { epoch, provider, .. }
                 if provider == own_id && epoch >= self.info.record.epoch && self.info.role == Role::Retired =>
             {
+                self.is_released = true;
+            }
+            MigrationRecord::Released { epoch, provider, .. }
+                if provider == own_id && epoch >= self.info.latest_epoch =>
+            {
+                self.retire(context);
                 self.is_released = true;
             }
             MigrationRecord::Closed { .. } => {

@@ -14,12 +14,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::disputes::{restore_disputes, track_disputes};
+use super::missed_records::MissedRecordScan;
 use crate::error::SessionError;
 use crate::session::Session;
 use crate::{metadata, peer};
 
 /// The silence after which the ledger counts as unreachable. It allows for one failover or election.
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The silence after which the ledger counts as late: two of its keepalive intervals, and a margin.
 const LATE_TIMEOUT: Duration = Duration::from_millis(450);
@@ -51,12 +52,14 @@ impl FeedState {
 pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
     let cursor = metadata::load_feed_cursor(&session.store)?;
     restore_disputes(&session, cursor).await?;
-    replay_damaged_buckets(&session, cursor).await?;
+    let mut scan = MissedRecordScan::load(&session);
+    replay_damaged_buckets(&session, cursor, &mut scan).await?;
     let mut batches = session.node.ledger.follow(session.id(), cursor);
     let mut is_connected = false;
     loop {
         let batch = timeout(LEDGER_TIMEOUT, receive_merged_batch(&mut batches)).await.ok().flatten();
-        if batch.is_some() {
+        if let Some(batch) = &batch {
+            scan.observe_batch(&session, batch)?;
             *session.feed.last_batch_time.lock() = Some(Instant::now());
         }
         if is_connected != batch.is_some() {
@@ -64,19 +67,26 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             tracing::info!(is_connected, "the ledger link changed");
             session.shards.broadcast_input(Input::LedgerLink { is_connected });
         }
-        let (records, is_current) = batch.map_or((Vec::new(), false), |batch| (batch.records, batch.is_current));
+        let FeedBatch { records, next_index, is_current, .. } = batch.unwrap_or_default();
         apply_records(&session, &records).await?;
         session
             .feed
             .is_current
             .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
+        if is_current {
+            scan.advance(&session, next_index).await?;
+        }
     }
 }
 
 /// Applies the records before `cursor` again to the buckets whose damage may have undone them.
 ///
 /// Those buckets recover only afterwards, when the feed reaches the provider's new incarnation.
-async fn replay_damaged_buckets(session: &Session, cursor: u64) -> Result<(), SessionError> {
+async fn replay_damaged_buckets(
+    session: &Session,
+    cursor: u64,
+    scan: &mut MissedRecordScan,
+) -> Result<(), SessionError> {
     let buckets = metadata::load_replayed_buckets(&session.store)?;
     if buckets.is_empty() {
         return Ok(());
@@ -85,6 +95,7 @@ async fn replay_damaged_buckets(session: &Session, cursor: u64) -> Result<(), Se
     while next_index < cursor
         && let Some(batch) = receive_merged_batch(&mut batches).await
     {
+        scan.observe_batch(session, &batch)?;
         let inputs =
             batch.records.iter().filter(|item| item.index < cursor).filter_map(|item| to_bucket_input(&item.record));
         let inputs = inputs.filter_map(|(bucket, input)| buckets.contains(&bucket).then_some(input));
@@ -105,7 +116,7 @@ async fn receive_merged_batch(batches: &mut BoxStream<'_, FeedBatch>) -> Option<
         && let Some(mut batch) = batches.next().now_or_never().flatten()
     {
         merged.records.append(&mut batch.records);
-        merged = FeedBatch { records: merged.records, ..batch };
+        merged = FeedBatch { records: merged.records, is_pruned: merged.is_pruned || batch.is_pruned, ..batch };
     }
     Some(merged)
 }
@@ -156,6 +167,7 @@ mod tests {
             records: vec![FeedRecord { index, time_ms: 0, record: record.clone() }],
             next_index: index + 1,
             is_current: index == limit + 9,
+            is_pruned: false,
         };
         let mut batches = stream::iter(0..limit + 10).map(create_batch).chain(stream::pending()).boxed();
         for (indexes, is_current) in [(0..limit, false), (limit..limit + 10, true)] {

@@ -5,6 +5,7 @@ mod batching;
 mod disputes;
 mod feed;
 mod migrations;
+mod missed_records;
 mod position_claim;
 mod registration;
 mod submissions;

@@ -154,13 +154,18 @@ impl Wire for FeedBatch {
     type Proto = proto::FeedBatch;
 
     fn into_proto(self) -> Self::Proto {
-        let Self { records, next_index, is_current } = self;
-        proto::FeedBatch { records: records.into_iter().map(Wire::into_proto).collect(), next_index, is_current }
+        let Self { records, next_index, is_current, is_pruned } = self;
+        proto::FeedBatch {
+            records: records.into_iter().map(Wire::into_proto).collect(),
+            next_index,
+            is_current,
+            is_pruned,
+        }
     }
 
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
-        let proto::FeedBatch { records, next_index, is_current } = message;
+        let proto::FeedBatch { records, next_index, is_current, is_pruned } = message;
         let records = records.into_iter().map(Wire::from_proto).collect::<Result<_, _>>()?;
-        Ok(Self { records, next_index, is_current })
+        Ok(Self { records, next_index, is_current, is_pruned })
     }
 }

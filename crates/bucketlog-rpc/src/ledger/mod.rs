@@ -88,13 +88,15 @@ pub struct ProviderEntry {
 }
 
 /// One message of a provider's feed. A node with a live leader sends one, possibly empty, about twice a second.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedBatch {
     pub records: Vec<FeedRecord>,
     /// The `from_index` that continues the feed after this batch.
     pub next_index: u64,
     /// True if the batch reaches the end of the node's history.
     pub is_current: bool,
+    /// True if the batch starts in the part of the history from which records are pruned.
+    pub is_pruned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,9 +5,15 @@ use serde_json::Value;
 
 use crate::harness::{TestCluster, wait_until};
 
-fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
-    let metrics = cluster.fetch_page("ledger-0", "/metrics");
-    metrics.lines().find_map(|line| line.strip_prefix(&format!("bucketlog_ledger_{name} "))?.parse().ok()).unwrap()
+fn read_metric(cluster: &TestCluster, node: &str, name: &str) -> u64 {
+    let metrics = cluster.fetch_page(node, "/metrics");
+    metrics.lines().find_map(|line| line.strip_prefix(&format!("bucketlog_{name} "))?.parse().ok()).unwrap()
+}
+
+fn wait_for_pruning(cluster: &TestCluster) {
+    let record_count = read_metric(cluster, "ledger-0", "ledger_records_total");
+    let is_pruned = || read_metric(cluster, "ledger-0", "ledger_pruned_index") >= record_count;
+    wait_until("the history is pruned", || is_pruned().then_some(()));
 }
 
 #[test]
@@ -35,8 +41,7 @@ fn stale_and_empty_providers_recover_from_a_pruned_feed_and_issued_proofs_verify
     for quota in ["200GiB", "300GiB"] {
         user.get_json(&["fund", "--quota", quota]);
     }
-    let record_count = read_metric(&cluster, "records_total");
-    wait_until("the history is pruned", || (read_metric(&cluster, "pruned_index") >= record_count).then_some(()));
+    wait_for_pruning(&cluster);
 
     let wait_for_copy = |provider: &str| {
         cluster.start_all();
@@ -55,5 +60,43 @@ fn stale_and_empty_providers_recover_from_a_pruned_feed_and_issued_proofs_verify
     assert_ne!(later_proof["anchor"], proof["anchor"]);
     for file in [later_proof, device.get_json(&["continuity"])].iter().map(Value::to_string) {
         device.get_stdout(&["verify", "-"], file.as_bytes());
+    }
+}
+
+#[test]
+fn provider_that_missed_pruned_migrations_deletes_only_the_buckets_that_have_left() {
+    let ledger_settings = toml::toml! { history_retention = "2s" };
+    let options = ClusterOptions { provider_count: 5, ledger_node_count: 1, ledger_settings, ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let ids: Vec<_> = cluster.cluster.get_nodes(Role::Provider).map(|node| node.id.to_string()).collect();
+    let (stale, join_ids) = (&ids[0], |indexes: [usize; 3]| indexes.map(|index| &*ids[index]).join(","));
+    let [moved, deleted, continuing, aborted] = [(); 4].map(|()| {
+        let user = cluster.create_user();
+        user.get_json(&["init", "--providers", &join_ids([0, 1, 2])]);
+        user.append_blob(b"note");
+        user.get_stdout(&["read", "0", "--provider", stale], b"");
+        user
+    });
+    let wait_for_entries = |count| (read_metric(&cluster, stale, "entries") == count).then_some(());
+    wait_until("the provider has every entry", || wait_for_entries(4));
+    cluster.kill_node(&ids[4]);
+    aborted.get_json(&["migrate", "--to", &join_ids([1, 2, 4]), "--no-wait"]);
+    wait_for_pruning(&cluster);
+    cluster.kill_node(stale);
+    aborted.get_json(&["migrate", "--cancel"]);
+    moved.get_json(&["migrate", "--to", &join_ids([1, 2, 3])]);
+    deleted.get_json(&["delete-bucket", deleted.get_json(&["manager"])["bucket"].as_str().unwrap()]);
+    for indexes in [[0, 1, 3], [0, 2, 3]] {
+        continuing.get_json(&["migrate", "--to", &join_ids(indexes)]);
+    }
+    (0..2).for_each(|_| wait_for_pruning(&cluster));
+
+    cluster.start_all();
+    wait_until("the provider has deleted two buckets", || wait_for_entries(2));
+    // Each of these writes now needs the vote of the provider that was away.
+    cluster.kill_node(&ids[2]);
+    for user in [continuing, aborted] {
+        assert_eq!(user.append_blob(b"later"), 1);
+        assert_eq!(user.get_stdout(&["read", "0", "--provider", stale], b""), b"note");
     }
 }

@@ -249,6 +249,9 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::AccountBuckets(self.list_account_buckets(filter, first_bucket)?)
             }
             MarketQuery::Buckets(buckets) => MarketAnswer::Buckets(self.summarize_buckets(buckets)?),
+            MarketQuery::MissedRecords(provider, buckets) => {
+                MarketAnswer::MissedRecords(self.list_missed_records(*provider, buckets)?)
+            }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {

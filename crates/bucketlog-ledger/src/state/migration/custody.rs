@@ -14,7 +14,7 @@ use crate::state::{Ledger, Store, StoreError, View};
 
 const CUSTODY: Table<ProviderId, (ProviderId, CustodyRow)> = Table::new(TableId::Custody);
 /// The indexes of the `Record::Bucket`s that named a provider in one command, keyed by the last of them.
-const MEMBERSHIPS: Table<(ProviderId, OrderedIndex), Vec<u64>> = Table::new(TableId::Memberships);
+pub(in crate::state) const MEMBERSHIPS: Table<(ProviderId, OrderedIndex), Vec<u64>> = Table::new(TableId::Memberships);
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CustodyRow {

@@ -8,6 +8,7 @@ mod causes;
 mod closure;
 mod command;
 mod custody;
+mod missed;
 mod repair;
 mod replacement;
 mod requests;
@@ -21,7 +22,7 @@ use bucketlog_rpc::ledger::MigrationStatus;
 
 pub use self::causes::EpochCause;
 pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
-pub(super) use self::custody::CustodyTable;
+pub(super) use self::custody::{CustodyTable, MEMBERSHIPS};
 pub use self::repair::MAX_OPEN_REPAIRS;
 pub use self::requests::MigrationRejection;
 pub use self::timeouts::{MIN_REPAIR_TIMEOUT_MS, SEAL_TIMEOUT_MS};
