@@ -49,3 +49,19 @@ Three runs of `9154d6e` on one 32-vCPU AMD EPYC without AVX-512, with shared con
 |---|---|
 | 6 providers, one killed, 30,000 writes/s | The ledger decides 14,500 to 14,800 rounds/s, for about 180 µs each on its five nodes together. p99 is 86, 115 and 146 ms. |
 | 60 providers, 40,000 writes/s, one paused | The slowest write of the next 3 s takes 688, 675 and 632 ms. The machine is nearly saturated, so the timeouts are above their minimum. |
+
+## A peer's stalls raised its own timeout
+
+A peer's timeout was twice its mean delay plus four deviations, as in TCP, and a takeover waited twice that. A provider that stalled often thus made
+its peers wait 800 ms for it. The estimate now falls to any lower sample at once and rises slowly, so it shows distance. A takeover adds it once.
+
+Eighteen providers with 3 cores each took 12,000 writes/s on shared connections, which is the load per provider of the full size. Each cell is the slowest write
+of a fault of 9 s, in one run.
+
+| Estimate | Killed | Paused | Stopped for 400 ms of every 500 |
+|---|--:|--:|--:|
+| Mean and deviation (`89434b2`) | 196 ms | 483 ms | 1,190 ms |
+| **Recent minimum** | 181 ms | 455 ms | 483 ms |
+
+The second build also had the limit on fetched ranges of [catch-up-limits.md](catch-up-limits.md). The simulator showed no gain from the estimate alone, since without
+CPU costs a provider clears its backlog at once. A minimum vote timeout below 100 ms was not tried: a healthy p99 was already 60 to 90 ms on those machines.

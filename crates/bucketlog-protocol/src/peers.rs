@@ -39,7 +39,7 @@ impl Peer {
     /// Records a vote for a proposal that was sent once, at `sent_us`.
     pub fn record_vote(&mut self, sent_us: u64, now_us: u64, timeouts: &Timeouts) {
         self.delay.record_sample(now_us - sent_us);
-        if now_us - sent_us < self.delay.get_timeout_us().max(timeouts.get_vote_us()) {
+        if now_us - sent_us < timeouts.get_peer_us(&self.delay) {
             (self.is_slow, self.timely_vote_us) = (false, now_us);
         }
     }

@@ -19,15 +19,15 @@ const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
 /// The retry interval is at least this many vote timeouts.
 const RETRY_FACTOR: u64 = 3;
 /// The most that a peer's own delay extends a wait for it, since a Byzantine peer chooses its delay.
-const MAX_PEER_TIMEOUT_US: u64 = 400_000;
-/// The timeout of a peer whose delay has not been measured.
-const INITIAL_PEER_TIMEOUT_US: u64 = 300_000;
+const MAX_PEER_DELAY_US: u64 = 300_000;
+/// The delay of a peer that has not been measured.
+const INITIAL_PEER_DELAY_US: u64 = 200_000;
 /// The age at which a sample no longer shows the current load.
 const SAMPLE_LIFETIME_US: u64 = 5_000_000;
 /// Without a recent sample, only this much delay is attributed to the network, and any more to a load that has passed.
 const MAX_IDLE_DELAY_US: u64 = 100_000;
 
-/// A primary with waiting work gives the leader this many vote timeouts.
+/// A primary with waiting work gives the leader this many vote timeouts, beyond its distance.
 const TAKEOVER_FACTOR: u64 = 2;
 /// Repeated attempts slow down to this many retry intervals, but not beyond the longest interval.
 pub(crate) const MAX_BACKOFF_FACTOR: u64 = 4;
@@ -59,9 +59,9 @@ pub(crate) const MAX_COPY_PAUSE_DOUBLINGS: u32 = 5;
 pub(crate) const OUT_OF_SPACE_US: u64 = 5_000_000;
 
 const _: () = {
-    assert!(INITIAL_PEER_TIMEOUT_US <= MAX_PEER_TIMEOUT_US && MAX_PEER_TIMEOUT_US <= MAX_VOTE_TIMEOUT_US);
+    assert!(INITIAL_PEER_DELAY_US <= MAX_PEER_DELAY_US);
     // A proposer does not repeat a proposal while it still waits for a distant follower.
-    assert!(MAX_PEER_TIMEOUT_US <= MIN_RETRY_INTERVAL_US);
+    assert!(MAX_PEER_DELAY_US + MIN_VOTE_TIMEOUT_US <= MIN_RETRY_INTERVAL_US);
     // A leader has time to wait for its last vote and to ask the ledger before a follower takes over.
     assert!(TAKEOVER_FACTOR > 1 && TAKEOVER_FACTOR < RETRY_FACTOR);
     // Clients rely on a takeover within 4 s.
@@ -77,26 +77,17 @@ const _: () = {
     assert!(RECEIPT_DEADLINE_MS < PROPOSAL_GRACE_MS);
 };
 
-/// One peer's smoothed time from a proposal to its vote, estimated as in RFC 6298.
+/// One peer's shortest recent time from a proposal to its vote, which shows its distance and ignores its stalls.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PeerDelay {
     /// `None` before the first sample.
-    mean_us: Option<u64>,
-    deviation_us: u64,
+    delay_us: Option<u64>,
 }
 
 impl PeerDelay {
-    pub fn record_sample(&mut self, delay_us: u64) {
-        let delay_us = delay_us.min(MAX_PEER_TIMEOUT_US);
-        let mean_us = self.mean_us.unwrap_or(delay_us);
-        self.deviation_us = (3 * self.deviation_us + mean_us.abs_diff(delay_us)) / 4;
-        self.mean_us = Some((7 * mean_us + delay_us) / 8);
-    }
-
-    /// Returns the time after a proposal within which the peer's vote is expected.
-    pub fn get_timeout_us(&self) -> u64 {
-        let get_timeout_us = |mean_us: u64| (2 * mean_us + 4 * self.deviation_us).min(MAX_PEER_TIMEOUT_US);
-        self.mean_us.map_or(INITIAL_PEER_TIMEOUT_US, get_timeout_us)
+    pub fn record_sample(&mut self, sample_us: u64) {
+        let sample_us = sample_us.min(MAX_PEER_DELAY_US);
+        self.delay_us = Some(sample_us.min((7 * self.delay_us.unwrap_or(sample_us) + sample_us) / 8));
     }
 }
 
@@ -133,6 +124,11 @@ impl Timeouts {
         (LOAD_FACTOR * self.first_vote_us).min(MAX_VOTE_TIMEOUT_US).max(self.min_vote_us)
     }
 
+    /// Returns the time after a proposal within which a peer with `delay` is expected to vote.
+    pub fn get_peer_us(&self, delay: &PeerDelay) -> u64 {
+        self.get_vote_us().max(delay.delay_us.unwrap_or(INITIAL_PEER_DELAY_US) + MIN_VOTE_TIMEOUT_US)
+    }
+
     pub fn get_retry_us(&self) -> u64 {
         (RETRY_FACTOR * self.get_vote_us()).max(self.min_retry_us)
     }
@@ -145,8 +141,8 @@ impl Timeouts {
 
     /// Returns how long a write or read waits for a round that peers with `delays` should finish.
     pub fn get_takeover_us(&self, delays: [&PeerDelay; 2]) -> u64 {
-        let measured = delays.into_iter().filter(|delay| delay.mean_us.is_some());
-        TAKEOVER_FACTOR * measured.map(PeerDelay::get_timeout_us).fold(self.get_vote_us(), u64::max)
+        let delay_us = delays.into_iter().filter_map(|delay| delay.delay_us).max().unwrap_or(0);
+        (TAKEOVER_FACTOR * self.get_vote_us() + delay_us).min(TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US)
     }
 }
 
@@ -168,11 +164,13 @@ mod tests {
     }
 
     #[test]
-    fn peer_timeout_follows_the_peer_up_to_its_limit() {
-        for (delay_us, expected_us) in [(1_000, 2_000), (140_000, 280_000), (9_000_000, MAX_PEER_TIMEOUT_US)] {
-            let mut delay = PeerDelay::default();
-            (0..20).for_each(|_| delay.record_sample(delay_us));
-            assert_eq!(delay.get_timeout_us(), expected_us);
+    fn peer_timeout_follows_the_peer_up_to_its_limit_and_falls_at_once() {
+        let (timeouts, mut delay) = (Timeouts::new(&ShardConfig::default()), PeerDelay::default());
+        for (delay_us, sample_count, expected_ms) in
+            [(1_000, 1, 101), (140_000, 50, 240), (9_000_000, 50, 400), (1_000, 1, 101)]
+        {
+            (0..sample_count).for_each(|_| delay.record_sample(delay_us));
+            assert_eq!(timeouts.get_peer_us(&delay).div_ceil(1000), expected_ms);
         }
     }
 }

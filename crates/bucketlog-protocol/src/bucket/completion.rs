@@ -62,7 +62,7 @@ impl Bucket {
             round.first_vote.filter(|_| !round.needs_ledger && round.decided_index.is_none())?;
         let peer_index = crate::ballot::get_third_index(self.own_index, voter_index);
         let peer = self.get_peer(context, peer_index);
-        let expected_us = round.proposal_sent_us.unwrap_or(vote_us) + peer.delay.get_timeout_us();
+        let expected_us = round.proposal_sent_us.unwrap_or(vote_us) + context.timeouts.get_peer_us(&peer.delay);
         let deadline_us = expected_us.max(vote_us + context.get_vote_timeout_us());
         Some((peer_index, if peer.is_responsive() { deadline_us } else { vote_us }))
     }

@@ -137,6 +137,32 @@ fn distant_provider_is_awaited_again_after_a_pause() {
 }
 
 #[test]
+fn stalls_of_a_provider_do_not_lengthen_the_wait_for_it() {
+    let mut cluster = start_cluster(ShardConfig::default());
+    run_load(&mut cluster, 300, 2);
+    for pause_ms in [90, 150, 250, 350] {
+        for time_ms in 0..pause_ms + 50 {
+            cluster.providers[0].is_paused = time_ms < pause_ms;
+            let client = cluster.env.random.draw_index(BUCKET_COUNT);
+            let entry = cluster.create_entry(cluster.env.topology.buckets[client].id);
+            cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+            cluster.run_for(1_000);
+        }
+    }
+    assert!(finish_requests(&mut cluster, SECOND_US));
+    cluster.run_for(SECOND_US);
+    cluster.providers[0].is_paused = true;
+    for client in 0..BUCKET_COUNT {
+        let layout = &cluster.env.topology.buckets[client];
+        let (bucket, first_provider) = (layout.id, layout.members.into_iter().find(|index| *index != 0));
+        let entry = cluster.create_entry(bucket);
+        cluster.start_write(entry, WriteOptions { client, first_provider, ..WriteOptions::default() });
+    }
+    // This allows for a takeover after two vote timeouts, and for a round through the ledger.
+    assert!(finish_requests(&mut cluster, 250_000));
+}
+
+#[test]
 fn writes_are_saved_within_5_s_after_the_power_of_a_site_returns() {
     let mut cluster = start_three_sites();
     run_load(&mut cluster, 100, 1);
