@@ -68,11 +68,12 @@ impl Shared {
             .filter_map(|(sequence, entry)| self.find_entry_id(sequence, entry))
             .collect();
         let runs = self.list_runs(log_key, remaining_size..size)?;
+        let pages = self.state.shrink_pages(&self.tree, log_key, remaining_size..size, &(remaining_size..size))?;
 
         let mut stripe = self.state.get_stripe(log_key).write();
         let summary = &mut self.state.global.write().summary;
         let previous_byte_count = stripe.memtables.active.get_byte_count();
-        stripe.delete_entry_rows(log_key, remaining_size..size, &ids);
+        stripe.delete_entry_rows(log_key, remaining_size..size, &ids, &pages);
         let memtable = &mut stripe.memtables.active;
         for RunRow { location, record } in &runs {
             summary.usage.release_bytes(&self.journal.segments, location.position, location.length);

@@ -9,6 +9,7 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::{StoredEntry, StoredRun};
 use bytes::Bytes;
 
+use crate::index::pages::{PAGE_LENGTH, PageBuilder, decode_slot};
 use crate::index::{BucketKey, EntryRow, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
@@ -19,7 +20,7 @@ use crate::store::Shared;
 
 const MAX_RANGE_ENTRIES: u64 = 65_536;
 /// The rows that are fetched at a time, while the stripe is locked for reading.
-const PAGE_ROW_COUNT: u64 = 256;
+const CHUNK_ROW_COUNT: u64 = 256;
 /// Two entries are fetched by one read if at most this many other bytes lie between them.
 const MAX_SPAN_GAP_BYTES: u64 = 4096;
 const MAX_SPAN_BYTES: u64 = 4 << 20;
@@ -60,6 +61,11 @@ impl Shared {
         sequences: Range<u64>,
     ) -> Result<Vec<IndexedEntry>, StorageError> {
         self.state.read_entry_rows(&self.tree, log_key, sequences).map_err(|error| self.handle_index_error(error))
+    }
+
+    /// Returns the entry at `sequence`, unless it is collapsed or beyond the log.
+    pub fn find_indexed_entry(&self, log_key: BucketKey, sequence: u64) -> Result<Option<IndexedEntry>, StorageError> {
+        self.state.get_entry_row(&self.tree, log_key, sequence).map_err(|error| self.handle_index_error(error))
     }
 
     /// Returns the entries of `rows`, which start at `first_sequence`, up to the first damaged one or `max_bytes`.
@@ -147,8 +153,8 @@ impl Shared {
         let log_key = self.get_log_key(bucket)?;
         let end = sequences.end.min(sequences.start.saturating_add(MAX_RANGE_ENTRIES));
         let (mut rows, mut byte_count) = (Vec::new(), 0);
-        for page in split_pages(sequences.start..end) {
-            for row in self.read_entry_rows(log_key, page)? {
+        for chunk in split_chunks(sequences.start..end) {
+            for row in self.read_entry_rows(log_key, chunk)? {
                 byte_count += row.as_row().map_or(0, |row| u64::from(row.blob.get_stored_length()));
                 rows.push(row);
                 if byte_count >= max_bytes {
@@ -202,16 +208,68 @@ impl State {
         sequences: Range<u64>,
     ) -> Result<Vec<IndexedEntry>, StorageError> {
         let mut rows = Vec::new();
-        for page in split_pages(sequences) {
+        for chunk in split_chunks(sequences) {
             rows.extend(
-                self.read_page(tree, log_key, page)?.into_iter().map(|row| row.unwrap_or(IndexedEntry::Absent)),
+                self.read_chunk(tree, log_key, chunk)?.into_iter().map(|row| row.unwrap_or(IndexedEntry::Absent)),
             );
         }
         Ok(rows)
     }
 
-    /// Returns the row, if any, of each of `sequences`, which is not empty.
-    fn read_page(
+    /// Returns the entry at `sequence`, unless it is collapsed or beyond the log.
+    pub fn get_entry_row(
+        &self,
+        tree: &Tree,
+        log_key: BucketKey,
+        sequence: u64,
+    ) -> Result<Option<IndexedEntry>, StorageError> {
+        if let Some(row) = self.read_row(tree, log_key, &Key::for_entry(log_key, sequence), decode_row)? {
+            return Ok(Some(row));
+        }
+        let key = Key::for_entry_page(log_key, sequence);
+        Ok(self.read_row(tree, log_key, &key, |page| decode_slot(page, sequence))?.flatten())
+    }
+
+    /// Returns the pages of the ascending `sequences` without the entries in `removed`. No other thread may change them.
+    pub fn shrink_pages(
+        &self,
+        tree: &Tree,
+        log_key: BucketKey,
+        sequences: impl Iterator<Item = u64>,
+        removed: &Range<u64>,
+    ) -> Result<Vec<(Key, PageBuilder)>, StorageError> {
+        let mut starts = Vec::from_iter(sequences.map(|sequence| sequence - sequence % PAGE_LENGTH));
+        starts.dedup();
+        let shrink_page = |start| {
+            let key = Key::for_entry_page(log_key, start);
+            self.read_row(tree, log_key, &key, |page| Ok((key, PageBuilder::from_page(page, start, removed)?)))
+                .transpose()
+        };
+        starts.into_iter().filter_map(shrink_page).collect()
+    }
+
+    /// Returns the entry, if any, at each of `sequences`, which is not empty.
+    fn read_chunk(
+        &self,
+        tree: &Tree,
+        log_key: BucketKey,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<IndexedEntry>>, StorageError> {
+        // An entry's own row and its slot are removed together, so this order never finds a removed entry's slot.
+        let mut rows = self.read_own_rows(tree, log_key, sequences.clone())?;
+        let mut slots = Vec::from_iter(sequences.zip(&mut rows).filter(|(_, row)| row.is_none()));
+        for slots in slots.chunk_by_mut(|left, right| left.0 / PAGE_LENGTH == right.0 / PAGE_LENGTH) {
+            let page =
+                self.read_row(tree, log_key, &Key::for_entry_page(log_key, slots[0].0), |page| Ok(page.to_vec()))?;
+            for (sequence, row) in slots {
+                **row = decode_slot(page.as_deref().unwrap_or_default(), *sequence)?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Like [`Self::read_chunk`], but ignores pages.
+    fn read_own_rows(
         &self,
         tree: &Tree,
         log_key: BucketKey,
@@ -248,7 +306,7 @@ impl State {
     }
 }
 
-fn split_pages(sequences: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+fn split_chunks(sequences: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let end = sequences.end;
-    sequences.step_by(PAGE_ROW_COUNT as usize).map(move |start| start..end.min(start.saturating_add(PAGE_ROW_COUNT)))
+    sequences.step_by(CHUNK_ROW_COUNT as usize).map(move |start| start..end.min(start.saturating_add(CHUNK_ROW_COUNT)))
 }

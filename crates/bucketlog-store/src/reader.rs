@@ -178,7 +178,7 @@ impl Store {
         sequence: u64,
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         let shared = &*self.shared;
-        let get_row = || shared.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence));
+        let get_row = || shared.find_indexed_entry(log_key, sequence);
         let Some(row) = get_row()? else {
             let run = shared.list_runs(log_key, sequence..sequence.saturating_add(1))?.pop();
             return run
@@ -279,7 +279,7 @@ impl Shared {
         let Some(Varint(sequence)) = self.get_row(log_key, &Key::for_entry_id(log_key, id_key))? else {
             return Ok(None);
         };
-        let row = self.get_row::<IndexedEntry>(log_key, &Key::for_entry(log_key, sequence))?;
+        let row = self.find_indexed_entry(log_key, sequence)?;
         // For a packed entry the keyed hash must do, because a write does not wait for the journal's disk.
         Ok(row.filter(|row| row.as_row().is_none_or(|row| row.id == *entry_id)).map(|row| (sequence, row)))
     }
@@ -288,7 +288,7 @@ impl Shared {
         let build_error = || build_input_error(format!("{node:?} of bucket {bucket} does not exist"));
         let leaf_count = 1u64.checked_shl(node.level.into()).ok_or_else(build_error)?;
         let sequence = node.index.checked_mul(leaf_count).ok_or_else(build_error)? + (leaf_count - 1);
-        let Some(entry) = self.get_row(log_key, &Key::for_entry(log_key, sequence))? else {
+        let Some(entry) = self.find_indexed_entry(log_key, sequence)? else {
             return self.find_run_node(log_key, sequence, node)?.ok_or_else(build_error);
         };
         let row = self.resolve_row(bucket, sequence, entry)?;
@@ -335,7 +335,7 @@ impl Shared {
         log_key: BucketKey,
         sequence: u64,
     ) -> Result<EntryRow, StorageError> {
-        let entry = self.get_row(log_key, &Key::for_entry(log_key, sequence))?.unwrap_or(IndexedEntry::Absent);
+        let entry = self.find_indexed_entry(log_key, sequence)?.unwrap_or(IndexedEntry::Absent);
         self.resolve_row(bucket, sequence, entry)
     }
 

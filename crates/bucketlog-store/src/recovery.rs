@@ -271,7 +271,7 @@ impl Recovery<'_> {
         let Some(prefix) = self.state.get_head_prefix(&self.tree, bucket_key)? else { return Ok(()) };
         let log_key = prefix.get_log_key(bucket_key);
         let key = Key::for_entry(log_key, record.sequence);
-        let row = self.state.read_row(&self.tree, log_key, &key, decode_row)?;
+        let row = self.state.get_entry_row(&self.tree, log_key, record.sequence)?;
         if let Some(IndexedEntry::Row(row)) = row
             && row.id == record.id
         {

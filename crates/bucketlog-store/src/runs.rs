@@ -9,6 +9,7 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::StoredRun;
 
 use crate::Store;
+use crate::index::pages::PageBuilder;
 use crate::index::{BucketKey, Head, IndexedEntry, Key, Tree, Varint, decode_row};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::segments::Segments;
@@ -55,6 +56,7 @@ pub(crate) struct PreparedRun {
     replaced_runs: Vec<RunRow>,
     /// By sequence number.
     pub replaced_rows: Vec<(u64, IndexedEntry)>,
+    pages: Vec<(Key, PageBuilder)>,
 }
 
 impl PreparedRun {
@@ -72,7 +74,8 @@ impl PreparedRun {
             replaced_rows.extend((start..).zip(state.read_entry_rows(tree, log_key, start..skipped.start)?));
             start = skipped.end;
         }
-        Ok(Self { record, bucket_key, head, replaced_runs, replaced_rows })
+        let pages = state.shrink_pages(tree, log_key, replaced_rows.iter().map(|row| row.0), &sequences)?;
+        Ok(Self { record, bucket_key, head, replaced_runs, replaced_rows, pages })
     }
 }
 
@@ -116,7 +119,7 @@ impl State {
         entry_ids: &[Digest],
         location: Location,
     ) -> Result<(), StorageError> {
-        let PreparedRun { record, bucket_key, mut head, replaced_runs, replaced_rows } = prepared;
+        let PreparedRun { record, bucket_key, mut head, replaced_runs, replaced_rows, pages } = prepared;
         let (log_key, bounds) = (head.prefix.get_log_key(bucket_key), &record.run.bounds);
         if bounds.sequences.end > head.end.frontier.size() {
             let find_peak = |node| head.end.frontier.list_peaks().find(|peak| peak.0 == node).map(|peak| peak.1);
@@ -134,7 +137,7 @@ impl State {
         self.store_head(stripe, bucket_key, head);
 
         let (sequences, entries): (Vec<_>, Vec<_>) = replaced_rows.into_iter().unzip();
-        stripe.delete_entry_rows(log_key, sequences, entry_ids);
+        stripe.delete_entry_rows(log_key, sequences, entry_ids, &pages);
         let (memtable, usage) = (&mut stripe.memtables.active, &mut self.global.write().summary.usage);
         usage.release_entries(segments, &entries);
         usage.add_bytes(segments, location.position, location.length);

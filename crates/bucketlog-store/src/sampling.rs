@@ -50,7 +50,7 @@ impl Store {
     /// Returns the offsets of the entry's blob, even if it is damaged or deleted, or else those of its collapsed run.
     pub fn get_entry_bytes(&self, bucket: &BucketId, sequence: u64) -> Result<ByteRange, StorageError> {
         let (shared, log_key) = (&*self.shared, self.shared.get_log_key(bucket)?);
-        let Some(entry) = shared.get_row(log_key, &Key::for_entry(log_key, sequence))? else {
+        let Some(entry) = shared.find_indexed_entry(log_key, sequence)? else {
             let bytes = shared.get_run(log_key, sequence)?.run.bounds.bytes;
             return Ok(ByteRange { start: bytes.start, end: bytes.end });
         };

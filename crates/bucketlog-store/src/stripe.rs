@@ -5,6 +5,7 @@ use bucketlog_proof::{BucketId, Digest};
 use bucketlog_protocol::{Pending, StorageError};
 use foldhash::HashMap;
 
+use crate::index::pages::{PAGE_LENGTH, PageBuilder, get_paged_sequences};
 use crate::index::{
     BucketKey, EntryRow, Head, HeadTable, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row,
 };
@@ -48,8 +49,16 @@ impl Stripe {
         };
     }
 
-    pub fn delete_entry_rows(&mut self, log_key: BucketKey, sequences: impl IntoIterator<Item = u64>, ids: &[Digest]) {
+    /// `pages` are from [`crate::state::State::shrink_pages`].
+    pub fn delete_entry_rows(
+        &mut self,
+        log_key: BucketKey,
+        sequences: impl IntoIterator<Item = u64>,
+        ids: &[Digest],
+        pages: &[(Key, PageBuilder)],
+    ) {
         let memtable = &mut self.memtables.active;
+        pages.iter().for_each(|(key, page)| memtable.replace_row(*key, page));
         sequences.into_iter().for_each(|sequence| memtable.delete_row(Key::for_entry(log_key, sequence)));
         ids.iter().for_each(|id| memtable.delete_row(Key::for_entry_id(log_key, self.hasher.hash_entry_id(id))));
     }
@@ -66,14 +75,24 @@ impl Stripe {
         let memtable = &mut self.memtables.active;
         head.prefix.max_write_time_us = head.prefix.max_write_time_us.max(record.max_write_time_us);
         let (update, has_checkpoint) = (location, record.checkpoint.is_some());
+        let size = head.end.frontier.size();
+        let (paged_sequences, mut page) =
+            (get_paged_sequences(size..size + record.entries.len() as u64), PageBuilder::default());
         for &EntrySummary { id, blob, location } in &record.entries {
             let (sequence, byte_offset) = (head.end.frontier.size(), head.end.byte_count);
             let nodes = match head.end.append_hashed_entry(&mut hashes, blob.length) {
                 Some((_, nodes)) => nodes.to_vec(),
                 None => EntryRow::append_leaf(&mut head.end, record.bucket, id, blob.length),
             };
-            let row = EntryRow { id, byte_offset, location, blob, update, has_checkpoint, nodes };
-            memtable.insert_row(Key::for_entry(log_key, sequence), &IndexedEntry::Row(row));
+            let row = IndexedEntry::Row(EntryRow { id, byte_offset, location, blob, update, has_checkpoint, nodes });
+            if paged_sequences.contains(&sequence) {
+                page.push_entry(sequence, Some(&row));
+                if sequence % PAGE_LENGTH == PAGE_LENGTH - 1 {
+                    memtable.insert_row(Key::for_entry_page(log_key, sequence), &page);
+                }
+            } else {
+                memtable.insert_row(Key::for_entry(log_key, sequence), &row);
+            }
             let entry_id = self.hasher.hash_entry_id(&id);
             memtable.insert_row(Key::for_entry_id(log_key, entry_id), &Varint(sequence));
             self.summary.entry_count += 1;

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use crate::anchor::hash_checkpoint;
 use crate::deleted_logs::DeletedLog;
+use crate::index::pages::decode_slot;
 use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::Location;
 use crate::journal::segments::Segments;
@@ -135,7 +136,9 @@ impl State {
                 let (memtable, key) = (&mut stripe.memtables.active, Key::for_entry(log_key, sequence));
                 // The active memtable has the rows that this update has added or changed.
                 let newer_row = memtable.get_value(&key).and_then(|value| decode_row(value).ok());
-                let row = newer_row.or_else(|| covered_rows.get(&sequence).cloned());
+                let find_in_page =
+                    || decode_slot(memtable.get_value(&Key::for_entry_page(log_key, sequence))?, sequence).ok()?;
+                let row = newer_row.or_else(|| covered_rows.get(&sequence).cloned()).or_else(find_in_page);
                 let Some(IndexedEntry::Row(mut row)) = row else { continue };
                 if row.blob.is_deletable && row.blob.deleted_by.is_none_or(|other| other > deletion.deleted_by) {
                     released.push((row.location.position, row.blob.get_stored_length()));

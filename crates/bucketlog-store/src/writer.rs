@@ -89,7 +89,7 @@ impl Store {
         let _row_lock = shared.state.lock_rows(shared.hasher.hash_bucket(bucket));
         let log_key = shared.get_log_key(bucket)?;
         let (key, id) = (Key::for_entry(log_key, sequence), entry.header.id());
-        let row = match shared.get_row(log_key, &key)? {
+        let row = match shared.find_indexed_entry(log_key, sequence)? {
             Some(IndexedEntry::Row(row)) if row.id == id => row,
             // The damaged record is no longer needed.
             Some(IndexedEntry::Packed(pack)) => return Ok(shared.read_packed_entry(bucket, pack, sequence)?.1.id == id),

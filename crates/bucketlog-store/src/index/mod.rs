@@ -6,6 +6,7 @@
 mod head;
 mod head_table;
 mod memtable;
+pub(crate) mod pages;
 mod parity;
 mod repair;
 mod rows;

@@ -8,6 +8,7 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::leader::get_shard_index;
 use siphasher::sip128::SipHasher24;
 
+use super::pages::PAGE_LENGTH;
 use super::varint;
 use crate::journal::frame::Location;
 use crate::pack::Pack;
@@ -42,10 +43,12 @@ pub(crate) enum Table {
     Runs,
     /// Journal position to the anchor record's [`Location`].
     Anchors,
+    /// Log and first sequence number to one of the [`super::pages`].
+    EntryPages,
 }
 
 impl Table {
-    pub const COUNT: usize = Self::Anchors as usize + 1;
+    pub const COUNT: usize = Self::EntryPages as usize + 1;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -130,6 +133,11 @@ impl Key {
 
     pub fn for_entry(bucket: BucketKey, sequence: u64) -> Self {
         Self::new(Table::Entries, &bucket.0, &sequence.to_be_bytes())
+    }
+
+    /// Returns the key of the page that may contain entry `sequence`.
+    pub fn for_entry_page(bucket: BucketKey, sequence: u64) -> Self {
+        Self::new(Table::EntryPages, &bucket.0, &(sequence - sequence % PAGE_LENGTH).to_be_bytes())
     }
 
     pub fn for_catch_up_checkpoint(bucket: BucketKey, size: u64) -> Self {

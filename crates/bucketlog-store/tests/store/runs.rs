@@ -104,14 +104,20 @@ impl ModelBucket {
 }
 
 /// Applies one update of a workload in which most blobs are soon deleted, and some much later.
-fn apply_random_step(store: &mut Store, bucket: &mut ModelBucket, random: &mut StdRng) -> Result<(), StorageError> {
+fn apply_random_step(
+    store: &mut Store,
+    bucket: &mut ModelBucket,
+    random: &mut StdRng,
+    scale: u64,
+) -> Result<(), StorageError> {
     let size = bucket.entries.len() as u64;
-    let mut entries = bucket.build_entries(&[900; 6][..random.random_range(1..7)]);
+    let mut entries =
+        bucket.build_entries(&vec![900 / scale as usize; scale as usize * random.random_range(1..7usize)]);
     let start = random.random_range(0..=size);
     match random.random_range(0..100) {
         _ if bucket.staged.is_some() => return bucket.commit_with_runs(store),
         0..45 => (),
-        45..65 => entries.insert(1, bucket.build_deletion(size.saturating_sub(20)..size + 1)),
+        45..65 => entries.insert(scale as usize, bucket.build_deletion(size.saturating_sub(20)..size + scale)),
         65..70 => entries = vec![bucket.build_deletion(start..start + 60)],
         70..75 => return bucket.vote_collapse(store).map(drop),
         75..77 => return bucket.set_incarnation(store, random.random_range(1..1000)),
@@ -124,7 +130,8 @@ fn apply_random_step(store: &mut Store, bucket: &mut ModelBucket, random: &mut S
     bucket.vote_entries(store, entries)
 }
 
-fn run_seed(seed: u64) -> usize {
+/// Rounds have 1 to 6 times `scale` entries.
+fn run_seed(seed: u64, scale: u64) -> usize {
     println!("seed {seed}");
     let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::with_eager_compaction());
     disk.config.memtable_bytes = [8 << 10, 64 << 10, 1 << 30][random.random_range(0..3)];
@@ -135,7 +142,9 @@ fn run_seed(seed: u64) -> usize {
         drop(faults);
         bucket.sequence = 0;
         let mut history = vec![bucket.clone()];
-        while history.len() < 150 && apply_random_step(&mut store, &mut bucket, &mut random).is_ok() {
+        while history.len() < 150 / scale.isqrt() as usize
+            && apply_random_step(&mut store, &mut bucket, &mut random, scale).is_ok()
+        {
             history.push(bucket.clone());
         }
         disk.cut_power(&store);
@@ -161,7 +170,12 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn collapsing_matches_the_model_across_power_losses() {
-    assert!(run_seeds(run_seed).into_iter().sum::<usize>() > 1000, "too little was collapsed");
+    assert!(run_seeds(|seed| run_seed(seed, 1)).into_iter().sum::<usize>() > 1000, "too little was collapsed");
+}
+
+#[test]
+fn paged_entries_match_the_model_across_deletions_collapses_and_power_losses() {
+    assert!(run_seeds(|seed| run_seed(seed, 25)).into_iter().sum::<usize>() > 1000, "too little was collapsed");
 }
 
 #[test]
