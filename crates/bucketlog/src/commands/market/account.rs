@@ -83,12 +83,11 @@ async fn print_account(context: &Context, account: PublicKey) -> Result<()> {
 async fn print_balance(context: &Context, client: &Client, account: PublicKey, preamble: &str) -> Result<()> {
     let Account { balance, nonce, successor, is_retired } = client.get_account(account).await?;
     let mut text = format!("{preamble}Account: {account}\nBalance: {balance} credits");
+    let mut json = json!({ "account": account, "balance": balance, "nonce": nonce });
     if let Some(successor) = successor {
+        (json["successor"], json["is_retired"]) = (json!(successor), json!(is_retired));
         text += &format!("\n{}: {successor}", if is_retired { "Taken over by" } else { "Successor" });
     }
-    let json = json!({
-        "account": account, "balance": balance, "nonce": nonce, "successor": successor, "is_retired": is_retired,
-    });
     context.print_result(json, &text)
 }
 
