@@ -137,6 +137,13 @@ impl ChunkIndex {
         self.packs.iter().map(|(sequence, pack)| self.get_pack_usage(*sequence, pack))
     }
 
+    /// Lists the packs of unfinished uploads. It looks up no chunk of any other pack.
+    pub fn list_uncommitted_packs(&self) -> impl Iterator<Item = PackUsage> {
+        let packs = self.packs.iter().filter(|(_, pack)| !pack.info.has_been_referenced);
+        let packs = packs.map(|(sequence, pack)| self.get_pack_usage(*sequence, pack));
+        packs.filter(|pack| !pack.uncommitted_chunks.is_empty())
+    }
+
     /// Returns true if all chunks of `node` are stored and add up to its size.
     pub fn has_content(&self, node: &Node) -> bool {
         let Content::File { size, chunks } = &node.content else { return true };

@@ -8,7 +8,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, encode};
 
-use super::chunks::{PackInfo, Placement};
+use super::chunks::{PackInfo, PackUsage, Placement};
 use super::summary::{PathHash, hash_path};
 use super::{Catalog, ChunkLocation, Version, VersionState, VersionSummary};
 use crate::VaultPath;
@@ -42,7 +42,7 @@ impl Catalog {
         let current = self.versions.iter().filter_map(|(path, versions)| Some((path, versions.last()?)));
         let versions = current.filter(|item| item.1.node().is_some()).map(|(path, version)| self.to_row(path, version));
         let rows = versions
-            .chain(self.list_pack_rows(true))
+            .chain(self.chunks.list_uncommitted_packs().map(to_pack_row))
             .chain(self.chunks.reserves.iter().copied().map(Row::Reserve))
             .chain(self.chunks.closed.iter().cloned().map(Row::Closed))
             .chain(self.chunks.deleted.iter().cloned().map(Row::Deleted));
@@ -66,7 +66,8 @@ impl Catalog {
         }
         let summary_rows =
             summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
-        let rows = rows.into_iter().chain(summary_rows).chain(self.list_pack_rows(false));
+        let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());
+        let rows = rows.into_iter().chain(summary_rows).chain(packs.map(to_pack_row));
         split_pages(rows.chain(self.chunks.authenticated.iter().cloned().map(Row::Authenticated)))
     }
 
@@ -119,16 +120,10 @@ impl Catalog {
         let locations = chunks.map(|hash| self.chunks.list_locations(hash).to_vec()).collect();
         Row::Version { path: path.clone(), version: version.clone(), locations }
     }
+}
 
-    fn list_pack_rows(&self, is_uncommitted: bool) -> impl Iterator<Item = Row> {
-        let packs =
-            self.chunks.list_pack_usage().filter(move |pack| pack.uncommitted_chunks.is_empty() != is_uncommitted);
-        packs.map(|pack| Row::Pack {
-            sequence: pack.sequence,
-            info: pack.info,
-            uncommitted_chunks: pack.uncommitted_chunks,
-        })
-    }
+fn to_pack_row(PackUsage { sequence, info, uncommitted_chunks, .. }: PackUsage) -> Row {
+    Row::Pack { sequence, info, uncommitted_chunks }
 }
 
 /// A row that exceeds the room in a page continues in the next one.
