@@ -5,7 +5,7 @@ mod replay;
 mod snapshot;
 mod summary;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -152,12 +152,23 @@ impl Catalog {
     /// Lists the live chunks of records, and of packs that are closed, partly used or share a chunk with another.
     ///
     /// The chunks of one pack are adjacent. So are the inline versions of one file, which then compress well.
-    pub fn list_chunks_to_rewrite(&self) -> Vec<(Digest, ChunkLocation)> {
+    /// With `keeps_inline_versions`, it omits each record whose own write is still a restorable version.
+    pub fn list_chunks_to_rewrite(&self, keeps_inline_versions: bool) -> Vec<(Digest, ChunkLocation)> {
+        // Such a record has the name of no other file. Conflict copies and implicit directories share its number.
+        let is_own_write = |version: &&Version| {
+            version.device != 0
+                && version.number == version.write_number
+                && version.node().is_some_and(|node| node.size() > 0)
+        };
+        let versions = self.versions.values().flatten().filter(|_| keeps_inline_versions).filter(is_own_write);
+        let kept_records: HashSet<u64> = versions.map(|version| version.number).collect();
         let is_final = |pack: &PackUsage| {
             let live_bytes: u64 = pack.live_chunks.iter().map(|(_, location)| u64::from(location.length)).sum();
             live_bytes == pack.info.byte_count
-                && !pack.info.is_inline
-                && !self.chunks.closed.contains(&pack.sequence)
+                && match pack.info.is_inline {
+                    true => kept_records.contains(&pack.sequence),
+                    false => !self.chunks.closed.contains(&pack.sequence),
+                }
                 && pack.live_chunks.iter().all(|(hash, _)| self.chunks.list_locations(hash).len() == 1)
         };
         let packs = self.chunks.list_pack_usage().filter(|pack| !is_final(pack));

@@ -55,7 +55,7 @@ impl Vault {
     /// Removes `path` and everything below it with all their versions, and frees the space. It cannot be undone.
     pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
         let removed_count = self.remove_paths(path, true).await?;
-        Ok((removed_count, self.collect_garbage(&GarbageOptions::default()).await?))
+        Ok((removed_count, self.run_collection(&GarbageOptions::default(), true).await?))
     }
 
     /// Deletes the packs that no version uses, and rewrites those that are partly used, so that no deleted contents
@@ -63,6 +63,11 @@ impl Vault {
     ///
     /// It is safe while other devices read, write or collect, and continues where an interrupted call stopped.
     pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
+        self.run_collection(options, false).await
+    }
+
+    /// With `keeps_inline_versions`, it does not download and upload the history of all autosaves to compress it.
+    async fn run_collection(&self, options: &GarbageOptions, keeps_inline_versions: bool) -> Result<GarbageReport> {
         let _guard = self.0.collection_lock.lock().await;
         self.check_deletion_grant().await?;
         let log_size = self.refresh_history().await?;
@@ -82,7 +87,8 @@ impl Vault {
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
         for _ in 0..2 {
-            let rewrite = allow_full_bucket(retry_after_collection(|| self.rewrite_packs()).await)?;
+            let rewrite =
+                allow_full_bucket(retry_after_collection(|| self.rewrite_packs(keeps_inline_versions)).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
@@ -172,9 +178,9 @@ impl Vault {
 
     /// Copies the live chunks out of records, and out of packs that are closed, partly used or duplicated.
     /// Returns the bytes written.
-    async fn rewrite_packs(&self) -> Result<u64> {
+    async fn rewrite_packs(&self, keeps_inline_versions: bool) -> Result<u64> {
         self.refresh().await?;
-        let chunks = self.0.state.read().catalog.list_chunks_to_rewrite();
+        let chunks = self.0.state.read().catalog.list_chunks_to_rewrite(keeps_inline_versions);
         self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
         let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();
         let upload = self.upload_packs(groups.into_iter().map(|group| self.clone().copy_chunks(group))).await?;

@@ -120,6 +120,29 @@ async fn deletion_leaves_no_entry_with_the_name_and_rewrites_few_pages() {
     }
 }
 
+#[tokio::test]
+async fn deletion_copies_only_the_autosaves_whose_records_have_the_deleted_name() {
+    let bucket = TestBucket::new();
+    let writer = bucket.open_device().await;
+    let notes = save_versions(&writer, 1000).await;
+    writer.write_local("copy", &notes["note-0"].1);
+    writer.put_path("copy").await;
+    let device = bucket.open_device().await;
+    device.vault.delete_tree(&parse_path("note-0")).await.unwrap();
+    assert!(device.log.control.borrow().read_bytes < MIB);
+    assert!(bucket.entries.lock()[notes["note-0"].0 as usize].blob.is_empty());
+    for is_compressed in [false, true] {
+        assert_eq!(bucket.entries.lock()[notes["note-1"].0 as usize].blob.is_empty(), is_compressed);
+        let device = bucket.open_device().await;
+        let history = device.vault.list_history(&VaultPath::default()).await.unwrap();
+        assert_eq!(history.len(), 951);
+        for (path, version) in history {
+            assert_eq!(device.vault.read_file(&path, Some(version.number)).await.unwrap().len(), 4096);
+        }
+        device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    }
+}
+
 /// Each device owns one note, so it knows the expected contents whatever the others do.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn autosaves_survive_concurrent_and_interrupted_compactions() {
