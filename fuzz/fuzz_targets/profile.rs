@@ -20,9 +20,9 @@ libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 3]| {
     let write = UnconfirmedWrite { write_id: WriteId([3; 16]), blob: vec![4; 20] };
     profile.save_phrase(&PHRASE).unwrap();
     profile.save_access(&NETWORK, &ACCESS).unwrap();
-    profile.keep_unconfirmed_write(&NETWORK, &FINGERPRINT, &write).unwrap();
+    profile.store_unconfirmed_write(&NETWORK, &FINGERPRINT, write.clone()).unwrap();
     let network_directory = directory.path().join(format!("networks/{NETWORK}"));
-    let unconfirmed_path = network_directory.join(format!("unconfirmed/{FINGERPRINT}"));
+    let unconfirmed_path = network_directory.join(format!("unconfirmed/{FINGERPRINT}-{}", write.write_id));
     let paths = [profile.get_phrase_path(), network_directory.join("bucket.json"), unconfirmed_path];
     for (path, edits) in paths.iter().zip(&edits) {
         let mut bytes = fs::read(path).unwrap();
@@ -32,5 +32,10 @@ libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 3]| {
     // A damaged key file is an error, and is never taken for a missing one that would then be replaced.
     assert!(!matches!(profile.load_phrase(), Ok(None)));
     assert!(!matches!(profile.load_access(&NETWORK), Ok(None)));
-    assert!(profile.take_unconfirmed_write(&NETWORK, &FINGERPRINT).unwrap().is_none_or(|kept| kept.blob == write.blob));
+    assert!(
+        profile
+            .lock_unconfirmed_write(&NETWORK, &FINGERPRINT)
+            .unwrap()
+            .is_none_or(|kept| kept.write.blob == write.blob)
+    );
 });
