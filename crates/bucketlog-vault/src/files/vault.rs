@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bucketlog_proof::SigningKey;
 use bucketlog_proof::random::generate_u64;
@@ -23,6 +24,9 @@ use super::writer::{KeyConfirmation, OwnEntries};
 use super::{EntryLog, Item, VaultPath, Version, VersionState};
 use crate::atomic_file::create_private_directory;
 use crate::{BlobCipher, BucketAccess, Keys};
+
+/// A successor on the ledger adds no entry to the log, so an idle device asks for a fresh head this often.
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 
 /// The files of one bucket. Clones share their state. It needs a tokio runtime.
 ///
@@ -161,10 +165,24 @@ impl Vault {
         Ok(history)
     }
 
-    /// Returns once the log has an entry that no operation of this handle has reflected yet.
+    /// Returns once the log has an entry that no operation of this handle has reflected yet, or the ledger names a
+    /// successor of the bucket.
     pub async fn wait_for_change(&self) -> Result<()> {
-        let log_size = self.0.state.read().log_size;
-        if let Some(entry) = self.0.log.receive_entry(log_size).await? {
+        let (log, log_size) = (&self.0.log, self.0.state.read().log_size);
+        let wait_for_successor = async {
+            loop {
+                tokio::time::sleep(SUCCESSOR_CHECK_INTERVAL).await;
+                if log.fetch_head().await.is_ok_and(|head| head.successor_index.is_some()) {
+                    return None;
+                }
+            }
+        };
+        let entry = tokio::select! {
+            biased;
+            entry = log.receive_entry(log_size) => entry?,
+            entry = wait_for_successor => entry,
+        };
+        if let Some(entry) = entry {
             self.run_blocking(move |shared| shared.cache_entry(&entry)).await;
         }
         Ok(())
@@ -187,7 +205,7 @@ impl Vault {
     /// temporary files, and a snapshot in progress is stored. Call it before the process exits.
     pub async fn close(self) {
         while Arc::strong_count(&self.0) > 1 {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
 
