@@ -24,6 +24,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 QUEUE_SECONDS = 0.2
+NOTE_BYTES = 4096
+# The longest upload beside which new processes save notes.
+MAX_BACKGROUND_BYTES = 3_000_000
 CLONE_NEWNET = 0x40000000
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
@@ -111,7 +114,7 @@ def measure_commands(program: Path, link: Link, device: ThreadPoolExecutor, leng
     key_options = ["-newkey", "ed25519", "-nodes", "-subj", "/CN=baseline", "-addext", "subjectAltName=DNS:baseline"]
     run_command("openssl", "req", "-x509", "-batch", *key_options, "-keyout", certificate, "-out", certificate)
     threading.Thread(target=serve_tls, args=(socket.create_server(TLS_ADDRESS), certificate), daemon=True).start()
-    for name, file_length in (("photo", length), ("second-photo", length), ("note", 4096)):
+    for name, file_length in (("photo", length), ("note", NOTE_BYTES)):
         Path(name).write_bytes(os.urandom(file_length))
     run_command(program, "init")
     run_command(program, "put", "note")
@@ -133,15 +136,16 @@ def measure_commands(program: Path, link: Link, device: ThreadPoolExecutor, leng
         )
     assert Path("copy").read_bytes() == Path("photo").read_bytes()
 
-    upload = device.submit(
-        lambda: subprocess.Popen([program, "put", "second-photo"], stdout=subprocess.DEVNULL)
-    ).result()
-    times: list[float] = []
-    while upload.poll() is None:
-        times.append(measure_call(run_command, program, "append", "note")[0])
-    assert upload.returncode == 0
-    median = sorted(times)[len(times) // 2]
-    print(f"{len(times)} appends by new processes during a put: p50 {median:.2f} s, max {max(times):.2f} s")
+    for command in ("append", "put"):
+        Path("photo").write_bytes(os.urandom(min(length, MAX_BACKGROUND_BYTES)))
+        upload = device.submit(lambda: subprocess.Popen([program, "put", "photo"], stdout=subprocess.DEVNULL)).result()
+        times: list[float] = []
+        while upload.poll() is None:
+            Path("note").write_bytes(os.urandom(NOTE_BYTES))
+            times.append(measure_call(run_command, program, command, "note")[0])
+        assert upload.returncode == 0
+        median = sorted(times)[len(times) // 2]
+        print(f"{command} of {len(times)} notes during a put: p50 {median:.2f} s, max {max(times):.2f} s")
 
 
 def main() -> None:

@@ -168,7 +168,7 @@ impl Bucket {
         Ok(pending)
     }
 
-    fn check_submission(&self, entry: &SignedEntry) -> Result<(), Error> {
+    pub(crate) fn check_submission(&self, entry: &SignedEntry) -> Result<(), Error> {
         check_field("bucket", self.id(), entry.entry.header.bucket).map_err(Error::from_input)?;
         check_limit("blob length", entry.entry.blob.len(), MAX_BLOB_BYTES).map_err(Error::from_input)?;
         check_limit("signature path length", entry.signature.inclusion.path.len(), 32).map_err(Error::from_input)?;

@@ -128,6 +128,10 @@ impl Progress {
         }
     }
 
+    pub fn has_pending_upload(&self) -> bool {
+        self.counters[Lane::Upload as usize].pending > 0
+    }
+
     pub fn get_answer_interval(&self) -> Duration {
         self.answer_interval.unwrap_or(INITIAL_ANSWER_INTERVAL).min(REQUEST_CREDIT / 2)
     }

@@ -17,7 +17,7 @@ const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// after each loss.
 const DELAY_FACTOR_UNIT: Duration = Duration::from_millis(100);
 const DELAY_FACTORS: (f64, f64) = (1.25, 6.0);
-/// The target delay is longer by this, which covers the scheduling delays of a nearby provider.
+/// The target delay exceeds the round trip by at least this, which covers the scheduling delays of a nearby provider.
 const QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The window is written in this many parts, each of which is acknowledged separately.
 const PART_COUNT: u64 = 4;
@@ -94,7 +94,7 @@ impl SendWindow {
         self.base_delay = self.base_delay.min(delay);
         self.base_delay = min_delay.clamp(self.base_delay, self.base_delay + QUEUE_DELAY / 2);
         let factor = self.base_delay.div_duration_f64(DELAY_FACTOR_UNIT).clamp(DELAY_FACTORS.0, DELAY_FACTORS.1);
-        let target_delay = self.base_delay.mul_f64(factor) + QUEUE_DELAY;
+        let target_delay = self.base_delay.mul_f64(factor).max(self.base_delay + QUEUE_DELAY);
         let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
         // A short delay with few bytes in flight shows only a lower bound of the link's rate.
         let window_bytes = if delay < target_delay { self.window_bytes.max(target_bytes) } else { target_bytes };

@@ -3,13 +3,14 @@
 //! A device stays with the primary that it is connected to, which forwards its appends. A client of many buckets is
 //! connected to every leader anyway, and uses it.
 
+use bucketlog_protocol::device::MAX_WHOLE_MESSAGE_BYTES;
 use bucketlog_protocol::leader::rank_primaries;
 
 use super::ClientCore;
 use super::operation::{Candidates, PendingOperation, Phase};
 use crate::health::{Preference, RequestClass};
 use crate::timing::MAX_ATTEMPT_TIMEOUT;
-use crate::{Operation, OperationError, Target};
+use crate::{Operation, OperationError, Target, Task};
 
 /// With this many requests pending at a primary that is not the leader, forwarding costs more than a handshake.
 const MIN_DIRECT_REQUEST_COUNT: usize = 32;
@@ -80,6 +81,14 @@ impl ClientCore {
             bucket.download_index = Some(selected);
         }
         drop(bucket);
+        let has_many_buckets = self.providers.len() > candidates.len();
+        // A device's uploads share its link, so a second connection would only repeat TCP's slow start.
+        let is_upload = matches!(&operation.request.task, Task::Append { entry, .. } if entry.entry.blob.len() > MAX_WHOLE_MESSAGE_BYTES);
+        if is_upload && !has_many_buckets && !self.config.is_following_leader {
+            let is_uploading =
+                |index: &usize| is_usable(index) && self.get_connection(*index).progress.has_pending_upload();
+            selected = [selected].into_iter().chain(candidates.iter().copied()).find(is_uploading).unwrap_or(selected);
+        }
 
         let connection = self.providers[selected].connection.as_ref();
         let is_busy = connection.is_some_and(|connection| connection.request_ids.len() >= MIN_DIRECT_REQUEST_COUNT);
@@ -88,7 +97,6 @@ impl ClientCore {
             self.open_connection(leader);
         }
         // A device that has moved to another primary has no use for the avoided one, so it does not reconnect to it.
-        let has_many_buckets = self.providers.len() > candidates.len();
         for &index in candidates.iter().take_while(|index| **index != leader) {
             let provider = &self.providers[index];
             let is_avoided = provider.health.get_preference(now) == Preference::Avoided;

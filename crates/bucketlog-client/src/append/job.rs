@@ -46,6 +46,10 @@ impl Job {
         Self { header, bucket, caller, is_watched: false, receipts: Vec::new() }
     }
 
+    pub fn has_receipt(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
     /// Stores a verified receipt, and then shows the first one to the observer.
     pub fn accept_receipt(&mut self, receipt: Receipt, shared: &Arc<Shared>) {
         let (kept, is_first) = (KeptReceipt::new(self.header.clone(), receipt), self.receipts.is_empty());

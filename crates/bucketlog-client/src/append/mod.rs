@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
-use bucketlog_client_core::{Target, Task};
+use bucketlog_client_core::{OperationId, Target, Task};
 use bucketlog_proof::{Receipt, SignedEntry};
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 pub(crate) use self::job::Job;
-use crate::driver::Handler;
-use crate::{Bucket, Client, ClientConfig, Error, Saved, UnavailableCause};
+use crate::driver::{Handler, OperationGuard};
+use crate::{Bucket, Client, ClientConfig, Error, Saved, UnavailableCause, generate_write_id};
 
 /// Receives the events of one append. Its methods run on the client's tasks and must not block.
 pub trait AppendObserver: Send + 'static {
@@ -127,8 +128,20 @@ impl Appender {
 }
 
 impl Bucket {
-    /// Sends `submissions` to one primary, in order.
-    pub(crate) fn start_appends(&self, submissions: impl IntoIterator<Item = Submission>) {
+    /// Like [`Self::append`], but dropping the future discards the unsent part of `blob`. A blob that was sent
+    /// completely may still be saved.
+    pub async fn append_cancellable(&self, blob: Bytes) -> Result<Saved, Error> {
+        let (entry, appender) = (self.sign_blob(generate_write_id(), blob)?, &self.shared().appender);
+        self.check_submission(&entry)?;
+        let permit = appender.acquire_permits(appender.get_permit_count(&entry)).await?;
+        let (pending, observer) = PendingAppend::new(self.client().clone());
+        let id = self.start_appends([Submission { entry, observer, permit }]);
+        let _guard = id.map(|id| OperationGuard { id, core: Some(self.shared().get_core(&self.id()).clone()) });
+        pending.await
+    }
+
+    /// Sends `submissions` to one primary, in order. Returns the ID of the last one.
+    pub(crate) fn start_appends(&self, submissions: impl IntoIterator<Item = Submission>) -> Option<OperationId> {
         let (shared, mut previous_id) = (self.shared(), None);
         let build_append = |Submission { entry, observer, permit }| {
             let (id, pending_count) = (shared.driver.allocate_operation_id(), shared.appender.pending_count.clone());
@@ -140,5 +153,6 @@ impl Bucket {
         shared.get_core(&self.id()).send_input(move |task, now| {
             appends.into_iter().for_each(|(id, operation, handler)| task.start_operation(id, operation, handler, now));
         });
+        previous_id
     }
 }

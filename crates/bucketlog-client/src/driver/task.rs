@@ -61,9 +61,12 @@ impl CoreTask {
         self.core.start_operation(id, operation, now);
     }
 
+    /// An append that has a receipt continues, so that the receipt is released or disputed.
     pub fn cancel_operation(&mut self, id: OperationId) {
-        self.handlers.remove(&id);
-        self.core.cancel_operation(id);
+        if !matches!(self.handlers.get(&id), Some(Handler::Append(job)) if job.has_receipt()) {
+            self.handlers.remove(&id);
+            self.core.cancel_operation(id);
+        }
     }
 
     async fn run(mut self: Box<Self>, mut receiver: mpsc::UnboundedReceiver<Input>) {

@@ -19,6 +19,8 @@ use super::{Author, StoredEntry};
 
 /// The most entries that one step reads where there is no link. Steps start at 1 entry and double.
 const MAX_SCAN_LENGTH: u64 = 256;
+/// Up to this many new entries are requested at once, which is faster than following their links.
+const MAX_SHORT_TAIL_ENTRIES: usize = 8;
 const MAX_PART_COUNT: usize = MAX_RECORD_BYTES / PACK_BYTES + 2;
 /// A further request, for a snapshot or for the grants, is made only to skip this many entries.
 const MIN_SKIPPED_ENTRIES: u64 = 64;
@@ -65,6 +67,11 @@ impl Search<'_> {
     pub async fn find_metadata(&mut self, source: &mut EntrySource<'_>) -> Result<Vec<MetadataEntry>> {
         let (mut found, mut end, mut scan_length) = (BTreeSet::new(), self.range.end, 1);
         let mut large_packs = RangeSet::new();
+        let sequences: Vec<u64> =
+            self.skipped_entries.gaps(&self.range).flatten().take(MAX_SHORT_TAIL_ENTRIES + 1).collect();
+        if self.follows_version_2 && sequences.len() <= MAX_SHORT_TAIL_ENTRIES {
+            self.skipped_entries.extend(source.load_except_packs(sequences).await?);
+        }
         while end > self.get_start() {
             let (min_start, links) = (self.get_start(), &mut self.links.trusted);
             links.retain(|link| link.range.start < end);

@@ -73,6 +73,11 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns the sequence number once `blob` is saved.
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>>;
 
+    /// Like [`Self::append_blob`], but dropping the future discards the unsent part of `blob`.
+    fn append_cancellable(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        self.append_blob(blob)
+    }
+
     /// Deletes the blobs of `ranges`.
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -129,6 +134,10 @@ impl EntryLog for Bucket {
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         self.append(blob).map_ok(|saved| saved.sequence).boxed()
+    }
+
+    fn append_cancellable(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        Bucket::append_cancellable(self, blob).map_ok(|saved| saved.sequence).boxed()
     }
 
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {

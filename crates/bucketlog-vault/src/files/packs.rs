@@ -1,23 +1,26 @@
 //! Uploads and downloads packs of chunks.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use bucketlog_proof::Digest;
-use futures::stream::{FuturesUnordered, StreamExt};
+use bucketlog_proof::{Digest, Policy};
+use futures::FutureExt;
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::catalog::ChunkLocation;
-use super::envelope::{BodyKind, PACK_BYTES, compress_bytes};
+use super::envelope::{PACK_BYTES, compress_bytes};
 use super::error::{FileError, Result};
 use super::log::read_entry;
 use super::record::Operation;
 pub(super) use super::record::hash_chunk;
 use super::replica::decode_pack;
-use super::vault::Shared;
-use super::window::run_transfers;
+use super::vault::{Shared, join_task};
+use super::window::MAX_WINDOW;
 use super::{StoredEntry, Vault};
 
 /// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
@@ -155,23 +158,27 @@ impl Vault {
     where
         Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
     {
-        let mut results = run_transfers(jobs.map(|job| self.clone().save_pack(job)));
+        let (policy_sender, policy) = watch::channel(self.0.state.read().policy().clone());
+        let mut watch_policy = Box::pin(self.watch_policy(policy_sender));
+        // A connection that runs out of packs sends the next one as a burst, which overflows the link's queue.
+        let spawn_job = |job| join_task(tokio::spawn(self.clone().save_pack(job, policy.clone())));
+        let mut results = pin!(stream::iter(jobs.map(spawn_job)).buffered(MAX_WINDOW).peekable());
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
         let mut index_time = Instant::now();
         // An index record waits behind the packs in flight, so further packs start meanwhile.
         let mut index_appends = FuturesUnordered::new();
         loop {
             let (output, saved) = tokio::select! {
-                Some(result) = results.next() => result?,
+                biased;
+                result = results.next() => match result {
+                    Some(result) => result?,
+                    None => break,
+                },
                 Some(result) = index_appends.next() => {
-                    let (result, operations): (Result<_>, Vec<Operation>) = result;
-                    match result {
-                        Err(error) if error.is_refusal() => upload.operations.extend(operations),
-                        result => drop(result?),
-                    }
+                    upload.operations.extend(result?);
                     continue;
                 }
-                else => return Ok(upload),
+                never = &mut watch_policy => match never {},
             };
             upload.outputs.push(output);
             let (operation, byte_count) = match saved {
@@ -185,11 +192,43 @@ impl Vault {
             upload.operations.push(operation);
             upload.byte_count += byte_count;
             let is_index_due = upload.operations.len() >= MAX_UNINDEXED_PACKS || index_time.elapsed() >= INDEX_INTERVAL;
-            if is_index_due && index_appends.is_empty() {
-                let operations = std::mem::take(&mut upload.operations);
-                index_appends.push(async move { (self.append_record(operations.clone()).await, operations) });
+            // The index of the last packs is part of the caller's record.
+            if is_index_due && index_appends.is_empty() && results.as_mut().peek().now_or_never().is_none() {
+                index_appends.push(self.append_index(std::mem::take(&mut upload.operations)));
                 index_time = Instant::now();
             }
+        }
+        // It may hold the key lock, which the index record needs.
+        drop(watch_policy);
+        upload.operations.extend(index_appends.next().await.transpose()?.into_iter().flatten());
+        Ok(upload)
+    }
+
+    /// Like [`Self::upload_packs`] for the result of one job with at most one chunk, which the caller's record holds.
+    pub(super) async fn upload_inline<T>(
+        &self,
+        (output, pack, covered_bytes): (T, PackBuilder, usize),
+    ) -> Result<Upload<T>> {
+        let mut upload = Upload { outputs: vec![output], operations: Vec::new(), byte_count: 0, refusal: None };
+        if !pack.chunks.is_empty() {
+            match self.store_reserve().await {
+                Err(error) if error.is_refusal() => upload.refusal = Some(Arc::new(error)),
+                result => {
+                    result?;
+                    upload.byte_count = compress_bytes(&pack.bytes).len() as u64;
+                    upload.operations.push(Operation::InlineChunk(pack.bytes));
+                }
+            }
+        }
+        self.0.completed_bytes.fetch_add(covered_bytes as u64, Ordering::Relaxed);
+        Ok(upload)
+    }
+
+    /// Returns `operations` if their record is refused.
+    async fn append_index(&self, operations: Vec<Operation>) -> Result<Vec<Operation>> {
+        match self.append_record(operations.clone()).await {
+            Err(error) if error.is_refusal() => Ok(operations),
+            result => result.map(|_| Vec::new()),
         }
     }
 
@@ -197,6 +236,7 @@ impl Vault {
     async fn save_pack<T>(
         self,
         job: impl Future<Output = Result<(T, PackBuilder, usize)>>,
+        policy: watch::Receiver<Policy>,
     ) -> Result<(T, Option<Result<(Operation, u64)>>)> {
         let (output, PackBuilder { bytes, chunks }, covered_bytes) = job.await?;
         let mut saved = None;
@@ -205,7 +245,7 @@ impl Vault {
             let byte_count = body.len() as u64;
             let append = async {
                 self.store_reserve().await?;
-                self.append_entry(BodyKind::Pack, &body).await
+                self.append_pack(&body, policy).await
             };
             saved = Some(append.await.map(|sequence| (Operation::IndexPack { sequence, chunks }, byte_count)));
         }

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering;
 
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 
 use super::envelope::{BodyKind, MAX_HEADER_BYTES, is_data_length};
@@ -64,18 +65,38 @@ impl<'a> EntrySource<'a> {
         let shared = &self.vault.0;
         let expects_packs = shared.length_request_credit.load(Ordering::Relaxed) > 0;
         let range = range.filter(|sequence| !self.is_offline && (expects_packs || likely_packs.contains(sequence)));
-        // After an error, the entry is read like any other.
-        let check_entry = |sequence| {
-            let is_large_pack = |length| length >= MIN_SKIPPED_BYTES && is_data_length(length);
-            shared
-                .log
-                .fetch_blob_length(sequence)
-                .map(move |length| length.ok().flatten().is_some_and(is_large_pack).then_some(sequence))
-        };
+        let check_entry = |sequence| self.check_large_pack(sequence);
         let unknown: Vec<u64> = range.filter(|sequence| !self.entries.contains_key(sequence)).collect();
         let results: Vec<_> = stream::iter(unknown).map(check_entry).buffered(READ_CONCURRENCY).boxed().collect().await;
         shared.length_request_credit.fetch_sub(i64::from(!results.is_empty()), Ordering::Relaxed);
         collect_ranges(results.into_iter().flatten().inspect(|_| self.expect_packs()))
+    }
+
+    /// Adds `sequences` to [`Self::entries`] in one round trip, except for the large packs, which it returns.
+    ///
+    /// It requests each entry together with its length, and cancels the download if the length shows a pack.
+    pub async fn load_except_packs(&mut self, sequences: Vec<u64>) -> Result<RangeSet<u64>> {
+        let source = &*self;
+        let load_entry = async |sequence: u64| {
+            let mut loader = Self::new(source.vault, source.is_offline);
+            let is_remote = !source.is_offline && !source.vault.0.cache.contains_entry(sequence);
+            tokio::select! {
+                biased;
+                Some(_) = source.check_large_pack(sequence), if is_remote => Ok(Either::Left(sequence)),
+                result = loader.load_entries(collect_ranges([sequence])) => result.map(|()| Either::Right(loader.entries)),
+            }
+        };
+        let unknown = sequences.into_iter().filter(|sequence| !source.entries.contains_key(sequence));
+        let results = try_join_all(unknown.map(load_entry).collect_vec()).await?;
+        let (packs, entries): (Vec<_>, Vec<_>) = results.into_iter().partition_map(|result| result);
+        entries.into_iter().flatten().for_each(|(_, entry)| self.insert_entry(entry));
+        Ok(collect_ranges(packs))
+    }
+
+    /// Returns `sequence` if it is a large entry that is not metadata. After an error, the entry is read like any other.
+    async fn check_large_pack(&self, sequence: u64) -> Option<u64> {
+        let length = self.vault.0.log.fetch_blob_length(sequence).await.ok()??;
+        (length >= MIN_SKIPPED_BYTES && is_data_length(length)).then_some(sequence)
     }
 
     fn expect_packs(&self) {

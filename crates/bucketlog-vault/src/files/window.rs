@@ -1,6 +1,6 @@
-//! Runs the pack transfers of one operation in parallel, as many as keep the link busy.
+//! Runs the pack downloads of one operation in parallel, as many as keep the link busy.
 //!
-//! With a fixed number, an upload on a slow link would encrypt packs minutes before it sends them.
+//! With a fixed number, a provider would hold 24 MiB for minutes for each device on a slow link.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::vault::join_task;
 
 /// The most packs in flight, which bounds the memory of a transfer.
-const MAX_WINDOW: usize = 24;
+pub(super) const MAX_WINDOW: usize = 24;
 /// One transfer uses the link while the other waits for its round trip.
 const MIN_WINDOW: usize = 2;
 /// The window grows by one after each faster transfer, and shrinks by one after each slower one.

@@ -1,12 +1,14 @@
 //! Appends entries. Ciphertext is sent only under a key that a request of the last 2 s has shown to be current.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
 use bucketlog_client::{Error, POLICY_LEASE, Refusal};
-use bucketlog_proof::{Digest, EntryKind, encode};
+use bucketlog_proof::{Digest, EntryKind, Policy, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::catalog::RecordOutcome;
@@ -78,20 +80,31 @@ impl Vault {
 
     /// Returns once exactly the current policy's members hold the file key, after replacing it if necessary.
     pub(super) async fn confirm_key(&self) -> Result<()> {
-        if self.0.is_key_confirmed(POLICY_LEASE) && self.0.state.read().keyring.is_shared() {
+        self.confirm_policy().await?;
+        if self.0.state.read().keyring.is_shared() {
             return Ok(());
         }
         let _guard = self.0.key_lock.lock().await;
-        // After a slow reply it asks once more. If that is slow too, the link allows no more recent confirmation.
-        for _ in 0..2 {
-            if self.0.is_key_confirmed(POLICY_LEASE) {
-                break;
-            }
-            let confirmation = KeyConfirmation::start();
-            self.confirm_head(confirmation, self.0.log.fetch_head().await?).await?;
-        }
         while let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_share(link))? {
             self.append_blob(blob, true).await?;
+        }
+        Ok(())
+    }
+
+    async fn confirm_policy(&self) -> Result<()> {
+        if self.0.is_key_confirmed(POLICY_LEASE) {
+            return Ok(());
+        }
+        // After a slow reply it asks once more. If that is slow too, the link allows no more recent confirmation.
+        for _ in 0..2 {
+            let get_request_time = || self.0.key_confirmation.lock().map(|confirmation| confirmation.request_time);
+            let previous_time = get_request_time();
+            let _guard = self.0.key_lock.lock().await;
+            // Concurrent callers share each reply.
+            if !self.0.is_key_confirmed(POLICY_LEASE) && get_request_time() == previous_time {
+                let confirmation = KeyConfirmation::start();
+                self.confirm_head(confirmation, self.0.log.fetch_head().await?).await?;
+            }
         }
         Ok(())
     }
@@ -161,6 +174,32 @@ impl Vault {
         self.append_blob(self.encrypt_entry(body_kind, body).await?, is_metadata).await
     }
 
+    /// A pack can wait for minutes behind others on a slow link. If `policy` changes meanwhile, the pack is withdrawn
+    /// and encrypted again.
+    pub(super) async fn append_pack(&self, body: &[u8], mut policy: watch::Receiver<Policy>) -> Result<u64> {
+        loop {
+            policy.mark_unchanged();
+            let blob = self.encrypt_entry(BodyKind::Pack, body).await?;
+            tokio::select! {
+                biased;
+                result = self.append_blob(blob, false) => return result,
+                Ok(()) = policy.changed() => {}
+            }
+        }
+    }
+
+    /// Keeps `policy` current. A failed request is left to the appends to report.
+    pub(super) async fn watch_policy(&self, policy: watch::Sender<Policy>) -> Infallible {
+        loop {
+            tokio::time::sleep(POLICY_LEASE).await;
+            self.confirm_policy().await.ok();
+            let current = self.0.state.read().policy().clone();
+            if current != *policy.borrow() {
+                policy.send_replace(current);
+            }
+        }
+    }
+
     /// Appends an entry that is not metadata, and keeps it in the cache.
     pub(super) async fn append_cached_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<u64> {
         let blob = self.encrypt_entry(body_kind, body).await?;
@@ -181,7 +220,9 @@ impl Vault {
 
     async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
-        let result = self.0.log.append_blob(blob.clone()).await;
+        let log = &self.0.log;
+        let result =
+            if is_metadata { log.append_blob(blob.clone()) } else { log.append_cancellable(blob.clone()) }.await;
         if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
             && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
         {

@@ -86,3 +86,28 @@ async fn blob_of_a_device_that_cannot_read_the_policy_excludes_every_other_key()
     assert!(member.vault.decrypt_blob(sequence, &blob).await.unwrap() == plaintext);
     assert!(matches!(revoked.vault.decrypt_blob(sequence, &blob).await, Err(FileError::MissingKey { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn packs_that_wait_on_a_slow_link_are_encrypted_again_after_a_revocation() {
+    let (bucket, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
+    bucket.set_policy(&Policy { readers: vec![get_public_key(&phrase)], ..Policy::default() });
+    let (owner, path, contents) = (bucket.open_device().await, parse_path("video"), generate_bytes(4 * MIB));
+    owner.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    owner.log.pause_after(0);
+    let revoke_key = async {
+        owner.log.wait_until_paused().await;
+        bucket.set_policy(&Policy::default());
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        owner.log.resume();
+        bucket.entries.lock().len()
+    };
+    let (result, entry_count) = tokio::join!(owner.vault.write_file(&path, contents.clone(), None), revoke_key);
+    result.unwrap();
+    assert!(bucket.open_device().await.read_remote("video").await == contents);
+    let keyring = bucketlog_vault_core::keyring::Keyring::new(&Keys::derive(&phrase), &bucket.get_access());
+    let entries = bucket.entries.lock();
+    let packs: Vec<_> = entries[entry_count..].iter().filter(|entry| entry.blob.len() > MIB / 2).collect();
+    assert_eq!(packs.len(), 4);
+    assert!(packs.iter().all(|pack| keyring.decrypt_entry(pack.sequence, &pack.blob).is_err()));
+    assert!(keyring.decrypt_entry(1, &entries[1].blob).is_ok());
+}

@@ -263,3 +263,19 @@ async fn operations_run_in_spawned_tasks_and_wake_a_waiting_device() {
     change.await.unwrap().unwrap();
     assert_eq!(reader.vault.list_history(&VaultPath::default()).await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn put_of_a_note_beside_another_upload_is_one_entry_and_downloads_no_pack() {
+    let bucket = TestBucket::new();
+    let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+    let note = phone.get_path("note");
+    fs::write(&note, "old").unwrap();
+    phone.vault.put_tree(&note, &parse_path("note")).await.unwrap();
+    laptop.log.fail_after(1);
+    laptop.vault.write_file(&parse_path("photo"), generate_bytes(MIB / 2), None).await.unwrap_err();
+    let (phone, entry_count) = (bucket.reopen_device(phone).await, bucket.entries.lock().len());
+    fs::write(&note, "new").unwrap();
+    phone.vault.put_tree(&note, &parse_path("note")).await.unwrap();
+    assert_eq!((bucket.entries.lock().len(), phone.log.control.borrow().read_bytes), (entry_count + 1, 0));
+    assert_eq!(laptop.read_remote("note").await, b"new");
+}

@@ -16,6 +16,9 @@ use crate::files::packs::{ClaimedChunks, PackBuilder, Upload, group_chunks, hash
 use crate::files::vault::Shared;
 use crate::files::{Content, SkipReason, VaultPath};
 
+/// A single file up to this length is part of its record, which saves a round trip. Every device downloads the record.
+const MAX_INLINE_FILE_BYTES: u64 = 16 << 10;
+
 /// What [`Pass::read_files`] does with the chunks that the vault lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReadMode {
@@ -69,8 +72,12 @@ impl Pass {
                     Ok(vault.run_blocking(move |shared| read_slices(shared, &files, &slices, &claimed, mode)).await)
                 }
             });
-        let jobs: Box<dyn Iterator<Item = _> + Send> = Box::new(jobs);
-        let Upload { outputs, operations, byte_count, refusal } = self.vault.upload_packs(jobs).await?;
+        let mut jobs: Box<dyn Iterator<Item = _> + Send> = Box::new(jobs);
+        let is_inline = matches!(&files[..], [file] if file.fingerprint.size <= MAX_INLINE_FILE_BYTES);
+        let Upload { outputs, operations, byte_count, refusal } = match is_inline.then(|| jobs.next()).flatten() {
+            Some(job) => self.vault.upload_inline(job.await?).await?,
+            None => self.vault.upload_packs(jobs).await?,
+        };
         let outputs = self.run_step(move |trees, _| trees.set_chunks(&paths, outputs)).await;
         Ok(Upload { outputs, operations, byte_count, refusal })
     }
