@@ -9,7 +9,7 @@ use bucketlog_proof::{Digest, DirectVerifier, PublicKey, Signature, SignatureVer
 
 use crate::VaultPath;
 use crate::catalog::ChunkLocation;
-use crate::envelope::{MAX_KEY_ENTRIES, SnapshotPointer};
+use crate::envelope::{Link, MAX_KEY_ENTRIES, SnapshotPointer};
 
 /// The [`ChunkLocation::pack`] of the inline chunk of the same record, whose sequence number is not known yet.
 pub const OWN_RECORD: u64 = u64::MAX;
@@ -160,6 +160,8 @@ pub struct Snapshot {
 pub struct OutlinePage {
     /// The [`Snapshot::outline_pages`] of the previous snapshot.
     pub earlier_pages: Vec<u64>,
+    /// Lists the metadata entries since the previous snapshot, so that a reader requests those of all pages at once.
+    pub link: Link,
     pub outlines: Vec<RecordOutline>,
 }
 

@@ -25,7 +25,8 @@ const RUN_OVERHEAD_BYTES: u64 = SNAPSHOT_INTERVAL_BYTES / 4 / MAX_LINK_RUNS as u
 pub const MAX_OUTLINE_PAGES: usize = 128;
 /// A longer record has no outline.
 const MAX_OUTLINE_BYTES: usize = 8 << 10;
-/// An outline page ends at this length, which leaves room for one more outline and the list of earlier pages.
+const MAX_OUTLINE_RUNS: usize = 256;
+/// An outline page ends at this length, which leaves room for one more outline, the link and the earlier pages.
 const OUTLINE_PAGE_BYTES: usize = PACK_BYTES - 2 * MAX_OUTLINE_BYTES;
 
 /// The key that first appended an entry, which the log proves.
@@ -342,12 +343,18 @@ impl Replica {
     /// Returns the [`OutlinePage`]s of the inline records that follow the latest snapshot.
     pub fn encode_outline_pages(&self) -> Vec<Vec<u8>> {
         let (mut pages, mut outlines, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let link = self.to_link(self.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
+        let link = if link.runs.len() <= MAX_OUTLINE_RUNS { link } else { self.to_link(u64::MAX) };
         for (index, outline) in self.tail_outlines.iter().enumerate() {
             byte_count += size_of::<RecordOutline>() + outline.record.len();
             outlines.push(outline.clone());
             if byte_count >= OUTLINE_PAGE_BYTES || index + 1 == self.tail_outlines.len() {
                 let outlines = std::mem::take(&mut outlines);
-                pages.push(encode(&OutlinePage { earlier_pages: self.list_outline_pages(), outlines }));
+                pages.push(encode(&OutlinePage {
+                    earlier_pages: self.list_outline_pages(),
+                    link: link.clone(),
+                    outlines,
+                }));
                 byte_count = 0;
             }
         }
@@ -470,7 +477,7 @@ pub fn decode_outline_page(keyring: &Keyring, entry: &StoredEntry) -> Option<Out
     let (_, frame) = keyring.decrypt_entry(entry.sequence, &entry.blob).ok()?;
     let page: OutlinePage = decode(&decompress_bytes(entry.sequence, &frame, PACK_BYTES).ok()?).ok()?;
     let mut sequences = page.outlines.iter().map(|outline| &outline.sequence).chain(&page.earlier_pages);
-    sequences.all(|sequence| *sequence < entry.sequence).then_some(page)
+    (page.link.range.end <= entry.sequence && sequences.all(|sequence| *sequence < entry.sequence)).then_some(page)
 }
 
 fn decode_record(keyring: &Keyring, item: &MetadataEntry) -> Result<Record> {

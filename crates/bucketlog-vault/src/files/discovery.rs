@@ -139,6 +139,31 @@ impl Search<'_> {
         Ok(found.into_iter().filter_map(to_metadata).collect())
     }
 
+    /// Returns the outlines in the outline pages `pages`, oldest first, and in all earlier ones that they list.
+    ///
+    /// It also loads the other metadata entries between them, for which the entries' links would need many round trips.
+    pub async fn load_outlines(
+        &mut self,
+        source: &mut EntrySource<'_>,
+        keyring: &Keyring,
+        mut pages: Vec<u64>,
+    ) -> Result<BTreeMap<u64, RecordOutline>> {
+        let (mut outlines, mut metadata) = (BTreeMap::new(), RangeSet::new());
+        while !pages.is_empty() {
+            source.load_entries(collect_ranges(pages.iter().copied())).await?;
+            let entries = std::mem::take(&mut pages).into_iter().rev().map(|page| &source.entries[&page]);
+            for page in entries.filter_map(|entry| decode_outline_page(keyring, entry)) {
+                metadata.extend(clip_ranges(&page.link.runs, page.link.range.end));
+                outlines.extend(page.outlines.into_iter().map(|outline| (outline.sequence, outline)));
+                pages = page.earlier_pages;
+            }
+            pages.truncate(MAX_OUTLINE_PAGES);
+        }
+        self.skipped_entries.extend(collect_ranges(outlines.keys().copied()));
+        let unknown: RangeSet<u64> = self.skipped_entries.gaps(&(self.get_start()..self.range.end)).collect();
+        source.load_entries(&metadata & &unknown).await.map(|()| outlines)
+    }
+
     /// Returns the snapshot that replaces the start of the range, and true if a trusted link points to it.
     pub fn get_snapshot(&self) -> Option<(&SnapshotPointer, bool)> {
         let Links { trusted_pointer, untrusted_pointer, trusted_end, .. } = &self.links;
@@ -218,23 +243,4 @@ impl Search<'_> {
             .unchecked
             .extend(link.filter(|link| link.range.end <= entry.sequence).map(|link| (entry.author, link)));
     }
-}
-
-/// Returns the outlines in the outline pages `pages`, oldest first, and in all earlier ones that they list.
-pub(super) async fn load_outlines(
-    source: &mut EntrySource<'_>,
-    keyring: &Keyring,
-    mut pages: Vec<u64>,
-) -> Result<BTreeMap<u64, RecordOutline>> {
-    let mut outlines = BTreeMap::new();
-    while !pages.is_empty() {
-        source.load_entries(collect_ranges(pages.iter().copied())).await?;
-        let entries = std::mem::take(&mut pages).into_iter().rev().map(|page| &source.entries[&page]);
-        for page in entries.filter_map(|entry| decode_outline_page(keyring, entry)) {
-            outlines.extend(page.outlines.into_iter().map(|outline| (outline.sequence, outline)));
-            pages = page.earlier_pages;
-        }
-        pages.truncate(MAX_OUTLINE_PAGES);
-    }
-    Ok(outlines)
 }

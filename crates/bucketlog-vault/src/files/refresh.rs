@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::cache::{CacheIndex, Retention};
-use super::discovery::{Links, ReplayDepth, Search, load_outlines};
+use super::discovery::{Links, ReplayDepth, Search};
 use super::envelope::{Link, SnapshotPointer};
 use super::error::{FileError, Result};
 use super::replica::{MetadataEntry, Replica};
@@ -113,7 +113,7 @@ impl Vault {
                 let state = self.0.state.read();
                 (state.keyring.clone(), state.list_outline_pages())
             };
-            outlines = load_outlines(source, &keyring, pages).await?;
+            outlines = search.load_outlines(source, &keyring, pages).await?;
             search.skipped_entries.extend(collect_ranges(outlines.keys().copied()));
         }
         let mut tail = search.find_metadata(source).await?;

@@ -87,7 +87,7 @@ async fn devices_see_and_collection_keeps_every_version_whatever_a_guest_appends
 
         let (keyring, chunks) = (guest.load_keyring(&bucket), vec![(hash_chunk(&versions[0].1), 100_000)]);
         let outlines = vec![RecordOutline { sequence: versions[1].0, chunk: chunks[0], record: Vec::new() }];
-        let page = compress_bytes(&encode(&OutlinePage { earlier_pages: Vec::new(), outlines }));
+        let page = compress_bytes(&encode(&OutlinePage { earlier_pages: Vec::new(), link: Link::default(), outlines }));
         let outline_page = guest.append_entry(&keyring, Link::default(), BodyKind::Page, &page).await;
         let pack = guest.append_entry(&keyring, Link::default(), BodyKind::Pack, &compress_bytes(&[0; 100_000])).await;
         let record = pack + 1;
