@@ -45,7 +45,9 @@ def create_tree(root: Path, file_count: int) -> None:
 
 def measure_bucket(runner: Runner, file_count: int) -> None:
     run, home = runner.run_command, runner.directory / str(file_count)
-    owner, recovered, guest, tree, archive = (home / name for name in ["owner", "recovered", "guest", "tree", "archive"])
+    owner, recovered, guest, tree, archive = (
+        home / name for name in ["owner", "recovered", "guest", "tree", "archive"]
+    )
     create_tree(tree, file_count)
     created = run("init", owner, "init")
     run("put of the tree", owner, "put", tree)

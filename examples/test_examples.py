@@ -90,6 +90,14 @@ class ExampleTest(unittest.TestCase):
             print(f"list: {text}", file=writer.stdin, flush=True)
             self.assertEqual(wait_for_line(reader, expected), "")
 
+    def test_notes_save_the_line_after_a_title(self) -> None:
+        notes = self.start_notes("typing")
+        print("list", file=notes.stdin, flush=True)
+        wait_for_line(notes, 'Type the text of "list"')
+        print("milk", file=notes.stdin, flush=True)
+        wait_for_line(notes, '"list": "milk"')
+        wait_for_line(notes, '"list" is saved')
+
     def test_notes_continue_in_an_imported_bucket(self) -> None:
         laptop = self.start_notes("importing laptop")
         phrase = wait_for_line(laptop, "Recovery phrase:")

@@ -28,8 +28,10 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
     let report_progress = |progress| set_copy_progress(&bar, progress);
     let result = session.bucket.export_archive(path, options, report_progress).await;
     drop(bar);
+    let is_local_error = matches!(result, Err(Error::File { .. } | Error::InvalidInput(_)));
     let summary = result.with_context(|| {
         let advice = match options {
+            _ if is_local_error => "",
             ExportOptions { is_salvage: false, .. } => " (if that persists, see --salvage and --allow-missing)",
             ExportOptions { allows_lost_entries: false, .. } => " (if that persists, see --allow-missing)",
             _ => "",

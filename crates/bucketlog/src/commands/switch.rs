@@ -72,7 +72,10 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
         }
     };
     let access = BucketAccess { bucket_index, ..access };
-    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
+    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await;
+    let bucket = bucket.with_context(|| {
+        format!("cannot select bucket {bucket_index}; indexes start at 0, and each import adds one")
+    })?;
     let is_replaced = bucket.get_successor_index().await?.is_some();
     if is_owner {
         let current_index = current_index.unwrap_or(bucket_index);

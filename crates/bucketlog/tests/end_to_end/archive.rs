@@ -190,3 +190,33 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
     });
 }
+
+#[test]
+fn import_whose_last_entry_is_displaced_is_never_selected_and_retries_send_smaller_groups() {
+    let cluster = TestCluster::start_minimal();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("archive");
+    block_on(async {
+        let (owner, client) = (SigningKey::generate(), create_client(&cluster));
+        let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+        bucket.append_batch((0..50).map(|index| vec![index].into()).collect()).await.unwrap();
+        bucket.export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
+        let archive = Archive::open(&path).unwrap();
+        for (bucket_index, expected_sizes) in [(1, vec![0, 1, 49]), (2, vec![0, 1, 33, 49]), (3, (0..50).collect())] {
+            let mut sizes = Vec::new();
+            let displace_entry = |progress: CopyProgress| {
+                sizes.push(progress.size);
+                let append = async {
+                    create_client(&cluster).open_owned_bucket(&owner, bucket_index).await?.append("other").await
+                };
+                if progress.size == 49 && bucket_index < 3 {
+                    std::thread::scope(|scope| scope.spawn(|| block_on(append)).join().unwrap().unwrap());
+                }
+            };
+            let result = client.import_archive(&archive, &owner, ImportOptions::default(), displace_entry).await;
+            assert_eq!((result.is_ok(), sizes), (bucket_index == 3, expected_sizes));
+            let expected_index = if result.is_ok() { bucket_index } else { 0 };
+            assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(expected_index)));
+        }
+    });
+}
