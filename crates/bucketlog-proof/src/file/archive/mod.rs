@@ -1,4 +1,5 @@
-//! The export archive: a whole log and the checkpoint that proves it, as one stream. See `docs/export.md`.
+//! The export archive: a whole log and the checkpoint that proves it, as one stream. See
+//! `docs/archive-format.md`.
 //!
 //! Checksums locate accidental damage. Authenticity rests on the root, which is recomputed from every entry.
 
