@@ -83,6 +83,8 @@ pub struct Catalog {
     pub chunks: ChunkIndex,
     /// If true, later records of version 1 have no effect.
     pub has_version_2_record: bool,
+    /// A collection has closed every pack below this entry that no record indexes.
+    pub collected_size: u64,
     /// The approximate length of the current versions' rows.
     version_bytes: u64,
 }

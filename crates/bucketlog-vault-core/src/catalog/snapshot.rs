@@ -34,6 +34,7 @@ enum Row {
     Closed(Range<u64>),
     Deleted(Range<u64>),
     Authenticated(Range<u64>),
+    CollectedSize(u64),
 }
 
 impl Catalog {
@@ -68,6 +69,7 @@ impl Catalog {
             summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
         let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());
         let rows = rows.into_iter().chain(summary_rows).chain(packs.map(to_pack_row));
+        let rows = rows.chain([Row::CollectedSize(self.collected_size)]);
         split_pages(rows.chain(self.chunks.authenticated.iter().cloned().map(Row::Authenticated)))
     }
 
@@ -95,6 +97,7 @@ impl Catalog {
                 Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
                     return Err(io::Error::other(format!("the range {range:?} is empty")));
                 }
+                Row::CollectedSize(size) => catalog.collected_size = size,
                 Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
                 Row::Closed(range) => chunks.closed.insert(range),
                 Row::Deleted(range) => chunks.deleted.insert(range),

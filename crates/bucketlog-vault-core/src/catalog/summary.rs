@@ -47,6 +47,12 @@ impl Node {
 }
 
 impl Catalog {
+    /// Returns the highest number of a discarded version. It needs the history.
+    pub fn find_last_discarded_version(&self) -> Option<u64> {
+        let summaries = self.summaries.values().flatten().filter(|summary| summary.node.is_some());
+        summaries.map(|summary| summary.number).max()
+    }
+
     /// Lists every version that `path` ever had, oldest first. It needs the history.
     pub fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {
         let summarize = |version: &Version| VersionSummary {

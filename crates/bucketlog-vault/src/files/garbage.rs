@@ -1,5 +1,6 @@
 //! Removes files and frees the providers' space.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::Digest;
@@ -81,11 +82,12 @@ impl Vault {
             self.append_freeing_record(vec![Operation::DiscardVersions { path, log_size, keep_count }]).await?;
         }
         let mut report = GarbageReport::default();
-        let unindexed =
-            if options.includes_unfinished { self.find_unindexed_entries().await? } else { RangeSet::new() };
+        let range = self.select_unindexed_range(options);
+        let unindexed = self.find_unindexed_entries(range.clone()).await?;
         // Deleting comes first, because the other steps need free quota. In a full bucket, the first compaction frees
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
+        self.0.state.write().catalog.collected_size = range.end;
         for _ in 0..2 {
             let rewrite =
                 allow_full_bucket(retry_after_collection(|| self.rewrite_packs(keeps_inline_versions)).await)?;
@@ -211,8 +213,17 @@ impl Vault {
         Ok(((), builder, chunks.iter().map(|chunk| chunk.1.length as usize).sum()))
     }
 
-    /// Finds the packs and pages that no record lists yet. It reads every entry that no record explains.
-    async fn find_unindexed_entries(&self) -> Result<RangeSet<u64>> {
+    /// Returns the entries in which to look for unindexed packs.
+    ///
+    /// An interrupted upload can leave such packs with a version's contents, and they precede that version.
+    fn select_unindexed_range(&self, options: &GarbageOptions) -> Range<u64> {
+        let state = self.0.state.read();
+        let (start, end) = (state.catalog.collected_size, state.catalog.find_last_discarded_version().unwrap_or(0));
+        if options.includes_unfinished { 0..state.log_size } else { start..end.max(start) }
+    }
+
+    /// Finds the packs and pages in `range` that no record lists yet. It reads every entry that no record explains.
+    async fn find_unindexed_entries(&self, range: Range<u64>) -> Result<RangeSet<u64>> {
         let unknown = {
             let state = self.0.state.read();
             let is_unknown = |item: &u64| {
@@ -220,7 +231,7 @@ impl Vault {
                     && !state.page_entries.contains(item)
                     && !state.catalog.chunks.is_known_entry(*item)
             };
-            collect_ranges(state.catalog.chunks.closed.gaps(&(0..state.log_size)).flatten().filter(is_unknown))
+            collect_ranges(state.catalog.chunks.closed.gaps(&range).flatten().filter(is_unknown))
         };
         self.select_data_entries(unknown).await
     }

@@ -180,3 +180,21 @@ async fn full_bucket_can_delete_files_repeatedly() {
         assert_eq!(device.vault.delete_tree(&parse_path("large")).await.unwrap().1.deleted_pack_count, 2);
     }
 }
+
+#[tokio::test]
+async fn deletion_also_deletes_the_unindexed_packs_of_an_interrupted_upload_of_the_file() {
+    let (bucket, path, contents) = (TestBucket::new(), parse_path("file"), generate_bytes(4 * MIB));
+    let writer = bucket.open_device().await;
+    writer.log.append_blob(generate_bytes(MIB).into()).await.unwrap();
+    writer.log.fail_after(4);
+    writer.vault.write_file(&path, contents.clone(), None).await.unwrap_err();
+    let writer = bucket.reopen_device(writer).await;
+    for reads_blob in [true, false] {
+        writer.vault.refresh().await.unwrap();
+        writer.vault.write_file(&path, contents.clone(), None).await.unwrap();
+        let collector = bucket.open_device().await;
+        collector.vault.delete_tree(&path).await.unwrap();
+        assert!((MIB..MIB + RESERVE_BYTES + 20_000).contains(&bucket.count_stored_bytes()));
+        assert_eq!(collector.log.control.borrow().read_bytes > MIB, reads_blob);
+    }
+}

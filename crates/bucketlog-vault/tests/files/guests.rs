@@ -236,7 +236,9 @@ async fn owners_record_that_a_guest_copies_into_an_import_is_not_privileged() {
     let ([guest], owner) = (Guest::invite(&bucket).await, bucket.open_device().await);
     let versions = save_two_versions(&owner).await;
     let exported = bucket.entries.lock().clone();
-    owner.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
+    // It stops after the record that discards the versions, which a later step would delete.
+    owner.log.fail_after(1);
+    owner.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap_err();
     let discard = bucket.entries.lock()[exported.len()].blob.clone();
     *bucket.entries.lock() = exported;
     guest.device.log.append_blob(discard).await.unwrap();
