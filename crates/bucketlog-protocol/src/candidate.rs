@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bucketlog_proof::entry::build_entry_tree;
 use bucketlog_proof::{
-    Checkpoint, Digest, LogPosition, MerkleTree, NodeId, Proposal, Receipt, RoundValue, SignedEntry,
-    StatementSignature, Support, SupportKind,
+    Checkpoint, Digest, LogPosition, MerkleTree, Proposal, Receipt, RoundValue, SignedEntry, StatementSignature,
+    Support, SupportKind,
 };
 use smallvec::SmallVec;
 
 use crate::ballot::Tally;
+use crate::extension::LogExtension;
 use crate::storage::StagedId;
 
 /// A round's entries, with their IDs and the tree over those.
@@ -96,10 +97,7 @@ pub(crate) struct Candidate {
     pub staged: StagedId,
     /// The checkpoint that results if this candidate is decided.
     pub checkpoint: Checkpoint,
-    /// The end of the log at `checkpoint`.
-    pub end: LogPosition,
-    /// The MMR nodes that the entries complete, in the order of their completion.
-    nodes: SmallVec<[(NodeId, Digest); 2]>,
+    pub extension: LogExtension,
     /// The statement that this primary has committed to. Its signature enters `supports` once that is durable.
     pub own_kind: Option<SupportKind>,
     pub supports: Supports,
@@ -116,12 +114,9 @@ impl Candidate {
         start: &LogPosition,
         live_byte_count: u64,
     ) -> Self {
-        let (mut end, mut nodes) = (start.clone(), SmallVec::new());
-        for (signed, id) in list.entries.iter().zip(&list.ids) {
-            end.append_entry(proposal.bucket, *id, signed.entry.header.blob_length, |node, hash| {
-                nodes.push((node, hash))
-            });
-        }
+        let lengths = list.entries.iter().map(|signed| signed.entry.header.blob_length);
+        let extension = LogExtension::new(proposal.bucket, start, list.ids.iter().copied().zip(lengths));
+        let end = &extension.end;
         let checkpoint = Checkpoint {
             bucket: proposal.bucket,
             epoch: proposal.epoch,
@@ -141,8 +136,7 @@ impl Candidate {
             list,
             staged,
             checkpoint,
-            end,
-            nodes,
+            extension,
             own_kind: None,
             supports,
         }
@@ -150,18 +144,6 @@ impl Candidate {
 
     pub fn to_tally(&self, own_index: usize, incarnations: [u32; 3]) -> Tally<Digest> {
         self.supports.to_tally(self.value.proposal, own_index, self.proposer_index, incarnations)
-    }
-
-    /// Returns the inclusion path of the candidate's entry at `sequence`. `start` is the end of the log before the round.
-    pub fn prove_entry(&self, start: &LogPosition, sequence: u64) -> Vec<Digest> {
-        let get_order = |node: &NodeId| ((node.index + 1) << node.level, node.level);
-        let get_node =
-            |node: NodeId| match self.nodes.binary_search_by_key(&get_order(&node), |(other, _)| get_order(other)) {
-                Ok(index) => Ok(self.nodes[index].1),
-                Err(_) => start.frontier.list_peaks().find(|(peak, _)| *peak == node).map(|(_, hash)| hash).ok_or(node),
-            };
-        bucketlog_proof::mmr::prove_inclusion(sequence, self.checkpoint.size, get_node)
-            .expect("the path of a new leaf consists of old peaks and new nodes")
     }
 
     /// Returns the receipt for entry `entry_index`, if the proposer's vote is at hand.

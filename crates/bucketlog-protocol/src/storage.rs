@@ -134,6 +134,7 @@ impl BucketState {
             previous_end: &self.end,
             previous_checkpoint: &self.checkpoint,
             entries: NewEntries::None,
+            staged_hashes: &[],
             checkpoint: None,
             pending: self.pending.as_ref(),
         }
@@ -186,6 +187,8 @@ pub struct BucketUpdate<'a> {
     /// The latest checkpoint before the update.
     pub previous_checkpoint: &'a Checkpoint,
     pub entries: NewEntries<'a>,
+    /// Like the `hashes` of [`NewEntries::Copied`], for [`NewEntries::Staged`].
+    pub staged_hashes: &'a [Digest],
     /// A new latest checkpoint, whose size is the log's size after `entries`.
     pub checkpoint: Option<&'a SignedCheckpoint>,
     /// The value after the update.

@@ -169,7 +169,7 @@ impl Store {
             end: update.previous_end.clone(),
             checkpoint: *update.previous_checkpoint,
         };
-        let hashes = if let NewEntries::Copied { hashes, .. } = update.entries { hashes } else { &[] };
+        let hashes = if let NewEntries::Copied { hashes, .. } = update.entries { hashes } else { update.staged_hashes };
         let mut update =
             PreparedUpdate::new(&shared.state, &shared.tree, bucket_key, record, head, stored_prefix.is_none())
                 .map_err(|error| shared.handle_index_error(error))?;

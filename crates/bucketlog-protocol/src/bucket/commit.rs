@@ -2,7 +2,7 @@
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{
-    Entry, EntryKind, EntryProof, LogPosition, Policy, SignedCheckpoint, VerifiedCheckpoint, VerifyError,
+    Digest, Entry, EntryKind, EntryProof, LogPosition, Policy, SignedCheckpoint, VerifiedCheckpoint, VerifyError,
 };
 
 use super::Bucket;
@@ -11,6 +11,7 @@ use super::phase::Phase;
 use crate::api::AppendReply;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::{Context, HandlerError};
+use crate::extension::PathBuilder;
 use crate::storage::NewEntries;
 use crate::{Message, Output, Storage, StorageError};
 
@@ -109,11 +110,11 @@ impl Bucket {
             context.statistics.proposed_round_count += 1;
             context.statistics.ledger_round_count += u64::from(self.decision.is_some());
         }
-        let (list, end) = (&candidate.list, std::mem::take(&mut candidate.end));
+        let (list, end) = (&candidate.list, std::mem::take(&mut candidate.extension.end));
         let entries = NewEntries::Staged(candidate.staged, &list.entries);
         let policy = find_policy(list);
         let is_policy_changed = list.entries.last().is_some_and(|signed| signed.entry.header.kind.ends_round());
-        let start = self.extend_log(context, entries, end, policy, Some(signed))?;
+        let start = self.extend_log(context, entries, &candidate.extension.hashes, end, policy, Some(signed))?;
         if !self.queue.is_empty() {
             self.answer_committed_entries(context, candidate, &start, signed);
         }
@@ -138,7 +139,7 @@ impl Bucket {
         let checkpoint = signed.map(|signed| &signed.checkpoint);
         let Some(has_checkpoint) = self.admit_copy(context, copied, &end, checkpoint)? else { return Ok(()) };
         let signed = signed.filter(|_| has_checkpoint);
-        self.extend_log(context, entries, end, entries.iter().filter_map(decode_policy).last(), signed)?;
+        self.extend_log(context, entries, &[], end, entries.iter().filter_map(decode_policy).last(), signed)?;
         self.release_abandoned_checkpoint(context)?;
         if signed.is_none() {
             return Ok(());
@@ -164,6 +165,7 @@ impl Bucket {
         &mut self,
         context: &mut Context<impl Storage>,
         entries: NewEntries<'_>,
+        staged_hashes: &[Digest],
         end: LogPosition,
         policy: Option<(Policy, u64)>,
         signed: Option<&SignedCheckpoint>,
@@ -178,7 +180,8 @@ impl Bucket {
             self.phase = Phase::Idle;
         }
         // No sync is needed: the votes, the ledger and the peers can reproduce this record.
-        let sequence = self.write_change(context, Change { is_info_changed, entries, checkpoint: signed })?;
+        let sequence =
+            self.write_change(context, Change { is_info_changed, entries, staged_hashes, checkpoint: signed })?;
         if matches!(entries, NewEntries::Copied { .. }) {
             let byte_count = end.byte_count - self.end.byte_count;
             if context.unsynced_copies.add_range(sequence, byte_count, context.storage.get_durable_sequence()) {
@@ -202,12 +205,13 @@ impl Bucket {
         signed: &SignedCheckpoint,
     ) {
         let list = &candidate.list;
+        let mut paths = PathBuilder::new(&start.frontier, &self.end.frontier, &candidate.extension.hashes);
         let mut byte_offset = start.byte_count;
         for ((id, entry), sequence) in list.ids.iter().zip(list.entries.iter()).zip(start.frontier.size()..) {
             if let Some(queued) = self.queue.get_mut(id) {
                 queued.is_saved = true;
                 for token in &queued.tokens {
-                    let path = candidate.prove_entry(start, sequence);
+                    let path = paths.build_path(sequence);
                     let proof = EntryProof { sequence, byte_offset, path };
                     let later_peaks = self.end.frontier.get_later_peaks(sequence).to_vec();
                     context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof, later_peaks });

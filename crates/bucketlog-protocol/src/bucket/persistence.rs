@@ -1,7 +1,7 @@
 //! Loads a bucket from storage and writes its changes.
 
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, LogPosition, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
+    BucketRecord, Checkpoint, Digest, LogPosition, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
 };
 
 use super::Bucket;
@@ -18,11 +18,13 @@ use crate::{Pending, Storage, StorageError};
 pub(super) struct Change<'a> {
     pub is_info_changed: bool,
     pub entries: NewEntries<'a>,
+    pub staged_hashes: &'a [Digest],
     pub checkpoint: Option<&'a SignedCheckpoint>,
 }
 
 impl Change<'_> {
-    pub const PENDING_ONLY: Self = Self { is_info_changed: false, entries: NewEntries::None, checkpoint: None };
+    pub const PENDING_ONLY: Self =
+        Self { is_info_changed: false, entries: NewEntries::None, staged_hashes: &[], checkpoint: None };
     pub const INFO_AND_PENDING: Self = Self { is_info_changed: true, ..Self::PENDING_ONLY };
 }
 
@@ -140,6 +142,7 @@ impl Bucket {
             previous_end: &self.end,
             previous_checkpoint: &self.checkpoint,
             entries: change.entries,
+            staged_hashes: change.staged_hashes,
             checkpoint: change.checkpoint,
             pending: self.to_pending(change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint)).as_ref(),
         })

@@ -36,6 +36,7 @@ impl Colluders {
             info: &BucketInfo::new(self.record, 1),
             is_info_changed: true,
             previous_end: &LogPosition::default(),
+            staged_hashes: &[],
             previous_checkpoint: &Checkpoint::initial(bucket),
             entries: NewEntries::Copied { entries: log, deleted_by: &vec![None; log.len()], hashes: &[] },
             checkpoint: Some(signed),
