@@ -18,10 +18,10 @@ use quick_cache::{OptionsBuilder, UnitWeighter};
 use crate::random::{create_generator, generate_bytes};
 use crate::{Digest, PublicKey, Signature, VerifyError};
 
-/// A batch needs 10 KB of tables per signature, so a larger one evicts the CPU's cache and is no cheaper per signature.
-const MAX_BATCH_SIGNATURES: usize = 31;
-/// Verifying this many signatures takes over 1 ms, and starting a thread about 50 µs.
-const MIN_THREAD_SIGNATURES: usize = 4 * MAX_BATCH_SIGNATURES;
+/// The SIMD verifier needs 10 KB of tables per signature, so a larger batch evicts the CPU's cache and is no cheaper.
+const MAX_SIMD_BATCH_SIGNATURES: usize = 31;
+/// From 95 signatures on, the other verifier uses Pippenger's method, which costs a fifth less per signature.
+const MAX_BATCH_SIGNATURES: usize = 248;
 const CACHE_SHARD_COUNT: usize = 8;
 /// A signed message starts with this text's length in one byte and the text, as the SIMD verifier requires.
 const NAMESPACE: &[u8] = b"bucketlog";
@@ -117,7 +117,6 @@ impl SignatureVerifier for DirectVerifier {
 #[derive(Debug)]
 pub struct CachingVerifier {
     valid: Cache<SignedDigest, ()>,
-    thread_count: usize,
 }
 
 impl CachingVerifier {
@@ -133,46 +132,36 @@ impl CachingVerifier {
             .ghost_allocation(0.0)
             .build()
             .expect("the capacity is set");
-        Self {
-            valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()),
-            thread_count: 1,
-        }
-    }
-
-    /// Lets [`Self::preload_signatures`] divide a long list among up to `thread_count` threads.
-    pub fn with_threads(self, thread_count: usize) -> Self {
-        Self { thread_count, ..self }
+        Self { valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()) }
     }
 
     /// Verifies `signatures` in batches, caches each batch that is entirely valid, and clears the list.
     ///
     /// This is an optimization: callers still call `verify_signature`, which finds the invalid ones.
     pub fn preload_signatures(&self, signatures: &mut Vec<SignedDigest>) {
-        signatures.retain(|signed| !self.valid.contains_key(signed));
         signatures.sort_unstable();
         signatures.dedup();
-        let thread_count = self.thread_count.min(signatures.len() / MIN_THREAD_SIGNATURES);
-        if thread_count > 1 {
-            std::thread::scope(|scope| {
-                for part in signatures.chunks(signatures.len().div_ceil(thread_count)) {
-                    scope.spawn(|| self.cache_valid_batches(part));
-                }
-            });
-        } else {
-            self.cache_valid_batches(signatures);
-        }
-        signatures.clear();
+        let results = self.verify_in_batches(signatures);
+        let valid = signatures.drain(..).zip(results).filter(|(_, is_valid)| *is_valid);
+        valid.for_each(|(signed, _)| self.insert_valid(signed));
     }
 
-    fn cache_valid_batches(&self, signatures: &[SignedDigest]) {
-        let batch_count = signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1);
-        let batch_length = signatures.len().div_ceil(batch_count).max(1);
-        for batch in signatures.chunks(batch_length).filter(|batch| is_batch_valid(batch)) {
-            batch.iter().for_each(|signed| self.insert_valid(*signed));
+    /// Returns, for each of `signatures`, whether it is cached or its batch is entirely valid. Caches nothing.
+    pub fn verify_in_batches(&self, signatures: &[SignedDigest]) -> Vec<bool> {
+        let mut results: Vec<bool> = signatures.iter().map(|signed| self.valid.contains_key(signed)).collect();
+        let mut unknown = Vec::with_capacity(signatures.len());
+        unknown
+            .extend(signatures.iter().zip(&results).filter(|(_, is_cached)| !**is_cached).map(|(signed, _)| *signed));
+        let batch_count = unknown.len().div_ceil(get_max_batch_length()).max(1);
+        let mut unknown_results = results.iter_mut().filter(|is_cached| !**is_cached);
+        for batch in unknown.chunks(unknown.len().div_ceil(batch_count).max(1)) {
+            let is_valid = is_batch_valid(batch);
+            unknown_results.by_ref().take(batch.len()).for_each(|result| *result = is_valid);
         }
+        results
     }
 
-    /// Caches a signature that this process created.
+    /// Caches a signature that this process created, or that [`Self::verify_in_batches`] accepted.
     pub fn insert_valid(&self, signed: SignedDigest) {
         self.valid.insert(signed, ());
     }
@@ -186,6 +175,14 @@ impl SignatureVerifier for CachingVerifier {
         }
         Ok(())
     }
+}
+
+fn get_max_batch_length() -> usize {
+    let has_simd = cfg_select! {
+        feature = "simd-verifier" => simd::is_simd_faster(MAX_SIMD_BATCH_SIGNATURES),
+        _ => false,
+    };
+    if has_simd { MAX_SIMD_BATCH_SIGNATURES } else { MAX_BATCH_SIGNATURES }
 }
 
 /// Returns true if all of `signatures` are valid. With AVX-512, a batch of 32 costs a quarter of checking each one.
@@ -238,21 +235,22 @@ mod tests {
     }
 
     #[test]
-    fn threads_cache_every_batch_but_the_invalid_one() {
-        let verifier = CachingVerifier::new(4096).with_threads(3);
-        let mut signatures = sign_digests(3 * MIN_THREAD_SIGNATURES);
+    fn results_follow_the_order_of_cached_valid_and_invalid_signatures() {
+        let (verifier, length) = (CachingVerifier::new(4096), get_max_batch_length());
+        let mut signatures = sign_digests(2 * length + 1);
+        verifier.insert_valid(signatures[1]);
         signatures[0].signature.0[40] ^= 1;
-        verifier.preload_signatures(&mut signatures.clone());
-        assert_eq!(verifier.valid.len(), signatures.len() - MAX_BATCH_SIGNATURES);
+        let expected: Vec<bool> = (0..signatures.len()).map(|index| index == 1 || index > length).collect();
+        assert_eq!(verifier.verify_in_batches(&signatures), expected);
         assert!(verifier.verify_signature(&signatures[0]).is_err());
     }
 
     #[test]
     fn invalid_signature_affects_only_its_own_batch() {
         let verifier = CachingVerifier::new(4096);
-        let mut signatures = sign_digests(3 * MAX_BATCH_SIGNATURES);
+        let mut signatures = sign_digests(3 * get_max_batch_length());
         signatures[0].signature.0[40] ^= 1;
         verifier.preload_signatures(&mut signatures);
-        assert_eq!(verifier.valid.len(), 2 * MAX_BATCH_SIGNATURES);
+        assert_eq!(verifier.valid.len(), 2 * get_max_batch_length());
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bucketlog_proof::{
-    CachingVerifier, MigrationStep, ProviderId, RoundValue, Statement, StatementSignature, Support, VerifyError,
+    CachingVerifier, MigrationStep, ProviderId, RoundValue, SignatureVerifier, SignedDigest, Statement,
+    StatementSignature, Support, VerifyError,
 };
 
 use crate::api::{AppendReply, Refusal};
@@ -160,7 +161,15 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
-        signature.verify(statement, &self.identity.network, &*self.verifier)
+        self.verifier.verify_signature(&self.hash_statement(statement, signature)?)
+    }
+
+    pub fn hash_statement(
+        &self,
+        statement: &Statement,
+        signature: &StatementSignature,
+    ) -> Result<SignedDigest, VerifyError> {
+        signature.to_signed_digest(statement, &self.identity.network)
     }
 
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use crate::attempts::AttemptClass;
 use crate::bucket::Bucket;
 use crate::context::{Context, Usage};
-use crate::{Message, Storage, StorageError};
+use crate::{Storage, StorageError};
 
 struct Slot {
     bucket: Bucket,
@@ -157,14 +157,9 @@ impl BucketTable {
         self.catch_up_order.len()
     }
 
-    /// Returns true if `message` is a statement about a round that is not in progress here.
-    pub fn is_obsolete(&self, message: &Message) -> bool {
-        let round = match message {
-            Message::Support { value, .. } => value.round,
-            Message::Cosign { checkpoint, .. } => checkpoint.round,
-            _ => return false,
-        };
-        self.slots.get(&message.bucket()).is_none_or(|slot| slot.bucket.get_next_round() != round)
+    /// Returns bucket `id` if it is in memory.
+    pub fn get_bucket(&self, id: &BucketId) -> Option<&Bucket> {
+        self.slots.get(id).map(|slot| &slot.bucket)
     }
 
     fn get_catch_up_start_us(&self, context: &Context<impl Storage>) -> Option<u64> {

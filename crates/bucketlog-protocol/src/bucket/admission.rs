@@ -5,6 +5,7 @@ use bucketlog_proof::{Digest, ProviderId, SignedEntry};
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
+use crate::verification::EntryCheck;
 use crate::{Message, RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
@@ -24,10 +25,10 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         token: RequestToken,
         entry: SignedEntry,
+        check: EntryCheck,
     ) -> Result<(), StorageError> {
-        let id = entry.entry.header.id();
-        match self.admit_entry(context, id, entry, false)? {
-            Admission::Queued => self.add_waiter(context, &id, token),
+        match self.admit_entry(context, check, entry, false)? {
+            Admission::Queued => self.add_waiter(context, &check.id(), token),
             Admission::Duplicate { sequence } => {
                 let reply = self.prove_saved(context, sequence)?;
                 context.send_reply(token, reply);
@@ -37,24 +38,28 @@ impl Bucket {
         Ok(())
     }
 
+    pub fn is_queued(&self, id: &Digest) -> bool {
+        self.queue.get(id).is_some()
+    }
+
     /// Queues what it can. The sender keeps its own copy, and proposes it if nothing happens.
     pub(super) fn handle_forward(
         &mut self,
         context: &mut Context<impl Storage>,
         sender: &ProviderId,
         entries: Vec<SignedEntry>,
+        checks: &[EntryCheck],
     ) -> Result<(), StorageError> {
         let mut resolved_ids = Vec::new();
-        for entry in entries {
-            let id = entry.entry.header.id();
-            match self.admit_entry(context, id, entry, true)? {
+        for (entry, check) in entries.into_iter().zip(checks) {
+            match self.admit_entry(context, *check, entry, true)? {
                 Admission::Refused(Refusal::Invalid(_)) => {
                     context.statistics.invalid_message_count += 1;
                     break;
                 }
                 Admission::Duplicate { .. }
                 | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }) => {
-                    resolved_ids.push(id);
+                    resolved_ids.push(check.id());
                 }
                 Admission::Queued | Admission::Refused(_) => {}
             }
@@ -90,18 +95,19 @@ impl Bucket {
     fn admit_entry(
         &mut self,
         context: &mut Context<impl Storage>,
-        id: Digest,
+        check: EntryCheck,
         entry: SignedEntry,
         is_delegated: bool,
     ) -> Result<Admission, StorageError> {
         if let Some(refusal) = self.get_membership_refusal() {
             return Ok(Admission::Refused(refusal));
         }
-        if self.queue.get(&id).is_none() {
+        let id = check.id();
+        if !self.is_queued(&id) {
             if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
                 return Ok(Admission::Duplicate { sequence });
             }
-            if let Err(refusal) = self.check_admission(context, &entry, &id, is_delegated) {
+            if let Err(refusal) = self.check_admission(context, &entry, check, is_delegated) {
                 return Ok(Admission::Refused(refusal));
             }
             if self.is_invalid_collapse(context, &entry.entry)? {
@@ -117,7 +123,7 @@ impl Bucket {
         &self,
         context: &Context<impl Storage>,
         entry: &SignedEntry,
-        id: &Digest,
+        check: EntryCheck,
         is_delegated: bool,
     ) -> Result<(), Refusal> {
         if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
@@ -158,7 +164,7 @@ impl Bucket {
         {
             return Err(Refusal::Overloaded);
         }
-        self.verify_entry(context, entry, id).map_err(|error| Refusal::Invalid(error.to_string()))
+        self.verify_entry(context, entry, check).map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {

@@ -13,6 +13,7 @@ use super::quota::count_deleted_sequences;
 use crate::candidate::EntryList;
 use crate::context::{Context, HandlerError};
 use crate::storage::Role;
+use crate::verification::EntryCheck;
 use crate::{Storage, StorageError};
 
 impl Bucket {
@@ -21,17 +22,21 @@ impl Bucket {
         &self,
         context: &Context<impl Storage>,
         signed: &SignedEntry,
-        id: &Digest,
+        check: EntryCheck,
     ) -> Result<(), VerifyError> {
         check_field("bucket", self.id(), signed.entry.header.bucket)?;
-        signed.entry.verify_blob()?;
+        if !check.is_verified() {
+            signed.entry.verify_blob()?;
+            let signature = signed.to_signed_digest_with_id(&check.id(), &context.identity.network)?;
+            context.verifier.verify_signature(&signature)?;
+        }
         match signed.entry.header.kind {
             EntryKind::Blob => (),
             EntryKind::Policy => drop(Policy::from_blob(&signed.entry.blob)?),
             EntryKind::Delete => drop(Deletion::from_blob(&signed.entry.blob)?),
             EntryKind::Collapse => drop(bucketlog_proof::Collapse::from_blob(&signed.entry.blob)?),
         }
-        context.verifier.verify_signature(&signed.to_signed_digest_with_id(id, &context.identity.network)?)
+        Ok(())
     }
 
     pub(super) fn find_in_log(
@@ -67,7 +72,9 @@ impl Bucket {
         context: &Context<impl Storage>,
         proposal: &Proposal,
         list: &EntryList,
+        checks: &[EntryCheck],
     ) -> Result<(), HandlerError> {
+        assert_eq!(checks.len(), list.entries.len(), "each entry needs a check");
         check_field("epoch", self.info.record.epoch, proposal.epoch)?;
         check_field("parent", self.checkpoint.digest(), proposal.parent)?;
         check_field("entry count", proposal.entry_count as usize, list.entries.len())?;
@@ -87,14 +94,14 @@ impl Bucket {
             return Err(reject_proposal("it lists an entry twice"));
         }
         let mut allowance = self.get_round_allowance(proposal.time_ms);
-        for (signed, id) in list.entries.iter().zip(&list.ids) {
+        for ((signed, id), check) in list.entries.iter().zip(&list.ids).zip(checks) {
             if !self.is_authorized(&signed.entry.header) {
                 return Err(reject_proposal("a writer is not authorized"));
             }
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
             // A forwarded entry was verified when it was queued.
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
-                self.verify_entry(context, signed, id)?;
+                self.verify_entry(context, signed, *check)?;
             }
             // One of the two primaries that supported a decided value is honest, and has checked the time.
             if Self::has_premature_horizon(context, &signed.entry.header) && self.decision != Some(proposal.to_value())

@@ -188,7 +188,7 @@ impl Bucket {
             || self.is_copying()
             || is_excluded
             || self.decision.is_some_and(|value| value.round > next_round || !is_finishing)
-            || self.early_proposals.iter().any(|(_, message)| {
+            || self.early_proposals.iter().any(|(_, message, _)| {
                 message.proposal.epoch == self.get_source().epoch
                     && message.proposal.round > next_round + u64::from(is_finishing)
             })

@@ -1,0 +1,259 @@
+//! The first stage of a step, which hashes the entries of many inputs and verifies their signatures in batches.
+//!
+//! It only saves work. A handler verifies, one at a time, whatever this stage has skipped or found in a failed batch.
+
+use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
+use bucketlog_proof::{
+    CachingVerifier, Digest, NetworkId, Signature, SignedCheckpoint, SignedDigest, SignedEntry, Statement,
+    StatementSignature,
+};
+use foldhash::{HashSet, HashSetExt};
+
+use crate::bucket::Bucket;
+use crate::context::Context;
+use crate::message::RelayedVote;
+use crate::relay::RelayMessage;
+use crate::table::BucketTable;
+use crate::{Input, Message, Storage};
+
+/// A group of inputs ends once it has this many entries and statement signatures.
+const GROUP_SIGNATURE_COUNT: usize = 1024;
+/// Verifying this many entries takes over 1 ms, and starting a thread about 50 µs.
+const MIN_THREAD_ENTRY_COUNT: usize = 124;
+
+/// The result for one entry. Only this module can create one.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryCheck {
+    id: Digest,
+    is_verified: bool,
+}
+
+impl EntryCheck {
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    /// Returns true if the blob and the writer's signature are known to be valid.
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+}
+
+/// Verifies a prefix of `inputs`, and caches its valid statement signatures.
+///
+/// Returns the prefix's length, and the results for [`get_entries`] of each of its inputs in turn.
+pub(crate) fn verify_group(
+    context: &Context<impl Storage>,
+    table: &BucketTable,
+    inputs: &[Input],
+) -> (usize, Vec<EntryCheck>) {
+    let capacity = inputs.len().min(GROUP_SIGNATURE_COUNT);
+    let mut group = Group {
+        context,
+        entries: Vec::with_capacity(capacity),
+        signatures: Vec::new(),
+        seen: HashSet::with_capacity(capacity),
+    };
+    let mut admissible_count = context.config.max_queued_entries.saturating_sub(context.usage.queued_entries);
+    let mut length = 0;
+    for input in inputs {
+        match input {
+            Input::Append { entry, .. } => {
+                let bucket = table.get_bucket(&entry.entry.header.bucket);
+                group.add_entries(get_entries(input), bucket, admissible_count > 0);
+                admissible_count = admissible_count.saturating_sub(1);
+            }
+            Input::Fetched { response: Some(response), .. } => {
+                response.checkpoint.iter().for_each(|signed| group.add_checkpoint(signed))
+            }
+            Input::Message { message, .. } => group.add_message(message, table),
+            _ => {}
+        }
+        length += 1;
+        if group.entries.len() + group.signatures.len() >= GROUP_SIGNATURE_COUNT {
+            break;
+        }
+    }
+    let verifier = Verifier { cache: &context.verifier, network: &context.identity.network };
+    (length, verifier.verify_in_parallel(&group.entries, group.signatures, context.config.verifier_thread_count))
+}
+
+pub(crate) fn get_entries(input: &Input) -> &[SignedEntry] {
+    match input {
+        Input::Append { entry, .. } => std::slice::from_ref(entry),
+        Input::Message { message: Message::Propose(message), .. } => &message.entries,
+        Input::Message { message: Message::Forward { entries, .. }, .. } => entries,
+        _ => &[],
+    }
+}
+
+/// Collects the checks that inputs will need. Malformed signatures are left out.
+struct Group<'a, S> {
+    context: &'a Context<S>,
+    entries: Vec<EntryTask<'a>>,
+    signatures: Vec<SignedDigest>,
+    /// One signature covers many statements, and the path of the first is enough to find its digest.
+    seen: HashSet<&'a Signature>,
+}
+
+struct EntryTask<'a> {
+    signed: &'a SignedEntry,
+    /// The entry's bucket, if it is in memory. The entries in its queue are verified already.
+    bucket: Option<&'a Bucket>,
+    /// False if the handler will probably need only the ID.
+    should_verify: bool,
+}
+
+impl<'a, S: Storage> Group<'a, S> {
+    fn add_message(&mut self, message: &'a Message, table: &'a BucketTable) {
+        let is_current =
+            |round| table.get_bucket(&message.bucket()).is_some_and(|bucket| bucket.get_next_round() == round);
+        match message {
+            Message::Propose(message) => {
+                let build_statement = || message.support.kind.to_statement(message.proposal.to_value());
+                self.add_statement(build_statement, &message.support.signature);
+                let bucket = table.get_bucket(&message.proposal.bucket);
+                let is_new = bucket.is_none_or(|bucket| bucket.is_new_proposal(&message.proposal));
+                self.add_entries(&message.entries, bucket, is_new);
+            }
+            Message::Commit(commit) => {
+                self.add_statement(|| Statement::Checkpoint(commit.checkpoint), &commit.cosignature);
+                if let RelayedVote::Signed(vote) = &commit.vote {
+                    self.add_statement(|| Statement::Vote(commit.value), vote);
+                }
+            }
+            Message::Cosign { checkpoint, cosignature, .. } if is_current(checkpoint.round) => {
+                self.add_statement(|| Statement::Checkpoint(*checkpoint), cosignature);
+            }
+            Message::Checkpoint(signed) => self.add_checkpoint(signed),
+            Message::Forward { bucket, entries } => self.add_entries(entries, table.get_bucket(bucket), true),
+            Message::Report(report) => report.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed)),
+            Message::Relay(RelayMessage::Answer { signed: Some(signed), .. }) => {
+                self.add_statement(|| Statement::Fresh(signed.statement), &signed.signature);
+            }
+            // The locked co-signature has the batch signature of the vote.
+            Message::Support { value, support, lock: Some(lock), .. }
+                if lock.is_preferred && is_current(value.round) =>
+            {
+                self.add_statement(|| Statement::Vote(*value), &support.signature);
+            }
+            // A proposer does not verify its votes unless it passes them on.
+            Message::Support { .. } => {}
+            Message::Cosign { .. }
+            | Message::Recover { .. }
+            | Message::Request(_)
+            | Message::Relay(_)
+            | Message::Resolved { .. }
+            | Message::Ready { .. }
+            | Message::Reserve { .. }
+            | Message::Grant { .. } => {}
+        }
+    }
+
+    fn add_entries(&mut self, entries: &'a [SignedEntry], bucket: Option<&'a Bucket>, should_verify: bool) {
+        let should_verify = should_verify && entries.len() <= MAX_ROUND_ENTRIES;
+        self.entries.extend(entries.iter().map(|signed| EntryTask { signed, bucket, should_verify }));
+    }
+
+    fn add_checkpoint(&mut self, signed: &'a SignedCheckpoint) {
+        for (statement, signature) in signed.list_statements() {
+            self.add_statement(|| statement, signature);
+        }
+    }
+
+    fn add_statement(&mut self, build_statement: impl FnOnce() -> Statement, signature: &'a StatementSignature) {
+        if self.seen.insert(&signature.signature) {
+            self.signatures.extend(self.context.hash_statement(&build_statement(), signature).ok());
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Verifier<'a> {
+    cache: &'a CachingVerifier,
+    network: &'a NetworkId,
+}
+
+impl Verifier<'_> {
+    fn verify_in_parallel(
+        self,
+        tasks: &[EntryTask<'_>],
+        signatures: Vec<SignedDigest>,
+        max_thread_count: usize,
+    ) -> Vec<EntryCheck> {
+        let thread_count = max_thread_count.min(tasks.len() / MIN_THREAD_ENTRY_COUNT);
+        if thread_count < 2 {
+            return self.verify_entries(tasks, signatures);
+        }
+        let (own_tasks, other_tasks) = tasks.split_at(tasks.len().div_ceil(thread_count));
+        std::thread::scope(|scope| {
+            let start_thread = |part| scope.spawn(move || self.verify_entries(part, Vec::new()));
+            let threads: Vec<_> = other_tasks.chunks(own_tasks.len()).map(start_thread).collect();
+            let mut checks = self.verify_entries(own_tasks, signatures);
+            checks.extend(threads.into_iter().flat_map(|thread| thread.join().expect("verification does not panic")));
+            checks
+        })
+    }
+
+    /// `signatures` are those of statements. They share the entries' batches.
+    fn verify_entries(self, tasks: &[EntryTask<'_>], mut signatures: Vec<SignedDigest>) -> Vec<EntryCheck> {
+        // A signature of one entry is needed only once, so caching it would cost more than it saves.
+        let mut reusable_indexes: Vec<usize> = (0..signatures.len()).collect();
+        signatures.reserve(tasks.len());
+        let add_signature = |task: &EntryTask<'_>| {
+            let id = task.signed.entry.header.id();
+            if task.should_verify
+                && !task.bucket.is_some_and(|bucket| bucket.is_queued(&id))
+                && let Ok(signed) = task.signed.to_signed_digest_with_id(&id, self.network)
+            {
+                if signatures.last() != Some(&signed) {
+                    reusable_indexes.extend((task.signed.signature.inclusion.size > 1).then_some(signatures.len()));
+                    signatures.push(signed);
+                }
+                return (id, Some(signatures.len() - 1));
+            }
+            (id, None)
+        };
+        let signature_indexes: Vec<_> = tasks.iter().map(add_signature).collect();
+        let is_valid = self.cache.verify_in_batches(&signatures);
+        for index in reusable_indexes.into_iter().filter(|index| is_valid[*index]) {
+            self.cache.insert_valid(signatures[index]);
+        }
+        // The blobs come last, so that the handlers find them in the CPU's cache.
+        let finish_check = |(task, (id, index)): (&EntryTask<'_>, (Digest, Option<usize>))| {
+            let is_signed = index.is_some_and(|index| is_valid[index]);
+            EntryCheck { id, is_verified: is_signed && task.signed.entry.verify_blob().is_ok() }
+        };
+        tasks.iter().zip(signature_indexes).map(finish_check).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{BucketId, Entry, EntryKind, SigningKey, WriteId};
+
+    use super::*;
+
+    #[test]
+    fn threads_keep_the_order_and_verify_no_invalid_entry() {
+        let (key, network) = (SigningKey::from_seed(&[1; 32]), NetworkId([2; 32]));
+        let create_entry = |index: usize| {
+            let write_id = WriteId::from_time(index as u64, [0; 5]);
+            Entry::new(BucketId([3; 32]), EntryKind::Blob, write_id, key.public_key(), vec![4].into()).unwrap()
+        };
+        let sign_pair = |index| SignedEntry::sign_entries([index, index + 1].map(create_entry).into(), &key, &network);
+        let mut entries: Vec<_> = (0..3 * MIN_THREAD_ENTRY_COUNT).step_by(2).flat_map(sign_pair).collect();
+        let (blob_index, signature_index, header_index) = (1, entries.len() - 3, entries.len() - 1);
+        entries[blob_index].entry.blob = vec![5].into();
+        entries[signature_index].signature.signature.0[40] ^= 1;
+        entries[header_index].entry.header.write_id.0[15] ^= 1;
+
+        let tasks =
+            Vec::from_iter(entries.iter().map(|signed| EntryTask { signed, bucket: None, should_verify: true }));
+        let verifier = Verifier { cache: &CachingVerifier::new(1024), network: &network };
+        let checks = verifier.verify_in_parallel(&tasks, Vec::new(), 3);
+        assert!(checks.iter().map(EntryCheck::id).eq(entries.iter().map(|signed| signed.entry.header.id())));
+        assert_eq!([blob_index, signature_index, header_index].map(|index| checks[index].is_verified), [false; 3]);
+        assert!(checks[blob_index + 1..2 * MIN_THREAD_ENTRY_COUNT].iter().all(EntryCheck::is_verified));
+    }
+}
