@@ -16,7 +16,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 
 use crate::random::{create_generator, generate_bytes};
-use crate::{Digest, PublicKey, Signature, VerifyError};
+use crate::{Digest, NetworkId, PublicKey, Signature, Statement, StatementSignature, VerifyError};
 
 /// The SIMD verifier needs 10 KB of tables per signature, so a larger batch evicts the CPU's cache and is no cheaper.
 const MAX_SIMD_BATCH_SIGNATURES: usize = 31;
@@ -98,6 +98,16 @@ pub struct SignedDigest {
 /// Checks signatures. Implementations differ in cost only.
 pub trait SignatureVerifier {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError>;
+
+    /// Returns [`StatementSignature::to_signed_digest`].
+    fn hash_statement(
+        &self,
+        statement: &Statement,
+        signature: &StatementSignature,
+        network: &NetworkId,
+    ) -> Result<SignedDigest, VerifyError> {
+        signature.to_signed_digest(statement, network)
+    }
 }
 
 /// Checks each signature when asked.

@@ -178,6 +178,7 @@ pub struct MerkleTree {
 impl MerkleTree {
     pub fn new(leaf_hashes: Vec<Digest>) -> Self {
         let (size, mut nodes) = (leaf_hashes.len(), leaf_hashes);
+        nodes.reserve_exact(size.saturating_sub(1) + size.next_power_of_two().ilog2() as usize);
         let mut level = 0..size;
         while level.len() > 1 {
             for start in level.clone().step_by(2) {
@@ -244,10 +245,21 @@ pub fn prove_consistency<E>(
 
 /// Returns the root that `path` implies. The path's length and directions are derived from `index` and `size`.
 pub fn compute_root(leaf_hash: Digest, index: u64, size: u64, path: &[Digest]) -> Result<Digest, VerifyError> {
+    compute_root_with(leaf_hash, index, size, path, hash_node)
+}
+
+/// Like [`compute_root`], with `hash_children` in place of [`hash_node`]. It is called once per element of a valid `path`.
+pub(crate) fn compute_root_with(
+    leaf_hash: Digest,
+    index: u64,
+    size: u64,
+    path: &[Digest],
+    hash_children: impl FnMut(&Digest, &Digest) -> Digest,
+) -> Result<Digest, VerifyError> {
     if index >= size {
         return Err(VerifyError::IndexOutOfRange { index, size });
     }
-    fold_path(leaf_hash, 0, index, size, path, |_| ())
+    fold_path(leaf_hash, 0, index, size, path, hash_children, |_| ())
 }
 
 /// Checks that `leaf_hash` is leaf `index` of the tree with `size` and `root`.
@@ -279,7 +291,7 @@ pub fn verify_consistency(
     let mut computed_old_root = *last_peak;
     let extend_old_root = |sibling: &Digest| computed_old_root = hash_node(sibling, &computed_old_root);
     let computed_root =
-        fold_path(*last_peak, old_size.trailing_zeros(), old_size - 1, size, siblings, extend_old_root)?;
+        fold_path(*last_peak, old_size.trailing_zeros(), old_size - 1, size, siblings, hash_node, extend_old_root)?;
     check_root(old_root, computed_old_root)?;
     check_root(root, computed_root)
 }
@@ -309,6 +321,7 @@ fn fold_path(
     index: u64,
     size: u64,
     path: &[Digest],
+    mut hash_children: impl FnMut(&Digest, &Digest) -> Digest,
     mut visit_left_sibling: impl FnMut(&Digest),
 ) -> Result<Digest, VerifyError> {
     if list_siblings(level, index, size).count() != path.len() {
@@ -317,9 +330,9 @@ fn fold_path(
     let mut root = start;
     for (range, sibling) in list_siblings(level, index, size).zip(path) {
         if range.start > index {
-            root = hash_node(&root, sibling);
+            root = hash_children(&root, sibling);
         } else {
-            root = hash_node(sibling, &root);
+            root = hash_children(sibling, &root);
             visit_left_sibling(sibling);
         }
     }

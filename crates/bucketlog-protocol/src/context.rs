@@ -1,10 +1,11 @@
 //! The state that all buckets of a shard share.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bucketlog_proof::{
-    CachingVerifier, MigrationStep, ProviderId, RoundValue, SignatureVerifier, SignedDigest, Statement,
-    StatementSignature, Support, VerifyError,
+    CachingVerifier, MigrationStep, NetworkId, PathCache, ProviderId, RoundValue, SignatureVerifier, SignedDigest,
+    Statement, StatementSignature, Support, VerifyError,
 };
 
 use crate::api::{AppendReply, Refusal};
@@ -57,6 +58,7 @@ pub(crate) struct Context<S> {
     pub identity: Identity,
     pub storage: S,
     pub verifier: Arc<CachingVerifier>,
+    path_cache: RefCell<PathCache>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
@@ -87,6 +89,7 @@ impl<S: Storage> Context<S> {
     pub fn new(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
         Self {
             timeouts: Timeouts::new(&config),
+            path_cache: RefCell::default(),
             config,
             identity,
             storage,
@@ -161,15 +164,7 @@ impl<S: Storage> Context<S> {
     }
 
     pub fn verify_statement(&self, statement: &Statement, signature: &StatementSignature) -> Result<(), VerifyError> {
-        self.verifier.verify_signature(&self.hash_statement(statement, signature)?)
-    }
-
-    pub fn hash_statement(
-        &self,
-        statement: &Statement,
-        signature: &StatementSignature,
-    ) -> Result<SignedDigest, VerifyError> {
-        signature.to_signed_digest(statement, &self.identity.network)
+        signature.verify(statement, &self.identity.network, self)
     }
 
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {
@@ -202,5 +197,20 @@ impl<S: Storage> Context<S> {
     pub fn refuse_append(&mut self, token: RequestToken, refusal: Refusal) {
         self.statistics.refused_append_count += 1;
         self.send_reply(token, AppendReply::Refused(refusal));
+    }
+}
+
+impl<S> SignatureVerifier for Context<S> {
+    fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
+        self.verifier.verify_signature(signed)
+    }
+
+    fn hash_statement(
+        &self,
+        statement: &Statement,
+        signature: &StatementSignature,
+        network: &NetworkId,
+    ) -> Result<SignedDigest, VerifyError> {
+        self.path_cache.borrow_mut().hash_statement(statement, signature, network)
     }
 }

@@ -4,8 +4,8 @@
 
 use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
 use bucketlog_proof::{
-    CachingVerifier, Digest, NetworkId, Signature, SignedCheckpoint, SignedDigest, SignedEntry, Statement,
-    StatementSignature,
+    CachingVerifier, Digest, NetworkId, Signature, SignatureVerifier, SignedCheckpoint, SignedDigest, SignedEntry,
+    Statement, StatementSignature,
 };
 use foldhash::{HashSet, HashSetExt};
 
@@ -163,7 +163,9 @@ impl<'a, S: Storage> Group<'a, S> {
 
     fn add_statement(&mut self, build_statement: impl FnOnce() -> Statement, signature: &'a StatementSignature) {
         if self.seen.insert(&signature.signature) {
-            self.signatures.extend(self.context.hash_statement(&build_statement(), signature).ok());
+            self.signatures.extend(
+                self.context.hash_statement(&build_statement(), signature, &self.context.identity.network).ok(),
+            );
         }
     }
 }

@@ -41,7 +41,7 @@ impl Bucket {
         signed: SignedCheckpoint,
     ) -> Result<VerifiedCheckpoint, VerifyError> {
         check_field("epoch", self.get_source().epoch, signed.checkpoint.epoch)?;
-        signed.verify(&context.identity.network, &self.id(), &self.get_source().primaries, &*context.verifier)
+        signed.verify(&context.identity.network, &self.id(), &self.get_source().primaries, context)
     }
 
     /// Returns the highest checkpoint that this primary knows.
