@@ -13,7 +13,9 @@ use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::bucket::Equivocations;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
+use crate::pool::Pool;
 use crate::receipt_clock::ReceiptClock;
+use crate::round::Round;
 use crate::storage::JournalSequence;
 use crate::timing::{OUT_OF_SPACE_US, Timeouts};
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
@@ -68,6 +70,8 @@ pub(crate) struct Context<S> {
     pub ledger_connected_us: u64,
     pub now: Now,
     pub receipt_clock: ReceiptClock,
+    /// Each has no candidate.
+    pub spare_rounds: Pool<Box<Round>>,
     pub outputs: Vec<Output>,
     pub equivocations: Equivocations,
     /// Statements to sign, each once the journal is durable up to its sequence number.
@@ -101,6 +105,7 @@ impl<S: Storage> Context<S> {
             ledger_connected_us: 0,
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),
+            spare_rounds: Pool::default(),
             outputs: Vec::new(),
             equivocations: Equivocations::default(),
             unsigned: Vec::new(),

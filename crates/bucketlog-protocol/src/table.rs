@@ -9,6 +9,7 @@ use foldhash::{HashMap, HashSet};
 use crate::attempts::AttemptClass;
 use crate::bucket::Bucket;
 use crate::context::{Context, Usage};
+use crate::pool::Pool;
 use crate::{Storage, StorageError};
 
 struct Slot {
@@ -24,6 +25,7 @@ struct Slot {
 #[derive(Default)]
 pub(crate) struct BucketTable {
     slots: HashMap<BucketId, Box<Slot>>,
+    spare_slots: Pool<Box<Slot>>,
     timers: BTreeSet<(u64, BucketId)>,
     /// True if a link has changed, on which the deadlines depend.
     are_timers_invalid: bool,
@@ -50,13 +52,14 @@ impl BucketTable {
                 let Some(state) = context.storage.load_bucket(&id)? else { return Ok(false) };
                 let bucket = Bucket::restore(context, state)?;
                 let usage = Usage::default();
-                entry.insert(Box::new(Slot {
-                    bucket,
-                    usage,
-                    timer_us: None,
-                    is_in_eviction_order: false,
-                    is_queue_changed: false,
-                }))
+                let slot = Slot { bucket, usage, timer_us: None, is_in_eviction_order: false, is_queue_changed: false };
+                entry.insert(match self.spare_slots.take_spare() {
+                    Some(mut spare) => {
+                        *spare = slot;
+                        spare
+                    }
+                    None => Box::new(slot),
+                })
             }
         };
         handle(&mut slot.bucket, context)?;
@@ -175,7 +178,7 @@ impl BucketTable {
             };
             entry.get_mut().is_in_eviction_order = false;
             if entry.get().bucket.is_idle() {
-                entry.remove();
+                self.spare_slots.add_spare(entry.remove());
             }
         }
     }

@@ -6,6 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, ProviderId, RoundValue};
 
+/// The length of an encoded [`TaggedVote`].
+const TAGGED_VOTE_BYTES: usize = 116;
+
 /// A secret of the current link between two providers.
 pub type LinkSecret = [u8; 32];
 
@@ -31,9 +34,9 @@ pub struct TaggedVote {
 impl TaggedVote {
     /// `secret` is that of the link between the two followers.
     pub fn to_tag(&self, secret: &LinkSecret) -> VoteTag {
-        let mut hasher = blake3::Hasher::new_keyed(secret);
-        self.serialize(&mut hasher).expect("writing to a hasher cannot fail");
-        VoteTag { incarnation: self.voter_incarnation, mac: hasher.finalize().into() }
+        let mut bytes = [0; TAGGED_VOTE_BYTES];
+        self.serialize(&mut &mut bytes[..]).expect("the encoding has TAGGED_VOTE_BYTES bytes");
+        VoteTag { incarnation: self.voter_incarnation, mac: blake3::keyed_hash(secret, &bytes).into() }
     }
 
     pub(crate) fn has_tag(&self, secret: &LinkSecret, tag: &VoteTag) -> bool {

@@ -88,7 +88,9 @@ impl Bucket {
                 round.candidates.iter_mut().find(|candidate| candidate.checkpoint == signed.checkpoint)
         {
             self.leadership.record_round(candidate.proposer_index, is_contested, context.now_us());
-            return self.commit_candidate(context, candidate, &signed);
+            self.commit_candidate(context, candidate, &signed)?;
+            round.release_to_pool(context);
+            return Ok(());
         }
         if self.end.is_end_of(&signed.checkpoint) && self.unproven_deletion_count == 0 {
             return self.commit_copied_entries(context, NewEntries::None, self.end.clone(), Some(&signed));

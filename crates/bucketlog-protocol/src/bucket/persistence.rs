@@ -84,7 +84,7 @@ impl Bucket {
     /// Rebuilds a round that a restart interrupted, and signs again what this primary had committed to.
     fn restore_round(&mut self, context: &mut Context<impl Storage>, pending: Pending) -> Result<(), StorageError> {
         let primaries = self.info.record.primaries;
-        let mut round = Round::new(context.now_us());
+        let mut round = Round::new(context);
         round.ballot = pending.ballot;
         round.needs_ledger = true;
         for (stored, staged) in pending.candidates.into_iter().zip(pending.staged) {

@@ -4,6 +4,8 @@ use bucketlog_proof::SignedCheckpoint;
 
 use super::Bucket;
 use super::reservation::Reservation;
+use crate::Storage;
+use crate::context::Context;
 use crate::round::Round;
 use crate::storage::Role;
 
@@ -35,9 +37,9 @@ impl Phase {
     }
 
     /// Enters `Voting`, unless that is the phase already.
-    pub fn join_round(&mut self, now_us: u64) -> &mut Round {
+    pub fn join_round(&mut self, context: &mut Context<impl Storage>) -> &mut Round {
         if let Self::Idle | Self::Reserving(_) = self {
-            *self = Self::Voting(Round::new(now_us));
+            *self = Self::Voting(Round::new(context));
         }
         self.round_mut().expect("a primary that is behind joins no round")
     }

@@ -153,7 +153,7 @@ impl Bucket {
             Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
         candidate.own_kind = Some(SupportKind::Vote);
         let value = candidate.value;
-        let round = self.phase.join_round(context.now_us());
+        let round = self.phase.join_round(context);
         assert!(round.ballot.propose(value.proposal), "propose_entries requires an open ballot");
         // A candidate from before a recovery may be identical.
         round.candidates.retain(|other| other.value != value);

@@ -78,7 +78,7 @@ impl Bucket {
         let mut candidates = self.phase.end_round().map_or_else(Vec::new, |round| round.candidates);
         candidates.retain(|candidate| ballot != Ballot::Open || self.decision == Some(candidate.value));
         if ballot != Ballot::Open || !candidates.is_empty() {
-            self.phase = Phase::Voting(Box::new(Round { ballot, candidates, ..*Round::new(context.now_us()) }));
+            self.phase = Phase::Voting(Box::new(Round { ballot, candidates, ..*Round::new(context) }));
         }
         self.info.incarnation = context.identity.incarnation;
         self.ballot_sequence = self.write_change(context, Change::INFO_AND_PENDING)?;
