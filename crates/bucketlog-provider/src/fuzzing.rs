@@ -1,13 +1,13 @@
 //! Entry points for the fuzz targets of this crate's private formats.
 
 use bucketlog_proof::{DirectVerifier, NetworkId, ProviderId, SignatureVerifier, decode, encode};
-use bucketlog_protocol::Message;
 use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_store::Store;
 
 use crate::metadata;
 use crate::peer::audits::{AUDIT_FRAME_TAG, AuditFrame};
 use crate::peer::link::Hello;
+use crate::peer::messages::decode_message;
 
 /// Decodes `bytes` as a link's handshake, an audit and a message from `peer`. No batch in them may verify as `peer`'s.
 pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
@@ -16,7 +16,7 @@ pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
         assert_eq!(encode(&hello), bytes);
         last_batch = LastBatch::new(batch);
     }
-    if let Ok(message) = decode::<Message>(bytes) {
+    if let Ok(message) = decode_message(bytes) {
         assert_ne!(bytes[0], AUDIT_FRAME_TAG);
         last_batch.observe_message(&peer, &message);
     }

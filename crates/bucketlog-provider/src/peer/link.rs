@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, encode};
+use bucketlog_protocol::Input;
 use bucketlog_protocol::backoff::Backoff;
-use bucketlog_protocol::{Input, Message};
 use bucketlog_rpc::{FrameReader, FrameWriter, LinkStream};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::audits::{self, AUDIT_FRAME_TAG};
-use super::outbox::MAX_FRAME_MESSAGES;
+use super::messages::ReceivedFrame;
 use super::{Outbox, Peer};
 use crate::error::SessionError;
 use crate::session::{Session, StartupCheck};
@@ -108,7 +108,7 @@ async fn start_link(
     mut stream: LinkStream,
     is_preferred: bool,
 ) -> io::Result<()> {
-    let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.last_batch.lock().get_batch() };
+    let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.start_handshake() };
     stream.writer.write_frame(&encode(&hello)).await?;
     let Hello::V1 { boot_id, last_batch } =
         borsh::from_slice(&stream.reader.read_limited_frame(MAX_HELLO_BYTES).await?)?;
@@ -149,7 +149,7 @@ async fn run_link(
     let result = tokio::select! {
         biased;
         result = send_frames(stream.writer, outbox.clone()) => result,
-        result = receive_frames(&session, &peer, stream.reader, &silent_tick_count) => result,
+        result = receive_frames(&session, &peer, &outbox, stream.reader, &silent_tick_count) => result,
         error = keep_alive(&outbox, &silent_tick_count) => Err(error),
     };
     outbox.close();
@@ -174,7 +174,8 @@ async fn send_frames(mut writer: FrameWriter, outbox: Arc<Outbox>) -> io::Result
 
 async fn receive_frames(
     session: &Arc<Session>,
-    peer: &Peer,
+    peer: &Arc<Peer>,
+    outbox: &Arc<Outbox>,
     mut reader: FrameReader,
     silent_tick_count: &AtomicU32,
 ) -> io::Result<()> {
@@ -185,12 +186,12 @@ async fn receive_frames(
             audits::handle_frame(session, peer, bytes)?;
             continue;
         }
-        let (inputs, byte_count) = (decode_frame(peer, &frame)?, frame.len());
-        drop(frame);
-        peer.vote_sample.lock().observe_inputs(&inputs, session.peers.vote_capacity.load(Ordering::Relaxed));
+        let (byte_count, hello_count) = (frame.len(), peer.hello_count.load(Ordering::Relaxed));
+        let frame = ReceivedFrame { bytes: frame, peer: peer.clone(), outbox: outbox.clone(), hello_count };
+        let parts = frame.split_by_shard(session.node.config.threads)?;
         session.counters.received_frames.add(1);
         session.counters.received_bytes.add(byte_count);
-        session.shards.send_inputs(inputs, byte_count).await;
+        session.shards.send_messages(parts, byte_count).await;
     }
 }
 
@@ -206,18 +207,4 @@ async fn keep_alive(outbox: &Outbox, silent_tick_count: &AtomicU32) -> io::Error
         }
     }
     io::ErrorKind::TimedOut.into()
-}
-
-fn decode_frame(peer: &Peer, mut frame: &[u8]) -> io::Result<Vec<Input>> {
-    let mut inputs = Vec::new();
-    let mut last_batch = peer.last_batch.lock();
-    while !frame.is_empty() {
-        if inputs.len() == MAX_FRAME_MESSAGES {
-            return Err(io::Error::other(format!("a frame has more than {MAX_FRAME_MESSAGES} messages")));
-        }
-        let message = Message::deserialize(&mut frame)?;
-        last_batch.observe_message(&peer.id, &message);
-        inputs.push(Input::Message { sender: peer.id, message });
-    }
-    Ok(inputs)
 }

@@ -3,6 +3,7 @@
 pub(crate) mod audits;
 mod fetch;
 pub(crate) mod link;
+pub(crate) mod messages;
 mod outbox;
 mod server;
 mod votes;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::audit::SignedVote;
-use bucketlog_proof::{ProviderId, ProviderRecord};
+use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
@@ -55,6 +56,8 @@ struct Peer {
     /// One permit for each handshake of a link that the peer has dialed.
     handshake_slots: Arc<Semaphore>,
     last_batch: Mutex<LastBatch>,
+    /// The number of handshakes that have read `last_batch`. It changes only under that lock.
+    hello_count: AtomicU32,
     /// True once a handshake has passed the rollback check in this session.
     has_confirmed_disk: AtomicBool,
     fetches: PeerFetches,
@@ -76,17 +79,8 @@ pub(crate) fn register_peer(
             peer.address.send_replace(record.address.clone());
         }
     } else {
-        let peer = Arc::new(Peer {
-            id: record.provider,
-            address: watch::Sender::new(record.address.clone()),
-            link: watch::Sender::new(None),
-            handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
-            last_batch: Mutex::new(LastBatch::new(metadata::load_last_batch(&session.store, &record.provider)?)),
-            has_confirmed_disk: AtomicBool::new(false),
-            fetches: PeerFetches::default(),
-            audits: PeerAudits::default(),
-            vote_sample: Mutex::default(),
-        });
+        let last_batch = metadata::load_last_batch(&session.store, &record.provider)?;
+        let peer = Arc::new(Peer::new(record.provider, record.address.clone(), last_batch));
         table.peers.write().insert(peer.id, peer.clone());
         table.vote_capacity.store(MAX_SAMPLED_VOTES / table.peers.read().len(), Ordering::Relaxed);
         session.spawn_task("dialer", link::maintain_link(session.clone(), peer, startup_check));
@@ -136,6 +130,28 @@ impl PeerTable {
 }
 
 impl Peer {
+    fn new(id: ProviderId, address: String, last_batch: Option<SignedBatch>) -> Self {
+        Self {
+            id,
+            address: watch::Sender::new(address),
+            link: watch::Sender::new(None),
+            handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
+            last_batch: Mutex::new(LastBatch::new(last_batch)),
+            hello_count: AtomicU32::new(0),
+            has_confirmed_disk: AtomicBool::new(false),
+            fetches: PeerFetches::default(),
+            audits: PeerAudits::default(),
+            vote_sample: Mutex::default(),
+        }
+    }
+
+    /// Returns the batch to show to the peer, and makes the shards drop the messages that it does not cover yet.
+    fn start_handshake(&self) -> Option<SignedBatch> {
+        let mut last_batch = self.last_batch.lock();
+        self.hello_count.fetch_add(1, Ordering::Relaxed);
+        last_batch.get_batch()
+    }
+
     /// Returns a client with a connection of its own.
     fn create_client(&self, session: &Session) -> ReplicationClient<Channel> {
         let channel = connect(&session.node.tls, &self.address.borrow(), self.id);

@@ -4,25 +4,30 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use borsh::BorshSerialize;
 use bucketlog_protocol::Message;
 
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 
+use super::messages::{MAX_FRAME_MESSAGES, encode_message};
+
 /// Further messages are dropped while this many bytes wait. The protocol repeats what matters.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// A frame takes no further message once it has this many bytes or `MAX_FRAME_MESSAGES` messages.
 const FULL_FRAME_BYTES: usize = 256 << 10;
-pub(super) const MAX_FRAME_MESSAGES: usize = 1024;
-/// Enough for the statements of any message.
-const STATEMENT_BYTES: usize = 2 << 10;
+/// A frame of at most this many bytes is copied into the previous one, which costs less than a write of its own.
+const MAX_MERGED_BYTES: usize = 32 << 10;
+/// Enough for the header and statements of a frequent message.
+const STATEMENT_BYTES: usize = 1 << 10;
 
-/// What the caller of [`Outbox::queue_message`] must do for the message to be sent.
+/// What the caller of [`Outbox::queue_messages`] must do for the messages to be sent.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum QueueResult {
-    Dropped,
-    /// A flush that is already scheduled covers the message.
+    /// The last `message_count` messages did not fit. The others need a flush.
+    Dropped {
+        message_count: usize,
+    },
+    /// A flush that is already scheduled covers the messages.
     Queued,
     NeedsFlush,
     /// A flush is needed later, unless the flush count has changed by then.
@@ -38,8 +43,6 @@ pub(crate) struct Outbox(Mutex<State>);
 struct State {
     frames: VecDeque<Vec<u8>>,
     last_frame_message_count: usize,
-    /// The length of the frame that was sent last, from which the next one's is estimated.
-    sent_frame_bytes: usize,
     byte_count: usize,
     schedule: Schedule,
     flush_count: u64,
@@ -59,27 +62,19 @@ enum Schedule {
 }
 
 impl Outbox {
-    pub fn queue_message(&self, message: &Message, is_urgent: bool) -> QueueResult {
+    /// Encodes `messages` outside the lock, which all shards share.
+    pub fn queue_messages<'a>(
+        &self,
+        mut messages: impl ExactSizeIterator<Item = &'a Message> + Clone,
+        is_urgent: bool,
+    ) -> QueueResult {
+        while messages.len() > 0 {
+            let (frame, message_count) = encode_frame(&mut messages);
+            if !self.0.lock().add_frame(frame, message_count) {
+                return QueueResult::Dropped { message_count: message_count + messages.len() };
+            }
+        }
         let state = &mut *self.0.lock();
-        if state.is_closed || state.byte_count >= MAX_QUEUED_BYTES {
-            return QueueResult::Dropped;
-        }
-        let is_frame_open = state.frames.back().is_some_and(|frame| frame.len() < FULL_FRAME_BYTES);
-        if !is_frame_open || state.last_frame_message_count == MAX_FRAME_MESSAGES {
-            state
-                .frames
-                .push_back(Vec::with_capacity(state.sent_frame_bytes.min(FULL_FRAME_BYTES) * 3 / 2 + STATEMENT_BYTES));
-            state.last_frame_message_count = 0;
-        }
-        let frame = state.frames.back_mut().expect("a frame is open");
-        let previous_length = frame.len();
-        if let Message::Propose(offer) = message {
-            // Growing by doubling would copy a large round twice.
-            frame.reserve(offer.count_bytes() + STATEMENT_BYTES);
-        }
-        message.serialize(frame).expect("writing to a Vec cannot fail");
-        state.byte_count += frame.len() - previous_length;
-        state.last_frame_message_count += 1;
         match state.schedule {
             Schedule::None | Schedule::LazyFlush if is_urgent => {
                 state.schedule = Schedule::Flush;
@@ -95,17 +90,10 @@ impl Outbox {
 
     /// Flushes, with `frame` after the queued messages. It is dropped if the outbox is full.
     pub fn send_frame(&self, frame: Vec<u8>) {
-        {
-            let state = &mut *self.0.lock();
-            if state.is_closed || state.byte_count >= MAX_QUEUED_BYTES {
-                return;
-            }
-            state.byte_count += frame.len();
-            state.frames.push_back(frame);
-            // No message may be added to it.
-            state.last_frame_message_count = MAX_FRAME_MESSAGES;
+        // It counts as full, because no message may be added to it.
+        if self.0.lock().add_frame(frame, MAX_FRAME_MESSAGES) {
+            self.flush();
         }
-        self.flush();
     }
 
     pub fn flush(&self) {
@@ -154,7 +142,6 @@ impl Outbox {
         if state.schedule == Schedule::Sending {
             if let Some(frame) = state.frames.pop_front() {
                 state.byte_count -= frame.len();
-                state.sent_frame_bytes = frame.len();
                 return Poll::Ready(Some(frame));
             }
             state.schedule = Schedule::None;
@@ -174,9 +161,42 @@ impl Outbox {
     }
 }
 
+impl State {
+    /// Returns false if the outbox is closed or full.
+    fn add_frame(&mut self, frame: Vec<u8>, message_count: usize) -> bool {
+        if self.is_closed || self.byte_count >= MAX_QUEUED_BYTES {
+            return false;
+        }
+        self.byte_count += frame.len();
+        self.last_frame_message_count += message_count;
+        let is_mergeable = frame.len() <= MAX_MERGED_BYTES && self.last_frame_message_count <= MAX_FRAME_MESSAGES;
+        if let Some(last_frame) = self.frames.back_mut().filter(|last| is_mergeable && last.len() < FULL_FRAME_BYTES) {
+            last_frame.extend_from_slice(&frame);
+        } else {
+            self.frames.push_back(frame);
+            self.last_frame_message_count = message_count;
+        }
+        true
+    }
+}
+
+/// Returns a frame with the first of `messages`, and their number.
+fn encode_frame<'a>(messages: &mut (impl Iterator<Item = &'a Message> + Clone)) -> (Vec<u8>, usize) {
+    let (mut capacity, mut message_count) = (0, 0);
+    for message in messages.clone().take(MAX_FRAME_MESSAGES) {
+        (capacity, message_count) = (capacity + STATEMENT_BYTES + message.count_entry_bytes(), message_count + 1);
+        if capacity >= FULL_FRAME_BYTES {
+            break;
+        }
+    }
+    let mut frame = Vec::with_capacity(capacity);
+    messages.take(message_count).for_each(|message| encode_message(message, &mut frame));
+    (frame, message_count)
+}
+
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::{BucketId, encode};
+    use bucketlog_proof::BucketId;
     use futures::{FutureExt, StreamExt};
 
     use super::*;
@@ -185,42 +205,68 @@ mod tests {
         Message::Recover { bucket: BucketId([0; 32]), incarnation }
     }
 
+    fn build_frame(incarnations: &[u32]) -> Vec<u8> {
+        let mut frame = Vec::new();
+        incarnations.iter().for_each(|incarnation| encode_message(&build_message(*incarnation), &mut frame));
+        frame
+    }
+
+    #[test]
+    fn long_list_is_divided_into_frames_in_order() {
+        let (outbox, incarnations) = (Arc::new(Outbox::default()), Vec::from_iter(0..=MAX_FRAME_MESSAGES as u32));
+        let messages = Vec::from_iter(incarnations.iter().copied().map(build_message));
+        assert_eq!(outbox.queue_messages(messages.iter(), true), QueueResult::NeedsFlush);
+        outbox.flush();
+        let frames: Vec<_> = outbox.stream_frames().take(2).collect().now_or_never().unwrap();
+        assert_eq!(frames, Vec::from_iter(incarnations.chunks(MAX_FRAME_MESSAGES).map(build_frame)));
+    }
+
     #[test]
     fn lazy_message_travels_in_order_with_next_urgent_one() {
         let outbox = Arc::new(Outbox::default());
         let mut frames = outbox.clone().stream_frames();
-        assert_eq!(outbox.queue_message(&build_message(1), false), QueueResult::NeedsLazyFlush { flush_count: 0 });
+        assert_eq!(
+            outbox.queue_messages([&build_message(1)].into_iter(), false),
+            QueueResult::NeedsLazyFlush { flush_count: 0 }
+        );
         assert_eq!(frames.next().now_or_never(), None);
 
-        assert_eq!(outbox.queue_message(&build_message(2), true), QueueResult::NeedsFlush);
-        assert_eq!(outbox.queue_message(&build_message(3), true), QueueResult::Queued);
+        assert_eq!(outbox.queue_messages([&build_message(2)].into_iter(), true), QueueResult::NeedsFlush);
+        assert_eq!(outbox.queue_messages([&build_message(3)].into_iter(), true), QueueResult::Queued);
         outbox.flush();
-        assert_eq!(frames.next().now_or_never().unwrap().unwrap(), encode(&[1, 2, 3].map(build_message)));
+        assert_eq!(frames.next().now_or_never().unwrap().unwrap(), build_frame(&[1, 2, 3]));
         assert_eq!(frames.next().now_or_never(), None);
-        assert_eq!(outbox.queue_message(&build_message(4), false), QueueResult::NeedsLazyFlush { flush_count: 1 });
+        assert_eq!(
+            outbox.queue_messages([&build_message(4)].into_iter(), false),
+            QueueResult::NeedsLazyFlush { flush_count: 1 }
+        );
     }
 
     #[test]
     fn separate_frame_takes_no_message() {
         let outbox = Arc::new(Outbox::default());
-        outbox.queue_message(&build_message(1), false);
+        outbox.queue_messages([&build_message(1)].into_iter(), false);
         outbox.send_frame(vec![7]);
-        outbox.queue_message(&build_message(2), false);
+        outbox.queue_messages([&build_message(2)].into_iter(), false);
         let frames: Vec<_> = outbox.stream_frames().take(3).collect().now_or_never().unwrap();
-        assert_eq!(frames, [encode(&build_message(1)), vec![7], encode(&build_message(2))]);
+        assert_eq!(frames, [build_frame(&[1]), vec![7], build_frame(&[2])]);
     }
 
     #[test]
     fn full_outbox_drops_messages_until_it_drains() {
         let outbox = Arc::new(Outbox::default());
         let message = build_message(1);
-        let message_bytes = encode(&message).len();
-        let accepted_count = (0..).take_while(|_| outbox.queue_message(&message, true) != QueueResult::Dropped).count();
+        let message_bytes = build_frame(&[1]).len();
+        let accepted_count = (0..)
+            .take_while(|_| {
+                outbox.queue_messages([&message].into_iter(), true) != QueueResult::Dropped { message_count: 1 }
+            })
+            .count();
         assert_eq!(accepted_count, MAX_QUEUED_BYTES.div_ceil(message_bytes));
 
         outbox.flush();
         let frame = outbox.clone().stream_frames().next().now_or_never().unwrap().unwrap();
         assert_eq!(frame.len(), MAX_FRAME_MESSAGES * message_bytes);
-        assert_eq!(outbox.queue_message(&message, true), QueueResult::Queued);
+        assert_eq!(outbox.queue_messages([&message].into_iter(), true), QueueResult::Queued);
     }
 }

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::ProviderId;
-use bucketlog_protocol::{Message, Output};
+use bucketlog_protocol::Output;
 use bucketlog_rpc::provider::AppendResponse;
 use foldhash::HashMap;
 use tokio::time::Instant;
@@ -27,7 +26,6 @@ struct LazyFlush {
 
 pub(super) struct Dispatcher {
     session: Arc<Session>,
-    urgent_outboxes: Vec<Arc<Outbox>>,
     /// In deadline order.
     lazy_flushes: VecDeque<LazyFlush>,
     replies: HashMap<u64, Vec<AppendResponse>>,
@@ -35,10 +33,11 @@ pub(super) struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(session: Arc<Session>) -> Self {
-        Self { session, urgent_outboxes: Vec::new(), lazy_flushes: VecDeque::new(), replies: HashMap::default() }
+        Self { session, lazy_flushes: VecDeque::new(), replies: HashMap::default() }
     }
 
     pub fn dispatch_outputs(&mut self, outputs: &mut Vec<Output>, now: Instant) {
+        self.send_messages(outputs, now);
         for output in outputs.drain(..) {
             match output {
                 Output::Reply { token, reply } => {
@@ -47,7 +46,7 @@ impl Dispatcher {
                 }
                 Output::RoundReached { token, result } => self.session.clients.finish_round_wait(token, result),
                 Output::Relay(output) => self.session.clients.handle_relay_output(output),
-                Output::Send { peer, message, is_urgent } => self.queue_message(&peer, &message, is_urgent, now),
+                Output::Send { .. } => {}
                 Output::Fetch { peer, request, expected_bytes } => {
                     peer::start_fetch(&self.session, peer, request, expected_bytes)
                 }
@@ -57,7 +56,6 @@ impl Dispatcher {
                 Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),
             }
         }
-        self.urgent_outboxes.drain(..).for_each(|outbox| outbox.flush());
         while let Some(lazy) = self.lazy_flushes.front() {
             if lazy.outbox.get_flush_count() == lazy.flush_count {
                 if lazy.deadline > now + LAZY_SLACK {
@@ -77,16 +75,30 @@ impl Dispatcher {
         self.lazy_flushes.front().map(|lazy| lazy.deadline)
     }
 
-    fn queue_message(&mut self, peer: &ProviderId, message: &Message, is_urgent: bool, now: Instant) {
-        let Some(outbox) = self.session.peers.get_outbox(peer) else {
-            return self.session.counters.dropped_messages.add(1);
-        };
-        match outbox.queue_message(message, is_urgent) {
-            QueueResult::Dropped => self.session.counters.dropped_messages.add(1),
-            QueueResult::Queued => {}
-            QueueResult::NeedsFlush => self.urgent_outboxes.push(outbox),
-            QueueResult::NeedsLazyFlush { flush_count } => {
-                self.lazy_flushes.push_back(LazyFlush { deadline: now + LAZY_DELAY, outbox, flush_count });
+    fn send_messages(&mut self, outputs: &[Output], now: Instant) {
+        let mut sends = Vec::with_capacity(outputs.len());
+        sends.extend(outputs.iter().filter_map(|output| match output {
+            Output::Send { peer, message, is_urgent } => Some((peer, message, *is_urgent)),
+            _ => None,
+        }));
+        // The sort is stable, so each peer's messages keep their order.
+        sends.sort_by_key(|(peer, ..)| *peer);
+        for group in sends.chunk_by(|left, right| left.0 == right.0) {
+            let is_urgent = group.iter().any(|(.., is_urgent)| *is_urgent);
+            let Some(outbox) = self.session.peers.get_outbox(group[0].0) else {
+                self.session.counters.dropped_messages.add(group.len());
+                continue;
+            };
+            match outbox.queue_messages(group.iter().map(|(_, message, _)| *message), is_urgent) {
+                QueueResult::Dropped { message_count } => {
+                    self.session.counters.dropped_messages.add(message_count);
+                    outbox.flush();
+                }
+                QueueResult::Queued => {}
+                QueueResult::NeedsFlush => outbox.flush(),
+                QueueResult::NeedsLazyFlush { flush_count } => {
+                    self.lazy_flushes.push_back(LazyFlush { deadline: now + LAZY_DELAY, outbox, flush_count });
+                }
             }
         }
     }

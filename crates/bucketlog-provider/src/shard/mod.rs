@@ -29,7 +29,6 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let mut dispatcher = Dispatcher::new(session.clone());
     let mut pacer = Pacer::new(node.config.max_step_interval, node.config.threads);
     let mut delivery = Delivery::default();
-    let mut outputs = Vec::new();
     let origin = Instant::now();
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
@@ -38,6 +37,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         let step_time = Instant::now();
         let next_step_time = pacer.schedule_next_step(step_time, &shard.get_statistics());
         mailbox.take_delivery(&mut delivery);
+        delivery.messages.drain(..).for_each(|messages| messages.decode_inputs(&session.peers, &mut delivery.inputs));
         if let Some(hook) = &mut hook {
             hook.intercept_inputs(&mut delivery.inputs, &session.store);
         }
@@ -57,11 +57,10 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             session.position_claim.wait_until_claimed().await;
             is_position_claimed = true;
         }
-        outputs.extend(shard.drain_outputs());
         if let Some(hook) = &mut hook {
-            hook.intercept_outputs(&mut outputs, &session.store);
+            hook.intercept_outputs(shard.outputs_mut(), &session.store);
         }
-        dispatcher.dispatch_outputs(&mut outputs, step_time);
+        dispatcher.dispatch_outputs(shard.outputs_mut(), step_time);
         shard.drain_equivocations().for_each(|statements| reports::report_equivocation(&session, statements));
         *mailbox.statistics.lock() = shard.get_statistics();
 
