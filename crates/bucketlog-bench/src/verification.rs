@@ -358,6 +358,18 @@ impl Verification {
 /// Reads all that `provider` holds, which must extend the handle's checkpoint and have at least `min_size` entries.
 async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result<Vec<LogEntry>, Error> {
     let bucket = bucket.pin_provider(provider)?;
+    loop {
+        // Pages from either side of a collapse entry form no log. Without writes, only a few such entries follow.
+        let (log, min_page_size) = read_pages(&bucket, min_size).await?;
+        if log.iter().skip(min_page_size as usize).all(|entry| entry.get_collapse_number().is_none()) {
+            return Ok(log);
+        }
+    }
+}
+
+/// Returns the entries, and the smallest size of a checkpoint at which any was read.
+async fn read_pages(bucket: &Bucket, min_size: u64) -> Result<(Vec<LogEntry>, u64), Error> {
+    let mut min_page_size = u64::MAX;
     let (mut log, known_size) = (Vec::<LogEntry>::new(), bucket.get_known_checkpoint().size);
     let mut size = match known_size.max(min_size) {
         0 => bucket.read_latest().await?.map_or(0, |entry| entry.checkpoint.size),
@@ -368,7 +380,7 @@ async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result
     while (log.len() as u64) < size {
         let mut entries = bucket.read_range(log.len() as u64..size);
         while let Some(entry) = entries.try_next().await? {
-            size = size.max(entry.checkpoint.size);
+            (size, min_page_size) = (size.max(entry.checkpoint.size), min_page_size.min(entry.checkpoint.size));
             let (blob_length, blob_hash) = describe_blob(&entry);
             let run = entry.collapsed_run.map(|run| {
                 let previous = log.last().and_then(|last| last.run.clone());
@@ -377,7 +389,7 @@ async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result
                     Run { sequences: run.bounds.sequences.clone(), end_offset: run.bounds.bytes.end, subtrees }.into()
                 })
             });
-            let converted = LogEntry {
+            log.push(LogEntry {
                 kind: entry.header.kind as u8,
                 is_deleted: entry.deleted_by.is_some(),
                 write_id: entry.header.write_id.0,
@@ -385,15 +397,8 @@ async fn read_log(bucket: Bucket, provider: ProviderId, min_size: u64) -> Result
                 blob_length,
                 blob_hash,
                 run,
-            };
-            // A run that has grown since the previous page replaces what that page had of it.
-            if let Some(run) =
-                converted.run.as_ref().filter(|_| log.last().is_some_and(|last| last.run != converted.run))
-            {
-                log[run.sequences.start as usize..].fill(converted.clone());
-            }
-            log.push(converted);
+            });
         }
     }
-    Ok(log)
+    Ok((log, min_page_size))
 }

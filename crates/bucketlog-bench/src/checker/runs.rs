@@ -20,7 +20,7 @@ pub struct Run {
 
 impl LogEntry {
     /// Returns a collapse entry's number among the collapse entries of its log, from 1.
-    pub(super) fn get_collapse_number(&self) -> Option<u64> {
+    pub fn get_collapse_number(&self) -> Option<u64> {
         (self.kind == COLLAPSE_KIND).then(|| u128::from_be_bytes(self.write_id) as u64 % (1 << 40))
     }
 }

@@ -66,6 +66,21 @@ fn deletions_survive_power_losses_and_a_wiped_disk() {
 }
 
 #[test]
+fn collapsed_logs_survive_a_power_loss_and_a_wiped_disk() {
+    let fixture = Fixture::new();
+    let rows = "7000,power_loss,provider-0,torn\n7300,start,provider-0\n9000,wipe_disk,provider-0";
+    fixture.write_file("faults.csv", &format!("time_ms,action,target,argument\n{rows}"));
+    let shape = "--providers 3 --ledger-nodes 1 --buckets 4 --provider-setting dispute_retention='5s'";
+    let load = "--rate 200 --duration 12s --read-fraction 0.2 --max-live-blobs 3";
+    let report = fixture.run_bench(&format!("run {shape} {load} --faults faults.csv"));
+    assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
+    assert!(
+        get_count(&report, "collapse_entry_count") > 0 && get_count(&report, "refused_replay_count") > 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn random_faults_cause_no_violation() {
     let load = "--rate 200 --read-fraction 0.2 --buckets 100 --window 2s --duration 20s";
     let report = Fixture::new().run_bench(&format!("run --providers 4 {load} --random-faults --seed 1"));
