@@ -10,13 +10,15 @@ use bucketlog_proof::*;
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
 use bucketlog_protocol::audit::{build_answer, build_exoneration};
 use bucketlog_protocol::collapse::CollapseRules;
+use bucketlog_protocol::message::ProposeMessage;
 use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, NewEntries};
-use bucketlog_protocol::{Identity, Input, LogReader, Now, Shard, ShardConfig, Storage};
+use bucketlog_protocol::{Identity, Input, LogReader, Message, Now, Shard, ShardConfig, Storage};
 use bucketlog_sim::disk::{Disk, SharedDisk};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
 
 const SEED_COUNT: u64 = 40;
+const UNIX_MS: u64 = 1_800_000_000_000;
 const ROUND_COUNT: usize = 150;
 
 /// The log as the other two primaries hold it.
@@ -145,8 +147,8 @@ impl Source {
         let (key, network) = (self.topology.provider_keys[0].clone(), self.topology.network);
         let identity = Identity { key, network, incarnation: 0, boot_id: 0, losses: Default::default() };
         let mut shard = Shard::with_verifier(ShardConfig::default(), identity, disk.clone(), self.verifier.clone());
-        inputs.insert(0, Input::Bucket(self.record));
-        shard.step(&mut inputs, Now { monotonic_us: 0, unix_ms: 0 }).unwrap();
+        inputs.splice(0..0, [Input::LedgerLink { is_connected: true }, Input::Bucket(self.record)]);
+        shard.step(&mut inputs, Now { monotonic_us: 0, unix_ms: UNIX_MS }).unwrap();
     }
 
     fn sign_checkpoint(&self, checkpoint: Checkpoint) -> SignedCheckpoint {
@@ -185,6 +187,33 @@ impl Source {
                 return previous.unwrap();
             }
         }
+    }
+
+    /// Saves the collapse of the first 100 blobs, and returns its value and its proposal.
+    fn propose_collapse(&mut self) -> (RoundValue, Input) {
+        let (parent, BucketRecord { bucket, .. }) = (self.get_state().checkpoint, self.record);
+        let (key, proposer) = (self.topology.provider_keys[1].clone(), self.topology.get_provider_id(1));
+        let collapse = Collapse { runs: vec![RunBounds { sequences: 0..100, bytes: 0..400 }] };
+        let entry = collapse.to_entry(bucket, proposer, Horizon { write_time_us: 999, collapse_count: 1 }).unwrap();
+        self.save_entries(vec![entry.clone()]);
+        let (entries_root, round) = (entry::build_entry_tree([entry.header.id()].into_iter()).root(), parent.round + 1);
+        let proposal = Proposal {
+            bucket,
+            epoch: 0,
+            round,
+            proposer,
+            parent: parent.digest(),
+            entry_count: 1,
+            entries_root,
+            time_ms: UNIX_MS,
+        };
+        let support = Support {
+            kind: SupportKind::Vote,
+            signature: self.sign_statement(1, Statement::Vote(proposal.to_value())),
+        };
+        let entries = SignedEntry::sign_entries(vec![entry], &key, &self.topology.network).into();
+        let message = Message::Propose(ProposeMessage { proposal, entries, support, third_vote: None });
+        (proposal.to_value(), Input::Message { sender: proposer, message })
     }
 
     /// Returns a source with `count` deleted blobs, and a copy of it.
@@ -234,9 +263,23 @@ fn copy_refuses_a_forged_run_whose_counts_could_overflow() {
         let target = Checkpoint { round: 1, size: 1, byte_count: 1, ..Checkpoint::initial(bucket) };
         let request = FetchRequest { bucket, first_sequence: 0, max_count: 9 };
         let fetched = source.build_fetched(request, source.forge_run(size, byte_count));
-        source.run_shard(&disk, vec![Input::Checkpoint(source.sign_checkpoint(target).into()), fetched]);
+        source.run_shard(&disk, vec![Input::Checkpoint(source.sign_checkpoint(target).into())]);
+        assert!(disk.load_bucket(&bucket).unwrap().unwrap().pending.is_some());
+        source.run_shard(&disk, vec![fetched]);
         let state = disk.load_bucket(&bucket).unwrap().unwrap();
         assert_eq!((state.end.frontier.size(), state.checkpoint.size), (expected_size, expected_size));
+    }
+}
+
+#[test]
+fn collapse_gets_a_vote_only_if_the_clock_of_the_ledger_shows_its_age() {
+    for (time_ms, expected) in [(Some(UNIX_MS), true), (Some(1000), false), (None, false)] {
+        let (mut source, disk) = Source::with_deleted_blobs(100);
+        let reading = time_ms.map(|time_ms| Input::LedgerTime { time_ms });
+        let inputs = reading.into_iter().chain([source.propose_collapse().1]).collect();
+        source.run_shard(&disk, inputs);
+        let has_voted = !disk.0.borrow().current.list_candidates(&source.record.bucket).is_empty();
+        assert_eq!(has_voted, expected, "ledger time {time_ms:?}");
     }
 }
 
