@@ -66,6 +66,7 @@ checkpoint's peaks, and voters check its byte bounds. `collapsed_copy` simulates
 | 153 | The same clock let a primary propose an entry that the other honest one refused for an hour, also after the ledger had decided it. | A decided value's time is not checked again. |
 | 65 | A read had two known sizes in different runs. The collapse entry of one also listed an older part of the other, and the device used that. | It uses the latest entry. |
 | 2118 | A primary that the adversary kept one round behind answered an expired write with `CatchingUp`, so the client never finished. | The horizon never falls, so that refusal needs no current log. |
+| 18865 with migrations | A primary crashed between a collapse entry's run records and its checkpoint. It could not serve the runs, the second primary needed them to co-sign the round again, and the third was dead. | The checkpoint is first journaled with the pending round, and a restart finishes the commit. |
 | 369 of the collusion simulation | The honest primary copied a forged run across a size that it had co-signed, and co-signed again. The colluders had the hashes to prove the conflict, and so could have it slashed. | The ledger does not slash a conflict that needs a prefix proof. |
 
 For the last, the primary cannot check the run. Abstaining after such a copy would cost honest buckets a voter, and a new boot ID for one bucket would need its own signature

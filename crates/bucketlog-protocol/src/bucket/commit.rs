@@ -81,6 +81,14 @@ impl Bucket {
         if let Some(cosigned) = cosigned.filter(|cosigned| *cosigned != signed.checkpoint) {
             self.abandoned_checkpoint = Some(Box::new(cosigned));
         }
+        let is_committed_collapse = |candidate: &Candidate| {
+            candidate.list.entries.last().is_some_and(|last| last.entry.header.kind == EntryKind::Collapse)
+                && candidate.checkpoint == signed.checkpoint
+        };
+        if self.phase.round().is_some_and(|round| round.candidates.iter().any(is_committed_collapse)) {
+            // Its runs precede the checkpoint in the journal, and no peer can copy them without that checkpoint.
+            self.write_commit_intent(context, &signed)?;
+        }
         self.keep_lost_proposal(Some(&signed.checkpoint));
         if let Some(mut round) = self.phase.end_round()
             && let is_contested = round.candidates.len() > 1

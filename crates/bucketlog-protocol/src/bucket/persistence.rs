@@ -76,7 +76,10 @@ impl Bucket {
             bucket.restore_lost_proposal(context, *staged)?;
         }
         if pending.ballot != Ballot::Open || !pending.candidates.is_empty() {
+            // Only `write_commit_intent` stores a target beside a round.
+            let intent = bucket.phase.target().cloned();
             bucket.restore_round(context, pending)?;
+            intent.map(|signed| bucket.apply_checkpoint(context, signed)).transpose()?;
         }
         Ok(bucket)
     }
@@ -136,6 +139,27 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         change: Change<'_>,
     ) -> Result<JournalSequence, StorageError> {
+        let pending = self.to_pending(change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint));
+        self.write_update(context, change, pending)
+    }
+
+    /// Journals that the round ends with `signed`, so that a restart finishes a commit that takes several records.
+    pub(super) fn write_commit_intent(
+        &self,
+        context: &mut Context<impl Storage>,
+        signed: &SignedCheckpoint,
+    ) -> Result<(), StorageError> {
+        let target = Some(Box::new(signed.clone()));
+        let pending = self.to_pending(&self.checkpoint).map(|pending| Pending { target, ..pending });
+        self.write_update(context, Change::PENDING_ONLY, pending).map(drop)
+    }
+
+    fn write_update(
+        &self,
+        context: &mut Context<impl Storage>,
+        change: Change<'_>,
+        pending: Option<Pending>,
+    ) -> Result<JournalSequence, StorageError> {
         context.storage.write_update(BucketUpdate {
             info: &self.info,
             is_info_changed: change.is_info_changed,
@@ -144,7 +168,7 @@ impl Bucket {
             entries: change.entries,
             staged_hashes: change.staged_hashes,
             checkpoint: change.checkpoint,
-            pending: self.to_pending(change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint)).as_ref(),
+            pending: pending.as_ref(),
         })
     }
 

@@ -283,6 +283,27 @@ fn collapse_gets_a_vote_only_if_the_clock_of_the_ledger_shows_its_age() {
     }
 }
 
+#[test]
+fn primary_serves_its_log_after_a_crash_at_each_record_of_a_collapse() {
+    let mut sizes = Vec::new();
+    for lost_count in 0..4 {
+        let (mut source, disk) = Source::with_deleted_blobs(100);
+        let ((value, proposal), bucket) = (source.propose_collapse(), source.record.bucket);
+        let checkpoint = Input::Checkpoint(source.disk.get_checkpoint(&bucket).unwrap().unwrap().into());
+        source.run_shard(&disk, vec![Input::Decision(value), proposal]);
+        source.run_shard(&disk, vec![checkpoint]);
+        let sequence = disk.0.borrow().current.sequence - lost_count;
+        disk.0.borrow_mut().complete_sync(sequence);
+        let image = disk.0.borrow().durable.clone();
+        disk.0.borrow_mut().load_image(image);
+        source.run_shard(&disk, vec![Input::Resume(bucket)]);
+        let response = read_range(&disk, &bucket, 0, 1).unwrap();
+        assert!(response.range.is_some(), "the last {lost_count} records were lost");
+        sizes.push(response.checkpoint.unwrap().checkpoint.size);
+    }
+    assert_eq!(sizes, [102, 102, 102, 101]);
+}
+
 fn run_seed(seed: u64) {
     let (mut source, disk, mut random) = (Source::new(), SharedDisk::default(), Random::from_seed(seed));
     let copy_probability = [0.1, 0.3, 0.6][random.draw_index(3)];
