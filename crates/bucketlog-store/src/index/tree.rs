@@ -20,6 +20,8 @@ use super::writeback::{TableDirectory, Writeback, WritebackFactory};
 use super::{Key, Memtable, Table};
 use crate::progress::is_data_unreadable;
 
+const COPIED_ROW_COUNT: usize = 128;
+
 /// Tables with ascending, disjoint key ranges.
 type Run = Vec<lsm_tree::Table>;
 
@@ -122,13 +124,19 @@ impl Tree {
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
         for table_index in 0..Table::COUNT {
             for memtable in memtables {
-                for (key, value) in memtable.list_sorted_rows(table_index) {
-                    let result = match value {
-                        [] => ingestion.write_tombstone(key.as_slice()),
-                        _ => ingestion.write(key.as_slice(), value),
-                    };
-                    result.map_err(convert_error)?;
-                    writeback.add_row(key.as_slice().len() + value.len())?;
+                let mut rows = memtable.list_sorted_rows(table_index).peekable();
+                while rows.peek().is_some() {
+                    // Sorted rows are scattered in memory. These short loops let their cache misses overlap.
+                    let chunk = Vec::from_iter(rows.by_ref().take(COPIED_ROW_COUNT));
+                    let values = Vec::from_iter(chunk.iter().map(|(_, value)| Slice::from(*value)));
+                    for ((key, _), value) in chunk.iter().zip(values) {
+                        writeback.add_row(key.as_slice().len() + value.len())?;
+                        let result = match value.is_empty() {
+                            true => ingestion.write_tombstone(key.as_slice()),
+                            false => ingestion.write(key.as_slice(), value),
+                        };
+                        result.map_err(convert_error)?;
+                    }
                 }
             }
         }
