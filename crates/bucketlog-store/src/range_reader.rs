@@ -24,6 +24,7 @@ const CHUNK_ROW_COUNT: u64 = 256;
 /// Two entries are fetched by one read if at most this many other bytes lie between them.
 const MAX_SPAN_GAP_BYTES: u64 = 4096;
 const MAX_SPAN_BYTES: u64 = 4 << 20;
+const MIN_SCAN_ROW_COUNT: usize = 256;
 
 /// The bytes of one read, and the entries in them.
 struct Span<'a> {
@@ -112,11 +113,18 @@ impl Shared {
     /// Returns the entries of `rows` up to the first damaged one.
     pub fn read_intact_entries(&self, rows: &[&EntryRow]) -> Result<Vec<StoredEntry>, StorageError> {
         let spans = self.list_spans(rows);
-        spans.iter().skip(1).for_each(|span| self.journal.prefetch_bytes(span.location));
+        spans
+            .iter()
+            .skip(1)
+            .filter(|span| !self.is_scan(span))
+            .for_each(|span| self.journal.prefetch_bytes(span.location));
         let read_bytes = |location| self.journal.read_bytes(location).map(|bytes| bytes.map(Bytes::from));
         let mut entries = Vec::with_capacity(rows.len());
         for span in spans {
-            let span_bytes = read_bytes(span.location)?;
+            // The cached read reports any error.
+            let scanned =
+                self.is_scan(&span).then(|| self.journal.segments.read_uncached(span.location).ok()).flatten();
+            let span_bytes = if scanned.is_some() { scanned } else { read_bytes(span.location)? };
             for row in span.rows {
                 let entry = match &span_bytes {
                     Some(bytes) => self.verify_entry(bytes, span.location.position, row),
@@ -129,6 +137,11 @@ impl Shared {
             }
         }
         Ok(entries)
+    }
+
+    /// Returns true if `span` is part of a copy or an export, which reads each byte once and would only fill the page cache.
+    fn is_scan(&self, span: &Span<'_>) -> bool {
+        span.rows.len() >= MIN_SCAN_ROW_COUNT && span.location.get_end() <= self.journal.progress.get_durable_sequence()
     }
 
     /// Returns the entry of `row` from `bytes`, which start at journal position `start`, if it is intact.

@@ -94,12 +94,19 @@ impl ExtentTable {
     }
 
     /// Fills `bytes` as a read of the original segment at `offset` would, with zeros for the records that are gone.
-    pub fn read_exact_at(&self, file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    /// `read_records` reads from `file` at a file offset.
+    pub fn read_exact_at(
+        &self,
+        file: &File,
+        bytes: &mut [u8],
+        offset: u64,
+        read_records: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         let parts = self.list_parts(file, offset..offset + bytes.len() as u64)?;
         // The parts are adjacent in the file. They are read at once, then moved to their offsets, the last first.
         let mut packed_length: usize = parts.iter().map(|part| part.length as usize).sum();
         let packed = bytes.get_mut(..packed_length).ok_or(io::ErrorKind::InvalidData)?;
-        file.read_exact_at(packed, parts.first().map_or(0, |part| part.file_offset.into()))?;
+        read_records(packed, parts.first().map_or(0, |part| part.file_offset.into()))?;
         let mut filled_start = bytes.len();
         for part in parts.iter().rev() {
             let (start, length) = ((part.offset - offset) as usize, part.length as usize);

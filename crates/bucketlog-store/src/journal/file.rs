@@ -1,16 +1,17 @@
 //! The file operations that write the journal. Tests wrap them to inject faults.
 
 use std::fmt::Debug;
-use std::fs::File;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 #[cfg(target_os = "linux")]
 use bucketlog_fs::sync_directory;
+use bytes::Bytes;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
-use super::batch::BLOCK_BYTES;
+use super::batch::{BLOCK_BYTES, BUFFER_ALIGNMENT};
 
 pub trait FileLayer: Debug + Send + Sync {
     /// Creates an empty file at `path`, replacing any other, and makes its directory entry durable.
@@ -46,7 +47,11 @@ impl FileLayer for DiskLayer {
     fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
         let buffered = File::create(path)?;
         path.parent().map_or(Ok(()), sync_directory)?;
-        Ok(Box::new(DiskFile { alignment: get_direct_alignment(&buffered), buffered, direct: open_direct(path) }))
+        Ok(Box::new(DiskFile {
+            alignment: get_direct_alignment(&buffered),
+            buffered,
+            direct: open_direct(File::options().write(true), path),
+        }))
     }
 
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
@@ -73,14 +78,26 @@ impl SegmentFile for DiskFile {
 }
 
 #[cfg(target_os = "linux")]
-fn open_direct(path: &Path) -> Option<File> {
+pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> Option<File> {
     use std::os::unix::fs::OpenOptionsExt;
-    File::options().write(true).custom_flags(nix::libc::O_DIRECT).open(path).ok()
+    options.custom_flags(nix::libc::O_DIRECT).open(path).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct(_path: &Path) -> Option<File> {
+pub(super) fn open_direct(_options: &mut OpenOptions, _path: &Path) -> Option<File> {
     None
+}
+
+/// Reads `length` bytes at `offset` from a file of [`open_direct`].
+pub(super) fn read_direct(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let skipped_length = offset as usize % BUFFER_ALIGNMENT;
+    let aligned_length = (skipped_length + length).next_multiple_of(BUFFER_ALIGNMENT);
+    let mut buffer = vec![0; aligned_length + BUFFER_ALIGNMENT];
+    let start = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
+    if file.read_at(&mut buffer[start..][..aligned_length], offset - skipped_length as u64)? < skipped_length + length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(Bytes::from(buffer).slice(start + skipped_length..start + skipped_length + length))
 }
 
 /// Returns the alignment of direct I/O. Kernels that do not report one support no sector above [`BLOCK_BYTES`].

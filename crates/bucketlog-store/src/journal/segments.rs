@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_fs::sync_directory;
+use bytes::Bytes;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use super::compacted::ExtentTable;
-use super::file::{disable_read_ahead, prefetch_bytes};
+use super::file::{disable_read_ahead, open_direct, prefetch_bytes, read_direct};
 use super::frame::Location;
 use crate::directory::ignore_missing;
 
@@ -198,6 +199,18 @@ impl Segments {
         Ok(bytes)
     }
 
+    /// Like [`Self::read_bytes`], but bypasses the page cache. It fails where the file system has no direct I/O.
+    pub fn read_uncached(&self, location: Location) -> io::Result<Bytes> {
+        let (reader, offset) = self.open_reader(location.position)?;
+        let (file, length) = (reader.direct_file.as_ref().ok_or(io::ErrorKind::Unsupported)?, location.length as usize);
+        let Some(table) = &reader.table else { return read_direct(file, offset, length) };
+        let mut bytes = vec![0; length];
+        table.read_exact_at(&reader.file, &mut bytes, offset, |records, offset| {
+            read_direct(file, offset, records.len()).map(|read| records.copy_from_slice(&read))
+        })?;
+        Ok(bytes.into())
+    }
+
     /// Returns true if compaction has removed the record at `location`.
     pub fn is_removed(&self, location: Location) -> bool {
         self.open_reader(location.position).is_ok_and(|(reader, offset)| {
@@ -223,11 +236,12 @@ impl Segments {
         let segments = self.segments.read();
         let (&start, &segment) = segments.range(..=position).next_back().ok_or(io::ErrorKind::NotFound)?;
         let reader = self.open_files.get_or_insert_with(&start, || {
-            let file = File::open(self.build_path(start, segment))?;
+            let path = self.build_path(start, segment);
+            let (file, direct_file) = (File::open(&path)?, open_direct(File::options().read(true), &path));
             disable_read_ahead(&file)?;
             let load_table = if segment.end.is_some() { ExtentTable::load::<u64> } else { ExtentTable::load::<u32> };
             let table = segment.compacted_bytes.map(|_| load_table(&file)).transpose()?;
-            io::Result::Ok(Arc::new(SegmentReader { file, table }))
+            io::Result::Ok(Arc::new(SegmentReader { file, direct_file, table }))
         })?;
         Ok((reader, position - start))
     }
@@ -255,6 +269,7 @@ fn parse_file_name(path: &Path) -> Option<(u64, Option<u64>, &str)> {
 /// Reads a segment by its original offsets, whether or not it is compacted.
 pub(crate) struct SegmentReader {
     file: File,
+    direct_file: Option<File>,
     table: Option<ExtentTable>,
 }
 
@@ -278,7 +293,9 @@ impl SegmentReader {
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         match &self.table {
-            Some(table) => table.read_exact_at(&self.file, bytes, offset),
+            Some(table) => {
+                table.read_exact_at(&self.file, bytes, offset, |bytes, offset| self.file.read_exact_at(bytes, offset))
+            }
             None => self.file.read_exact_at(bytes, offset),
         }
     }

@@ -249,3 +249,17 @@ fn scrub_lists_each_damaged_entry_and_repair_restores_it() {
     assert_eq!(scrub_store(), []);
     verify_buckets(&buckets, &store).unwrap();
 }
+
+#[test]
+fn long_range_of_small_entries_is_read_from_a_segment_and_from_its_compacted_file() {
+    let disk = TestDisk::with_eager_compaction();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[200_000; 8]);
+    bucket.save(&mut store, &[9; 1500]);
+    store.sync_journal().unwrap();
+    bucket.verify(&store).unwrap();
+    bucket.delete(&mut store, 0..8).unwrap();
+    store.compact_journal().unwrap();
+    assert!(store.get_statistics().journal_file_bytes < 1_600_000);
+    bucket.verify(&store).unwrap();
+}
