@@ -55,7 +55,7 @@ impl StoreConfig {
             cache_bytes: 64 << 20,
             min_free_bytes: 1 << 30,
             max_unsynced_bytes: 64 << 20,
-            max_sync_delay: Duration::from_millis(4),
+            max_sync_delay: Duration::from_millis(2),
             segment_bytes: 1 << 30,
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,

@@ -5,11 +5,12 @@
 
 use std::time::{Duration, Instant};
 
-/// A sync takes longer than the interval of a few buckets, so their clients are not delayed.
+/// This many buckets with open rounds cause no delay, which would slow the few clients that wait for each write.
+const UNPACED_BUCKET_COUNT: usize = 16;
 const INTERVAL_PER_PENDING_BUCKET: Duration = Duration::from_micros(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// A batch of this size has amortized its sync, and waiting after it would only leave the disk idle.
-const MIN_UNPACED_BATCH_BYTES: u64 = 2 << 20;
+const MIN_UNPACED_BATCH_BYTES: u64 = 1 << 20;
 
 pub(super) struct SyncPacer {
     max_interval: Duration,
@@ -30,7 +31,8 @@ impl SyncPacer {
         count_pending_buckets: impl FnOnce() -> usize,
     ) -> Duration {
         if start_time >= self.sample_time + SAMPLE_INTERVAL {
-            let bucket_count = u32::try_from(count_pending_buckets()).unwrap_or(u32::MAX);
+            let bucket_count =
+                u32::try_from(count_pending_buckets().saturating_sub(UNPACED_BUCKET_COUNT)).unwrap_or(u32::MAX);
             (self.interval, self.sample_time) =
                 ((INTERVAL_PER_PENDING_BUCKET * bucket_count).min(self.max_interval), start_time);
         }
@@ -51,7 +53,8 @@ mod tests {
             pacer.get_interval(time, batch_bytes, || bucket_count)
         };
         assert_eq!(get_interval(4096, usize::MAX), max_interval);
-        assert_eq!(get_interval(4096, 1), INTERVAL_PER_PENDING_BUCKET);
+        assert_eq!(get_interval(4096, UNPACED_BUCKET_COUNT), Duration::ZERO);
+        assert_eq!(get_interval(4096, UNPACED_BUCKET_COUNT + 1), INTERVAL_PER_PENDING_BUCKET);
         assert_eq!(get_interval(MIN_UNPACED_BATCH_BYTES, 1000), Duration::ZERO);
     }
 }
