@@ -20,8 +20,8 @@ pub(super) fn prepare_process() -> Result<()> {
         let is_parent_running = getppid().is_some_and(|pid| pid.as_raw_pid().to_string() == parent_pid);
         ensure!(is_parent_running, "parent process {parent_pid} has exited");
     }
-    // Most messages are freed by another thread. By default their full pages are abandoned and then reclaimed, at a cost.
-    mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, -1);
+    // With transparent huge pages, the default keeps 2 MiB resident while any part of it is in use. The unit is KiB.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     let filter = EnvFilter::try_from_env("BUCKETLOG_LOG").unwrap_or_else(|_| "warn,bucketlog=info".into());
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
