@@ -28,9 +28,10 @@ pub struct StoredCheckpoint {
 impl LogReader for Store {
     /// On a thread other than the bucket's writer, `pending` may be newer than the other fields.
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
-        let Some(head) = self.shared.load_head(bucket)? else { return Ok(None) };
-        let pending =
-            self.shared.state.get_stripe(self.shared.hasher.hash_bucket(bucket)).read().get_pending(bucket)?;
+        let (shared, key) = (&*self.shared, self.shared.hasher.hash_bucket(bucket));
+        let head = shared.state.load_head(&shared.tree, key, *bucket);
+        let Some(head) = head.map_err(|error| shared.handle_index_error(error))? else { return Ok(None) };
+        let pending = shared.state.get_stripe(key).read().get_pending(bucket)?;
         Ok(Some(BucketState { info: head.info.into_owned(), end: head.end, checkpoint: head.checkpoint, pending }))
     }
 

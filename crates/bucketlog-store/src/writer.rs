@@ -132,6 +132,7 @@ impl Store {
 
     fn journal_update(&self, update: BucketUpdate<'_>, is_log_deleted: bool) -> Result<JournalSequence, StorageError> {
         let shared = &*self.shared;
+        let hashes = if let NewEntries::Copied { hashes, .. } = update.entries { hashes } else { update.staged_hashes };
         let record = UpdateRecord {
             bucket: update.info.record.bucket,
             previous_size: update.previous_end.frontier.size(),
@@ -139,7 +140,8 @@ impl Store {
             is_log_deleted,
             is_near_quota: is_near_quota(&update),
             info: update.is_info_changed.then_some(Cow::Borrowed(update.info)),
-            entries: self.summarize_entries(update.entries, update.previous_end)?,
+            entries: self
+                .summarize_entries(update.entries, list_entry_ids(hashes, update.previous_end.frontier.size()))?,
             max_write_time_us: update
                 .entries
                 .iter()
@@ -169,7 +171,6 @@ impl Store {
             end: update.previous_end.clone(),
             checkpoint: *update.previous_checkpoint,
         };
-        let hashes = if let NewEntries::Copied { hashes, .. } = update.entries { hashes } else { update.staged_hashes };
         let mut update =
             PreparedUpdate::new(&shared.state, &shared.tree, bucket_key, record, head, stored_prefix.is_none())
                 .map_err(|error| shared.handle_index_error(error))?;
@@ -201,10 +202,10 @@ impl Store {
     fn summarize_entries(
         &self,
         entries: NewEntries<'_>,
-        start: &LogPosition,
+        mut known_ids: impl Iterator<Item = Digest>,
     ) -> Result<Vec<EntrySummary>, StorageError> {
-        let summarize_entry = |entry: &Entry, id: Option<Digest>, deleted_by, location| EntrySummary {
-            id: id.unwrap_or_else(|| entry.header.id()),
+        let mut summarize_entry = |entry: &Entry, deleted_by, location| EntrySummary {
+            id: known_ids.next().unwrap_or_else(|| entry.header.id()),
             blob: BlobState {
                 length: entry.header.blob_length,
                 is_deletable: entry.header.kind == EntryKind::Blob,
@@ -214,8 +215,7 @@ impl Store {
         };
         match entries {
             NewEntries::None => Ok(Vec::new()),
-            NewEntries::Copied { entries, deleted_by, mut hashes } => {
-                let mut log_end = start.clone();
+            NewEntries::Copied { entries, deleted_by, .. } => {
                 check_write_size(entries.iter())?;
                 let records = EncodedRecords::from_entries(entries.iter().map(|entry| (entry, ())));
                 let mut end = self.shared.journal.start_append()?.append_encoded(&records).position;
@@ -223,8 +223,7 @@ impl Store {
                     let location =
                         Location { position: end, length: EMPTY_ENTRY_RECORD_BYTES + entry.blob.len() as u32 };
                     end = location.get_end();
-                    let id = log_end.append_hashed_entry(&mut hashes, 0).map(|(id, _)| id);
-                    summarize_entry(entry, id, deleted_by, location)
+                    summarize_entry(entry, deleted_by, location)
                 };
                 Ok(entries.iter().zip(deleted_by).map(summarize_copy).collect())
             }
@@ -233,7 +232,7 @@ impl Store {
                 let mut position = staged.position;
                 for signed in entries {
                     let length = (HEADER_BYTES + borsh::object_length(&(&signed.entry, &signed.signature))?) as u32;
-                    summaries.push(summarize_entry(&signed.entry, None, None, Location { position, length }));
+                    summaries.push(summarize_entry(&signed.entry, None, Location { position, length }));
                     position += u64::from(length);
                 }
                 let length = position - staged.position;
@@ -244,6 +243,11 @@ impl Store {
             }
         }
     }
+}
+
+/// Lists the IDs in `hashes`, which has each entry's ID, its leaf and the nodes that it completes.
+fn list_entry_ids(mut hashes: &[Digest], first_sequence: u64) -> impl Iterator<Item = Digest> {
+    (first_sequence..).map_while(move |sequence| Some(hashes.split_off(..2 + sequence.trailing_ones() as usize)?[0]))
 }
 
 /// Returns true if a checkpoint on either side of `update` could prove that some blob did not fit the quota.
