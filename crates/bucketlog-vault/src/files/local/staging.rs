@@ -1,6 +1,6 @@
 //! Downloads are built in a private directory on the destination's mount, and renamed when they are complete.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -8,6 +8,7 @@ use std::num::NonZero;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::fs::Advice;
@@ -20,6 +21,8 @@ use crate::files::{Content, Node};
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
 /// Staged items are spread over subdirectories, because the kernel serializes the creations in one directory.
 const ITEMS_PER_SUBDIRECTORY: usize = 128;
+/// The subdirectories are used in rotation, because removing one may wait for the disk.
+const SUBDIRECTORY_COUNT: usize = 64;
 /// The part of a staged file that stays in the page cache.
 const CACHED_BYTES: u64 = 128 << 20;
 /// An aligned block of this many zeros becomes a hole.
@@ -39,7 +42,7 @@ fn generate_staging_name() -> String {
 pub(in crate::files) struct StagingDirectory {
     pub path: PathBuf,
     /// The staged paths that the stored sync state names. One that is missing counts as renamed.
-    pub pending_paths: BTreeSet<PathBuf>,
+    pub pending_paths: Vec<PathBuf>,
     item_count: usize,
     _lock: File,
 }
@@ -58,14 +61,15 @@ impl StagingDirectory {
         match lock.try_lock() {
             Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
             // NFS cannot lock a directory.
-            _ => Ok(Self { path, pending_paths: BTreeSet::new(), item_count: 0, _lock: lock }),
+            _ => Ok(Self { path, pending_paths: Vec::new(), item_count: 0, _lock: lock }),
         }
     }
 
     /// Returns an unused path.
     pub fn allocate_path(&mut self) -> io::Result<PathBuf> {
-        let subdirectory = self.path.join((self.item_count / ITEMS_PER_SUBDIRECTORY).to_string());
-        if self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
+        let index = self.item_count / ITEMS_PER_SUBDIRECTORY;
+        let subdirectory = self.path.join((index % SUBDIRECTORY_COUNT).to_string());
+        if index < SUBDIRECTORY_COUNT && self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
             fs::create_dir(&subdirectory)?;
         }
         self.item_count += 1;
@@ -82,7 +86,8 @@ impl StagingDirectory {
         }
         let subdirectories = self.path.read_dir()?.flatten().flat_map(|entry| entry.path().read_dir());
         let paths = subdirectories.flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| !self.pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
+        let pending_paths: HashSet<&PathBuf> = self.pending_paths.iter().collect();
+        paths.filter(|path| !pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
     }
 }
 
@@ -99,11 +104,13 @@ pub(in crate::files) struct StagedFile {
     pub path: PathBuf,
     /// `None` once the file is discarded.
     written_bytes: Mutex<Option<u64>>,
+    /// Where names ignore case, `path` may be another item's.
+    is_created: AtomicBool,
 }
 
 impl StagedFile {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, written_bytes: Mutex::new(Some(0)) }
+        Self { path, written_bytes: Mutex::new(Some(0)), is_created: AtomicBool::new(false) }
     }
 
     /// Writes one chunk of `node`. Returns true if that completed the file.
@@ -113,6 +120,7 @@ impl StagedFile {
         let Some(written_bytes) = &mut *guard else { return Ok(false) };
         check_fault()?;
         let file = File::options().write(true).create_new(*written_bytes == 0).mode(PRIVATE_MODE).open(&self.path)?;
+        self.is_created.store(true, Ordering::Relaxed);
         write_sparse(&file, offset, bytes, node.size())?;
         *written_bytes += bytes.len() as u64;
         if *written_bytes < node.size() {
@@ -125,11 +133,18 @@ impl StagedFile {
         Ok(true)
     }
 
-    /// Frees the file's space, and makes later writes do nothing.
-    pub fn discard(&self) {
-        if self.written_bytes.lock().take().is_some() {
-            fs::remove_file(&self.path).ok();
+    /// Frees the file's space, and makes later writes do nothing. Returns false if it is already discarded.
+    pub fn discard(&self) -> bool {
+        let is_first = self.written_bytes.lock().take().is_some();
+        if is_first && self.is_created.load(Ordering::Relaxed) && fs::remove_file(&self.path).is_ok() {
+            self.is_created.store(false, Ordering::Relaxed);
         }
+        is_first
+    }
+
+    /// Returns true if the file is discarded, but could not be removed.
+    pub fn has_remnant(&self) -> bool {
+        self.written_bytes.lock().is_none() && self.is_created.load(Ordering::Relaxed)
     }
 
     pub fn is_discarded(&self) -> bool {
@@ -165,11 +180,16 @@ fn write_sparse(file: &File, offset: u64, bytes: &[u8], size: u64) -> io::Result
 /// Creates a link, an empty file, or a directory whose mode includes [`OWNER_ACCESS`].
 pub(in crate::files) fn create_chunkless_item(path: &Path, node: &Node) -> io::Result<()> {
     check_fault()?;
-    match &node.content {
+    let result = match &node.content {
         Content::File { .. } => StagedFile::new(path.into()).write_chunk(node, 0, &[]).map(drop),
         Content::Directory => fs::create_dir(path).and_then(|()| set_mode(path, true, node.mode | OWNER_ACCESS)),
         Content::Symlink { target } => {
             std::os::unix::fs::symlink(OsStr::from_bytes(target), path).and_then(|()| set_modified(path, node.modified))
         }
+    };
+    // The rename of an ancestor must not install an incomplete item.
+    if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::AlreadyExists) {
+        fs::remove_file(path).or_else(|_| fs::remove_dir(path)).ok();
     }
+    result
 }

@@ -21,6 +21,7 @@ use crate::files::window::run_transfers;
 pub(super) struct Download {
     pub plan: PlannedDownload,
     pub file: StagedFile,
+    pub subtree_index: Option<usize>,
 }
 
 /// A download that is completely staged, or has failed.
@@ -35,8 +36,7 @@ struct ChunkWrite {
 
 impl Download {
     fn fail(self: &Arc<Self>, results: &UnboundedSender<DownloadResult>, error: FileError) {
-        if !self.file.is_discarded() {
-            self.file.discard();
+        if self.file.discard() {
             results.send((self.clone(), Err(error))).ok();
         }
     }
@@ -93,7 +93,7 @@ impl Vault {
             for equal_writes in pack_writes.chunk_by(|left, right| left.hash == right.hash) {
                 let chunk = pack.get_chunk(&equal_writes[0].hash, equal_writes[0].location);
                 for ChunkWrite { download, file_offset, location, .. } in equal_writes {
-                    let Download { plan, file } = &**download;
+                    let Download { plan, file, .. } = &**download;
                     let write_chunk =
                         |chunk| file.write_chunk(&plan.item.node, *file_offset, chunk).with_path(&file.path);
                     match chunk.clone().and_then(write_chunk) {

@@ -19,6 +19,7 @@ mod read;
 pub(super) mod simulation;
 mod state;
 mod store;
+mod subtree;
 mod sync;
 mod synced;
 

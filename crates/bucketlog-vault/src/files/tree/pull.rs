@@ -11,19 +11,25 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rayon::prelude::*;
+
 use super::Command;
 use super::download::{Download, DownloadResult};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedDownload};
 use super::state::SyncState;
+use super::subtree::Subtrees;
 use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
-    Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, create_chunkless_item, flush_paths,
+    Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, UnflushedPaths, create_chunkless_item,
     is_within_resolution, read_clock, remove_item, rename_path, rename_unchanged, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::{Conflict, Content, Item, SkipReason, VaultPath};
+
+/// Fewer staged items than this are read without other threads.
+const ITEMS_PER_TASK: usize = 512;
 
 impl Pass {
     pub async fn pull_changes(&self, plan: Plan) -> Result<()> {
@@ -59,15 +65,15 @@ impl Pass {
 impl SyncState {
     /// Undoes the temporary modes of a killed pass, and ends the intents whose staging directory exists. Returns the
     /// staged paths of those intents.
-    pub fn recover_downloads(&mut self) -> Result<BTreeSet<PathBuf>> {
-        let (mut bases, mut pending_paths) = (Vec::new(), BTreeSet::new());
+    pub fn recover_downloads(&mut self) -> Result<Vec<PathBuf>> {
+        let (mut bases, mut pending_paths) = (Vec::new(), Vec::new());
         for (path, state) in self.tree.walk_tree(&VaultPath::default()) {
             let Some(Intent::Download { base, staged_path }) = state.intent.as_deref() else { continue };
             let staged_path = self.root.directory.join(OsStr::from_bytes(staged_path));
             let is_renamed = staged_path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
             if staged_path.parent().is_some_and(Path::is_dir) {
                 bases.push((path.clone(), if is_renamed { Some(base.clone()) } else { state.base.clone() }));
-                pending_paths.insert(staged_path);
+                pending_paths.push(staged_path);
             }
         }
         for (path, base) in bases {
@@ -101,7 +107,7 @@ impl Drop for Trees {
 
 impl Trees {
     /// Removes the staging directories of killed passes. The stored state still names `pending_paths`.
-    pub fn remove_abandoned_staging(&mut self, pending_paths: BTreeSet<PathBuf>) -> Result<()> {
+    pub fn remove_abandoned_staging(&mut self, pending_paths: Vec<PathBuf>) -> Result<()> {
         let paths = std::mem::take(&mut self.local.staging_paths);
         let mut directories: Vec<_> = paths.into_iter().flat_map(StagingDirectory::open).collect();
         directories.iter_mut().for_each(|directory| directory.pending_paths.clone_from(&pending_paths));
@@ -179,26 +185,35 @@ impl Trees {
     /// Installs the directories, links and empty files among `downloads`, and returns the other files.
     fn stage_downloads(&mut self, downloads: Vec<PlannedDownload>) -> Result<Vec<Arc<Download>>> {
         let (mut chunkless_items, mut files) = (Vec::new(), Vec::new());
+        self.subtrees = Subtrees::new(&downloads);
         for plan in downloads.into_iter().rev() {
-            let staged_path =
-                match self.check_destination(&plan.item).and_then(|()| self.allocate_staged_path(&plan.item.path)) {
-                    Ok(path) => path,
-                    Err(error) => {
-                        self.fail_local_path(&plan.item.path, error);
-                        continue;
-                    }
-                };
-            let download = Arc::new(Download { plan, file: StagedFile::new(staged_path) });
-            let (node, path) = (&download.plan.item.node, &download.file.path);
-            match node.size() {
-                0 => chunkless_items.push((download.clone(), create_chunkless_item(path, node).with_path(path))),
-                _ => files.push(download),
+            let Item { path, node, .. } = &plan.item;
+            let location = self.check_destination(&plan.item).and_then(|()| match self.subtrees.add_child(path) {
+                Some((index, staged_path)) => Ok((Some(index), staged_path)),
+                None => Ok((None, self.allocate_staged_path(path)?)),
+            });
+            let (mut subtree_index, staged_path) = match location {
+                Ok(location) => location,
+                Err(error) => {
+                    self.fail_local_path(path, error);
+                    continue;
+                }
+            };
+            let result = (node.size() == 0).then(|| create_chunkless_item(&staged_path, node).with_path(&staged_path));
+            if node.is_directory() && matches!(result, Some(Ok(()))) {
+                subtree_index = self.subtrees.add_directory(path, &staged_path, subtree_index);
+            }
+            let download = Arc::new(Download { plan, file: StagedFile::new(staged_path), subtree_index });
+            match result {
+                Some(result) => chunkless_items.push((download, result)),
+                None => files.push(download),
             }
         }
         // A rename from a staging directory fails once its disk is replaced, so one check covers all batches.
         self.check_disks()?;
         self.install_batch(chunkless_items)?;
-        files.retain(|download| self.has_parent_directory(&download.plan.item.path));
+        files
+            .retain(|download| download.subtree_index.is_some() || self.has_parent_directory(&download.plan.item.path));
         Ok(files)
     }
 
@@ -234,52 +249,52 @@ impl Trees {
         *path == self.local.mapping.remote || parent.is_some_and(|item| item.node.is_directory())
     }
 
-    /// `batch` lists parents first.
     fn install_batch(&mut self, batch: Vec<DownloadResult>) -> Result<()> {
+        let batch = self.subtrees.add_results(batch);
+        if let Some((_, Err(error))) = batch.iter().find(|(download, _)| download.file.has_remnant()) {
+            return Err(error.clone());
+        }
+        let read_item = |(download, result): DownloadResult| {
+            let result = result.and_then(|()| read_staged_item(&download).with_path(&download.file.path));
+            (download, result)
+        };
         let mut staged = Vec::new();
-        for (download, result) in batch {
-            let Download { plan: PlannedDownload { item, local_mode, .. }, file } = &*download;
-            // The base has the version's mode, so that `local_mode` remains a change.
-            let set_local_mode =
-                |local| local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode)).map(|()| local);
-            match result.and_then(|()| read_local_item(&file.path, item).and_then(set_local_mode).with_path(&file.path))
-            {
-                Ok(mut local) => {
-                    // A directory loses its temporary permissions later.
-                    local.node.mode &=
-                        if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
-                    let base = Base::new(item.version, item.node.to_summary(), &local);
-                    let base = Base { content_version: download.plan.content_version, ..base };
-                    staged.push((download, local, base));
-                }
-                Err(error) => self.fail_path(&item.path, error),
+        for (download, result) in batch.into_par_iter().with_min_len(ITEMS_PER_TASK).map(read_item).collect::<Vec<_>>()
+        {
+            match result {
+                Ok((local, base)) => staged.push((download, local, base)),
+                Err(error) => self.fail_path(&download.plan.item.path, error),
             }
         }
         if staged.is_empty() {
             return Ok(());
         }
-        let staged_paths: Vec<PathBuf> = staged.iter().map(|(download, ..)| download.file.path.clone()).collect();
-        flush_paths(&staged_paths).with_path(&self.local.mapping.local)?;
-        staged.iter().for_each(|(download, _, base)| self.set_download_intent(download, base));
-        self.staging_directories
-            .values_mut()
-            .for_each(|directory| directory.pending_paths.extend(staged_paths.clone()));
+        // Concurrent packs interleave their files, and lookups in path order are faster.
+        staged.sort_by(|left, right| left.0.plan.item.path.cmp(&right.0.plan.item.path));
+        let (mut unflushed_paths, mut renamed_paths) = (UnflushedPaths::default(), Vec::new());
+        for (download, _, base) in &staged {
+            unflushed_paths.add_path(&download.file.path);
+            renamed_paths.extend(self.is_renamed(download).then(|| download.file.path.clone()));
+            self.set_download_intent(download, base);
+        }
+        unflushed_paths.flush().with_path(&self.local.mapping.local)?;
+        self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clone_from(&renamed_paths));
         self.state.save()?;
         for (download, local, base) in staged {
             let path = &download.plan.item.path;
-            self.state.tree.set_cache(path, None);
-            self.state.tree.set_intent(path, None);
-            match self.has_parent_directory(path).then(|| self.rename_staged_item(&download)) {
+            let local_path = self.local.mapping.to_local(path);
+            match self.has_parent_directory(path).then(|| self.rename_staged_item(&download, &local_path)) {
                 Some(Ok(true)) => {
-                    self.state.flush_before_save(self.local.mapping.to_local(path));
-                    self.record_download(path, base);
-                    self.add_installed_item(path, local);
+                    self.add_installed_item(&download, local_path, local, base);
+                    continue;
                 }
                 Some(Ok(false)) if self.command == Command::Sync => self.needs_next_pass = true,
                 Some(Ok(false)) => self.fail_local_path(path, io::Error::other(SkipReason::Changing.to_string())),
                 Some(Err(error)) => self.fail_local_path(path, error),
                 None => {}
             }
+            self.state.tree.set_cache(path, None);
+            self.state.tree.set_intent(path, None);
         }
         self.state.save()?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clear());
@@ -288,51 +303,72 @@ impl Trees {
 
     /// Also caches a file's contents, so that the next pass does not read it. Its change time is recent, but any write
     /// would replace the old modification time that it has just been given.
-    fn add_installed_item(&mut self, path: &VaultPath, mut item: LocalItem) {
-        item.is_cacheable =
-            path.parent().and_then(|parent| self.local.items.get(&parent)).is_some_and(|parent| parent.is_cacheable);
-        if self.command == Command::Sync
-            && item.is_cacheable
+    fn add_installed_item(&mut self, download: &Download, local_path: PathBuf, mut item: LocalItem, base: Base) {
+        let path = &download.plan.item.path;
+        let read_fingerprint = || match self.is_renamed(download) {
+            true => local_path.symlink_metadata().as_ref().map(Fingerprint::new).ok(),
+            false => Some(item.fingerprint),
+        };
+        let get_parent = || self.local.items.get(&path.parent()?);
+        item.is_cacheable = self.command == Command::Sync && get_parent().is_some_and(|parent| parent.is_cacheable);
+        let mut cache = None;
+        if item.is_cacheable
             && item.node.size() > 0
             && !is_within_resolution(item.node.modified, read_clock())
-            && let Ok(fingerprint) = self.local.mapping.to_local(path).symlink_metadata().as_ref().map(Fingerprint::new)
+            && let Some(fingerprint) = read_fingerprint()
             && fingerprint == (Fingerprint { changed: fingerprint.changed, ..item.fingerprint })
         {
-            self.state.tree.set_cache(path, Some((fingerprint, item.node.content.clone())));
+            cache = Some((fingerprint, item.node.content.clone()));
         }
+        match self.command {
+            Command::GetVersion => self.state.tree.set_cache(path, None),
+            _ => self.state.tree.set_base_and_cache(path, base, cache),
+        }
+        self.state.flush_before_save(local_path);
+        self.report.downloaded.push(path.clone());
         self.local.items.insert(path.clone(), item);
     }
 
-    fn set_download_intent(&mut self, Download { plan, file }: &Download, base: &Base) {
+    /// Returns false if the item is installed by the rename of an ancestor.
+    fn is_renamed(&self, download: &Download) -> bool {
+        download
+            .subtree_index
+            .is_none_or(|index| self.subtrees.get_staged_path(index).as_os_str() == download.file.path.as_os_str())
+    }
+
+    fn set_download_intent(&mut self, Download { plan, file, subtree_index }: &Download, base: &Base) {
+        let path = subtree_index.map_or(&*file.path, |index| self.subtrees.get_staged_path(index));
         let SyncState { tree, root, .. } = &mut self.state;
         // The path is absent between its two renames, which must not count as a removal of the current version.
         if plan.keeps_copy && self.command != Command::Sync {
             tree.set_base(&plan.item.path, None);
         }
         if self.command != Command::GetVersion {
-            let staged_path =
-                file.path.strip_prefix(&root.directory).unwrap_or(&file.path).as_os_str().as_bytes().to_vec();
+            let staged_path = path.strip_prefix(&root.directory).unwrap_or(path).as_os_str().as_bytes().to_vec();
             tree.set_intent(&plan.item.path, Some(Intent::Download { base: base.clone(), staged_path }));
         }
     }
 
     /// Returns false if the destination has changed since the scan.
-    fn rename_staged_item(&mut self, Download { plan, file }: &Download) -> io::Result<bool> {
-        let (path, mapping) = (&plan.item.path, &self.local.mapping);
-        let (local_path, expected) = (mapping.to_local(path), self.local.items.get(path).map(|item| &item.node));
+    fn rename_staged_item(&mut self, download: &Download, local_path: &Path) -> io::Result<bool> {
+        if !self.is_renamed(download) {
+            return Ok(true);
+        }
+        let (Download { plan, file, .. }, path) = (download, &download.plan.item.path);
+        let expected = self.local.items.get(path).map(|item| &item.node);
         if !plan.keeps_copy {
-            return rename_path(&file.path, &local_path, expected);
+            return rename_path(&file.path, local_path, expected);
         }
         let list_labels = std::iter::once("local".to_owned()).chain((2_u64..).map(|number| format!("local-{number}")));
         let mut copies = list_labels.map(|label| path.to_conflict_path(&label));
         let is_unused = |copy: &VaultPath| local_path.with_file_name(copy.name()).symlink_metadata().is_err();
         let copy = copies.find(is_unused).expect("the labels do not end");
-        if !rename_unchanged(&local_path, &local_path.with_file_name(copy.name()), expected)? {
+        if !rename_unchanged(local_path, &local_path.with_file_name(copy.name()), expected)? {
             return Ok(false);
         }
         self.report.conflicts.push(Conflict { path: path.clone(), copy });
         self.needs_next_pass |= self.command == Command::Sync;
-        rename_path(&file.path, &local_path, None)
+        rename_path(&file.path, local_path, None)
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.
@@ -399,6 +435,18 @@ impl Trees {
     fn fail_local_path(&mut self, path: &VaultPath, source: io::Error) {
         self.fail_path(path, crate::files::FileError::Io { path: self.local.mapping.to_local(path), source });
     }
+}
+
+/// Returns the local item and the base that the destination gets.
+fn read_staged_item(Download { plan, file, .. }: &Download) -> io::Result<(LocalItem, Base)> {
+    let (item, mut local) = (&plan.item, read_local_item(&file.path, &plan.item)?);
+    // The base has the version's mode, so that `local_mode` remains a change.
+    plan.local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode))?;
+    // A directory loses its temporary permissions later.
+    local.node.mode &= if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
+    let base =
+        Base { content_version: plan.content_version, ..Base::new(item.version, item.node.to_summary(), &local) };
+    Ok((local, base))
 }
 
 /// Reads the attributes of `path`, which holds the contents of `item`.
