@@ -28,6 +28,7 @@ pub(super) struct CacheIndex {
     /// It lists every metadata entry after its snapshot.
     pub link: Link,
     pub unreadable_packs: BTreeSet<u64>,
+    pub replayed_byte_count: u64,
 }
 
 pub(super) enum Retention {

@@ -49,6 +49,11 @@ pub trait EntryLog: Send + Sync + 'static {
         0
     }
 
+    /// Returns the total length of the blobs that were appended up to [`Self::get_known_size`], if that is known.
+    fn get_known_byte_count(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the bucket's ID if an import can replace it, which is not so for an archive.
     fn get_bucket_id(&self) -> Option<BucketId> {
         None
@@ -110,6 +115,10 @@ impl EntryLog for Bucket {
 
     fn get_known_size(&self) -> u64 {
         self.get_known_checkpoint().size
+    }
+
+    fn get_known_byte_count(&self) -> Option<u64> {
+        Some(self.get_known_checkpoint().byte_count)
     }
 
     fn get_bucket_id(&self) -> Option<BucketId> {

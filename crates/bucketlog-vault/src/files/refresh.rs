@@ -1,6 +1,7 @@
 //! Brings the replica up to a checkpoint: by replaying the new entries, or by loading a snapshot and those after it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use super::cache::{CacheIndex, Retention};
 use super::discovery::{Links, ReplayDepth, Search};
@@ -38,8 +39,10 @@ impl Vault {
 
     /// Loads the state of the last replay, unless a part of it is missing from the cache.
     pub(super) async fn load_cache(&self) {
-        if let Some(CacheIndex { link, unreadable_packs }) = self.run_blocking(|shared| shared.cache.load_index()).await
+        if let Some(CacheIndex { link, unreadable_packs, replayed_byte_count }) =
+            self.run_blocking(|shared| shared.cache.load_index()).await
         {
+            self.0.replayed_byte_count.store(replayed_byte_count, Ordering::Relaxed);
             self.0.state.write().catalog.chunks.unreadable_packs = unreadable_packs;
             self.replay_from(EntrySource::new(self, true), link.range.end, Some(link)).await.ok();
         }
@@ -56,6 +59,11 @@ impl Vault {
             let before = vault.0.get_cache_position();
             vault.replay_from(source, log_size, None).await?;
             let after = vault.0.get_cache_position();
+            if let Some(byte_count) = vault.0.log.get_known_byte_count()
+                && vault.0.log.get_known_size() <= after.log_size
+            {
+                vault.0.replayed_byte_count.store(byte_count, Ordering::Relaxed);
+            }
             if after != before {
                 vault.0.own_entries.lock().remove_below(after.log_size);
                 vault
@@ -167,7 +175,11 @@ impl Shared {
         let state = self.state.read();
         let (chunks, tail_start) =
             (&state.catalog.chunks, state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
-        let index = CacheIndex { link: state.to_link(tail_start), unreadable_packs: chunks.unreadable_packs.clone() };
+        let index = CacheIndex {
+            link: state.to_link(tail_start),
+            unreadable_packs: chunks.unreadable_packs.clone(),
+            replayed_byte_count: self.replayed_byte_count.load(Ordering::Relaxed),
+        };
         self.cache.store_index(&index);
         if evicts {
             let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);

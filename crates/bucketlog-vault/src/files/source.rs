@@ -6,9 +6,8 @@ use std::sync::atomic::Ordering;
 
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 
 use super::envelope::{BodyKind, MAX_HEADER_BYTES, is_data_length};
@@ -72,25 +71,20 @@ impl<'a> EntrySource<'a> {
         collect_ranges(results.into_iter().flatten().inspect(|_| self.expect_packs()))
     }
 
-    /// Adds `sequences` to [`Self::entries`] in one round trip, except for the large packs, which it returns.
-    ///
-    /// It requests each entry together with its length, and cancels the download if the length shows a pack.
+    /// Adds `sequences` to [`Self::entries`], except for the large packs, which it returns. It takes one round trip, and
+    /// one more for the lengths if the log has grown by enough for such a pack since the last replay.
     pub async fn load_except_packs(&mut self, sequences: Vec<u64>) -> Result<RangeSet<u64>> {
-        let source = &*self;
-        let load_entry = async |sequence: u64| {
-            let mut loader = Self::new(source.vault, source.is_offline);
-            let is_remote = !source.is_offline && !source.vault.0.cache.contains_entry(sequence);
-            tokio::select! {
-                biased;
-                Some(_) = source.check_large_pack(sequence), if is_remote => Ok(Either::Left(sequence)),
-                result = loader.load_entries(collect_ranges([sequence])) => result.map(|()| Either::Right(loader.entries)),
-            }
+        let shared = &self.vault.0;
+        let replayed_bytes = shared.replayed_byte_count.load(Ordering::Relaxed);
+        let new_bytes = shared.log.get_known_byte_count().map_or(u64::MAX, |count| count.abs_diff(replayed_bytes));
+        let may_be_pack = |sequence: &u64| {
+            new_bytes >= MIN_SKIPPED_BYTES as u64
+                && !(self.is_offline || self.entries.contains_key(sequence) || shared.cache.contains_entry(*sequence))
         };
-        let unknown = sequences.into_iter().filter(|sequence| !source.entries.contains_key(sequence));
-        let results = try_join_all(unknown.map(load_entry).collect_vec()).await?;
-        let (packs, entries): (Vec<_>, Vec<_>) = results.into_iter().partition_map(|result| result);
-        entries.into_iter().flatten().for_each(|(_, entry)| self.insert_entry(entry));
-        Ok(collect_ranges(packs))
+        let checks = sequences.iter().copied().filter(may_be_pack).map(|sequence| self.check_large_pack(sequence));
+        let packs = collect_ranges(join_all(checks).await.into_iter().flatten());
+        self.load_entries(collect_ranges(sequences.into_iter().filter(|sequence| !packs.contains(sequence)))).await?;
+        Ok(packs)
     }
 
     /// Returns `sequence` if it is a large entry that is not metadata. After an error, the entry is read like any other.

@@ -81,6 +81,8 @@ pub(super) struct Shared {
     pub outcomes: Mutex<BTreeMap<u64, RecordOutcome>>,
     /// While it is positive, another device seems to be uploading, so a scan asks for lengths before blobs.
     pub length_request_credit: AtomicI64,
+    /// The [`EntryLog::get_known_byte_count`] of a log size that the replica has reached.
+    pub replayed_byte_count: AtomicU64,
     pub completed_bytes: AtomicU64,
     pub total_bytes: AtomicU64,
     /// Held while [`Replica::log_size`] advances.
@@ -119,6 +121,7 @@ impl Vault {
             own_entries: Mutex::default(),
             outcomes: Mutex::default(),
             length_request_credit: AtomicI64::new(0),
+            replayed_byte_count: AtomicU64::new(0),
             completed_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(0),
             replay_lock: tokio::sync::Mutex::default(),
