@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::Command;
-use super::synced::{Base, Intent, SyncedTree};
+use super::synced::{Base, Intent, SyncedTree, Update};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
@@ -13,7 +13,7 @@ use crate::files::{Item, NodeSummary, VaultPath};
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
 pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
-    let mut bases = Vec::new();
+    let (mut bases, mut updates) = (Vec::new(), Vec::new());
     for (path, state) in synced.walk_tree(&local.mapping.remote) {
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
@@ -29,7 +29,19 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             }
             _ if item.is_none() && !local.is_known_absent(path, false) => continue,
             Intent::Download { base, .. } if item.is_some_and(|item| has_content(item, base)) => Some(base.clone()),
-            Intent::RemoveLocal { inode } if item.is_none_or(|item| item.fingerprint.inode != *inode) => None,
+            Intent::RemoveLocal { inode } if item.is_none_or(|item| item.fingerprint.inode != *inode) => {
+                // If an import has restored the version since, it matters whether `sync` or the user removed the item.
+                let is_current =
+                    |base: &&Base| remote.get_current(path).is_some_and(|(current, _)| current.number <= base.version);
+                updates.extend(
+                    state
+                        .base
+                        .as_ref()
+                        .filter(is_current)
+                        .map(|base| Update::SourceContent(path.clone(), Some(base.content_id))),
+                );
+                None
+            }
             Intent::SetLocalMode(base) if item.is_some_and(|item| item.node.mode == base.local_mode) => {
                 Some(base.clone())
             }
@@ -38,6 +50,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         bases.push((path.clone(), base));
     }
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
+    updates.into_iter().for_each(|update| synced.add_update(update));
 }
 
 /// Returns the number of the version that an [`Intent::Upload`] has created.

@@ -164,7 +164,7 @@ pub(super) fn mark_missing_paths<'a>(
             _ if item.node.is_directory() && !is_inherited && (is_new || changed_paths.contains(path)) => {
                 synced.set_base(path, None)
             }
-            Some(&source) if !item.node.is_directory() && (!is_inherited || is_undecided(local, synced, source)) => {
+            Some(&source) if !item.node.is_directory() => {
                 synced.set_intent(path, Some(Intent::ConfirmRename { source: source.clone(), is_inherited }));
             }
             _ => {}
