@@ -24,7 +24,7 @@ const ITEMS_PER_SUBDIRECTORY: usize = 128;
 /// The subdirectories are used in rotation, because removing one may wait for the disk.
 const SUBDIRECTORY_COUNT: usize = 64;
 /// The part of a staged file that stays in the page cache.
-const CACHED_BYTES: u64 = 128 << 20;
+const CACHED_BYTES: u64 = 48 << 20;
 /// An aligned block of this many zeros becomes a hole.
 const BLOCK_BYTES: usize = 4096;
 
