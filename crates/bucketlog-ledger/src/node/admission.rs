@@ -28,7 +28,7 @@ const MAX_READ_COUNT: usize = 8192;
 /// The most bulk transactions in Raft at once, and so ahead of a decision.
 const MAX_BULK_PROPOSAL_COUNT: usize = 2;
 /// A transaction that has waited this long for its share of the log is refused, well before its sender's timeout.
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(3);
+pub(super) const MAX_QUEUE_WAIT: Duration = Duration::from_secs(3);
 /// The most threads for each kind of blocking work.
 const MAX_THREAD_COUNT: usize = 8;
 /// What a client's address is charged in advance. A read is charged its measured CPU time afterwards too.

@@ -20,7 +20,7 @@ use super::{Node, NodeError};
 use crate::raft::messages::Request;
 
 /// The longest time between two comparisons, and so that a diverged node serves unsigned answers.
-const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the requests that calls for new records cause at the other nodes.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);

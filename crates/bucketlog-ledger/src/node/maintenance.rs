@@ -14,6 +14,8 @@ use crate::state::{Command, TICK_INTERVAL_MS};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS / 4);
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A renewal writes over 20 times its size in the log to the memtable, and pruning writes without any log entry.
+const MAX_MEMTABLE_INTERVAL_COUNT: u64 = 6;
 
 /// Runs until Raft stops.
 pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infallible> {
@@ -39,7 +41,8 @@ pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infa
     }
 }
 
-/// Takes a snapshot after each `interval_bytes` of applied entries.
+/// Takes a snapshot after each `interval_bytes` of applied entries, or once the memtable is
+/// [`MAX_MEMTABLE_INTERVAL_COUNT`] times as large.
 async fn trigger_snapshot(
     replica: &Replica,
     interval_bytes: u64,
@@ -47,7 +50,9 @@ async fn trigger_snapshot(
     applied_index: u64,
 ) -> io::Result<()> {
     let log = &replica.log;
-    if log.count_bytes_after(snapshot_index).saturating_sub(log.count_bytes_after(applied_index)) > interval_bytes {
+    let log_bytes = log.count_bytes_after(snapshot_index).saturating_sub(log.count_bytes_after(applied_index));
+    let memtable_bytes = replica.publisher.get_state().store.get_memtable_bytes();
+    if log_bytes.max(memtable_bytes / MAX_MEMTABLE_INTERVAL_COUNT) > interval_bytes {
         replica.raft.trigger().snapshot().await.map_err(io::Error::other)?;
     }
     Ok(())

@@ -8,6 +8,7 @@ mod elections;
 mod explorer;
 mod feed;
 mod heads;
+mod log_purge;
 mod maintenance;
 mod monitoring;
 mod peer_service;
@@ -17,7 +18,6 @@ mod read_barrier;
 mod recovery;
 mod replica;
 mod resume;
-mod retention;
 mod service;
 
 use std::convert::Infallible;
@@ -50,8 +50,10 @@ use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage, is_media_failure};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-/// Longer than the interval between two confirmed heads.
 const MIN_TEST_RETENTION: Duration = Duration::from_secs(2);
+
+// Pruning must not pass the latest confirmed head, under which records are proven.
+const _: () = assert!(2 * heads::COMPARISON_INTERVAL.as_millis() < MIN_TEST_RETENTION.as_millis());
 
 /// A reason that a node cannot run. A node recovers from storage failures by itself, if it has other nodes.
 #[derive(Debug, thiserror::Error)]
@@ -227,7 +229,7 @@ impl Node {
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = elections::run_election_timer(self, &replica) => error,
             Err(error) = maintenance::maintain_replica(self, &replica) => error,
-            Err(error) = retention::limit_log(self, &replica) => error,
+            Err(error) = log_purge::limit_log(self, &replica) => error,
             Err(error) = maintenance::compact_state(&replica) => error,
         };
         Ok(error.into())

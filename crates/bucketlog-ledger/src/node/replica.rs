@@ -33,6 +33,9 @@ const MAX_STALENESS: Duration = Duration::from_millis(1500);
 /// About 20 MB, which holds the paths of all providers' records and the upper levels of every other path.
 const CACHED_NODE_COUNT: usize = 1 << 18;
 
+// An idle node must stay current when one tick is late.
+const _: () = assert!(2 * (crate::state::TICK_INTERVAL_MS as u128) < MAX_STALENESS.as_millis());
+
 pub struct Replica {
     pub raft: Raft,
     pub log: Log,

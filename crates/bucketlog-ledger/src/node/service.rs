@@ -25,6 +25,9 @@ use crate::storage::tree::TreeStore;
 /// How long a transaction may wait for verification and for a majority.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
+// An overloaded node must refuse a transaction before it times out, because only a refusal shows that it had no effect.
+const _: () = assert!(super::admission::MAX_QUEUE_WAIT.as_millis() < SUBMIT_TIMEOUT.as_millis());
+
 pub struct Service {
     pub node: Arc<Node>,
     /// The caller's, once the service is bound to a connection.

@@ -7,6 +7,9 @@ pub const TICK_INTERVAL_MS: u64 = 500;
 /// A longer gap between two commands is an outage.
 const MAX_WORKING_GAP_MS: u64 = 3 * TICK_INTERVAL_MS;
 
+// One gap that counts as uptime must not make a provider offline.
+const _: () = assert!(2 * MAX_WORKING_GAP_MS < super::HEARTBEAT_TIMEOUT_MS);
+
 /// Two clocks that commands advance. Neither ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Clock {

@@ -122,7 +122,7 @@ impl<S: Store> Ledger<S> {
         let is_new = SUMMARY.get(&store, &())?.is_none();
         let mut ledger = Self::open_replicated(store)?;
         if is_new {
-            ledger.adopt_rules(RulesVersion::LATEST)?;
+            ledger.adopt_rules(RulesVersion::LATEST);
         }
         Ok(ledger)
     }
@@ -175,7 +175,7 @@ impl<S: Store> Ledger<S> {
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
         match command {
             Command::Tick => Ok(Outcome::Applied),
-            Command::AdoptRules(version) => Ok(self.adopt_rules(*version)?),
+            Command::AdoptRules(version) => Ok(self.adopt_rules(*version)),
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
             Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),

@@ -30,17 +30,11 @@ impl RulesVersion {
 
 impl<S: Store> Ledger<S> {
     /// Applies all later commands under `version`, unless the ledger already has that version or a later one.
-    pub(super) fn adopt_rules(&mut self, version: RulesVersion) -> Result<Outcome, StoreError> {
+    pub(super) fn adopt_rules(&mut self, version: RulesVersion) -> Outcome {
         if version > self.summary.rules {
             self.summary.rules = version;
             RULES.put(&mut self.store, &(), &version);
-            self.migrate_to_version_2()?;
         }
-        Ok(Outcome::Applied)
-    }
-
-    /// Adds the rows that version 2 derives from those of version 1.
-    fn migrate_to_version_2(&mut self) -> Result<(), StoreError> {
-        Ok(())
+        Outcome::Applied
     }
 }

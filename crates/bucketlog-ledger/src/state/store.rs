@@ -94,7 +94,7 @@ pub(crate) enum TableId {
     PaidProposals = 28,
     Rollbacks = 29,
     FormerLimits = 30,
-    Witnesses = 31,
+    TestimonyTimes = 31,
     Audits = 60,
     AuditEntropy = 61,
     StartedChallenges = 62,

@@ -37,7 +37,7 @@ impl<S: Store> Ledger<S> {
     /// Pays out the penalty, closes the case with a verdict record, and applies the sanction. Returns the record's index.
     pub(super) fn issue_verdict(&mut self, ruling: Ruling) -> Result<u64, StoreError> {
         let Ruling { case, provider, fault, amount, reward, sanction, audience, context } = ruling;
-        self.settle_credits(amount, reward)?;
+        self.distribute_held_credits(amount, reward)?;
         let verdict = Verdict { case, provider, fault, amount, sanction };
         let cause = verdict.get_cause().filter(|_| self.summary.rules >= RulesVersion::V2);
         if cause.is_some() || verdict.is_penalty() {
@@ -73,7 +73,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Pays up to `payment`'s amount out of `held_amount`, and burns the rest.
-    pub(super) fn settle_credits(
+    pub(super) fn distribute_held_credits(
         &mut self,
         held_amount: Credits,
         payment: Option<(PublicKey, Credits)>,

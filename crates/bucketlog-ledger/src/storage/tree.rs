@@ -158,6 +158,11 @@ impl TreeStore {
         Self { shared: self.shared.clone(), pinned_sequence: Some(sequence) }
     }
 
+    /// Returns the size of the writes since the last [`Self::seal_memtable`].
+    pub fn get_memtable_bytes(&self) -> u64 {
+        self.shared.tree.active_memtable().size()
+    }
+
     /// Selects the writes so far for the next [`Self::flush_memtables`]. No command may be in progress.
     pub fn seal_memtable(&self) {
         self.shared.tree.rotate_memtable();

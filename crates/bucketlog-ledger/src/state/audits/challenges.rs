@@ -27,6 +27,10 @@ const MAX_RESTART_EXTENSION_MS: u64 = 10 * CHALLENGE_DEADLINE_MS;
 /// For this long after a peer was offline, a provider may lack entries that were saved during a partition.
 const PARTITION_MEMORY_MS: u64 = 3_600_000;
 
+// Each heartbeat must advance the deadline in at least one sweep, and none may advance it once its provider is offline.
+const _: () =
+    assert!(SWEEP_INTERVAL_MS < HEARTBEAT_CREDIT_MS && HEARTBEAT_CREDIT_MS < crate::state::HEARTBEAT_TIMEOUT_MS);
+
 /// Whether a provider is liable for a challenge. Its first two variants have the encoding of a `bool`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Liability {

@@ -42,7 +42,7 @@ impl<S: Store> Ledger<S> {
             }
         };
         let (fault, audience) = (Fault::Equivocation(Box::new(statements.clone())), Audience::Nobody);
-        // One rollback leads to one verdict, so it cannot cause avoidance.
+        // `ROLLBACKS` allows one verdict per pair of boot IDs, and avoidance takes at least three verdicts.
         let context = self.find_fault_context(statements)?;
         self.issue_verdict(Ruling { case, provider, fault, amount, reward: None, sanction, audience, context })?;
         Ok(())

@@ -186,7 +186,7 @@ impl<S: Store> Ledger<S> {
                 false => exemption = Some(Exemption::FewWitnesses),
             }
         }
-        // The leader delays writes, whoever is to blame. Skipping it costs it nothing.
+        // Writes that the accused leads are delayed, whoever is to blame, and deprioritization does not lower its income.
         if counts_toward_avoidance
             && self.summary.rules >= RulesVersion::V2
             && self.can_demote(&provider, Demotion::Deprioritization)
@@ -264,7 +264,7 @@ impl<S: Store> Ledger<S> {
         DISPUTES.put(&mut self.store, case, &row);
         let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
         self.append_case_record(case, record, self.get_audience(&row)?);
-        self.settle_credits(DISPUTE_DEPOSIT, Some((row.disputer, refund)))
+        self.distribute_held_credits(DISPUTE_DEPOSIT, Some((row.disputer, refund)))
     }
 
     /// Returns the time of `sender`'s anchor with `root`, if that is within the deadline of the receipt of `row`.

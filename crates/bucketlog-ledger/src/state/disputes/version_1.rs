@@ -16,7 +16,7 @@ const TESTIMONY_LIFETIME_MS: u64 = 3_600_000;
 const MIN_OPERATOR_COUNT: usize = 3;
 
 /// For each provider, the uptime at which each operator last testified that it withheld an entry.
-const TESTIMONY_TIMES: Table<ProviderId, BTreeMap<PublicKey, u64>> = Table::new(TableId::Witnesses);
+const TESTIMONY_TIMES: Table<ProviderId, BTreeMap<PublicKey, u64>> = Table::new(TableId::TestimonyTimes);
 /// The digests of the proposals for whose lapse the proposer has paid.
 const PAID_PROPOSALS: Table<Digest, ()> = Table::new(TableId::PaidProposals);
 

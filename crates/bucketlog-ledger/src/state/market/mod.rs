@@ -174,7 +174,7 @@ impl<S: Store> Ledger<S> {
         }
         let result = split_error(self.execute_market_action(sender, &operation.action))?;
         if !is_free {
-            self.settle_credits(OPERATION_FEE, result.is_err().then_some((*sender, OPERATION_FEE)))?;
+            self.distribute_held_credits(OPERATION_FEE, result.is_err().then_some((*sender, OPERATION_FEE)))?;
         }
         let outcome = result?;
         units.into_iter().flatten().for_each(|unit| self.spend_allowance(unit));

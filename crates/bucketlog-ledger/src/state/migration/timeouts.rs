@@ -27,6 +27,9 @@ const MIN_CONFIRMATION_TIMEOUT_MS: u64 = 60_000;
 const MIN_CHECK_INTERVAL_MS: u64 = 5_000;
 const MAX_CHECK_INTERVAL_MS: u64 = 60_000;
 
+// A sealed bucket saves no write, and its receipts must survive a failed activation.
+const _: () = assert!(2 * SEAL_TIMEOUT_MS < bucketlog_proof::limits::RECEIPT_DEADLINE_MS);
+
 impl OpenMigration {
     /// Extends a repair's timeout to the size of the log at `checkpoint`, whose signatures are valid.
     pub(super) fn record_size(&mut self, checkpoint: &Checkpoint) {
@@ -79,7 +82,9 @@ impl<S: Store> Ledger<S> {
         let age_ms = self.summary.clock.uptime_ms - open.start_uptime_ms;
         // The ledger starts a repair again with another destination, but an owner may be offline.
         let max_silence_ms = if let Cause::Repair(_) = open.cause { 0 } else { MIN_RESTART_TIMEOUT_MS + age_ms / 4 };
-        if let Some(provider) = migration.list_joining().into_iter().find(|id| !self.can_stay(id, max_silence_ms)) {
+        if let Some(provider) =
+            migration.list_joining().into_iter().find(|id| !self.is_destination_available(id, max_silence_ms))
+        {
             self.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
         } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count) {
             migration.row.timeout_count = migration.row.timeout_count.saturating_add(1);
@@ -90,7 +95,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Returns true if `provider` is not leaving the network, and is online or has been silent for under `max_silence_ms`.
-    fn can_stay(&self, provider: &ProviderId, max_silence_ms: u64) -> bool {
+    fn is_destination_available(&self, provider: &ProviderId, max_silence_ms: u64) -> bool {
         self.get_provider_row(provider).is_ok_and(|row| {
             let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
             (!row.is_offline || silence_ms < max_silence_ms) && !self.needs_repair(row)
@@ -105,7 +110,7 @@ impl<S: Store> Ledger<S> {
         let age_ms = self.summary.clock.uptime_ms - migration.row.activation_uptime_ms;
         self.schedule_check(migration.active.bucket, migration.active.epoch, age_ms);
         if !self.is_bucket_kept(&migration.active.bucket)? {
-            // The ledger cancels an expired bucket's challenges, and only a settled bucket can be closed.
+            // The ledger cancels an expired bucket's challenges, and a bucket cannot be closed while `retained` is not empty.
             (migration.row.unconfirmed, migration.row.unproven) = Default::default();
         }
         let is_overdue = age_ms >= self.summary.market.config.repair_delay_ms.max(MIN_CONFIRMATION_TIMEOUT_MS);
