@@ -57,3 +57,17 @@ for 40 s had up to 38,000 lagging buckets, and none after 15, 17 and 9 s (polled
 | The first version asked for a decided proposal only after a fetch had failed. In the simulator, a Byzantine source that never answered then kept a primary behind. | Ask at once unless 16 or more buckets lag, and try a source last for 30 s after it has timed out. |
 | In two of those runs, p99 of all writes was 2 to 3.6 s during the catch-up. The returning provider led buckets that it lagged in, and peers refused old entries until its next tick declared the lag. | It hands those buckets to a peer, and declares the lag at the first refusal. The hand-over was checked in the simulator; neither was timed. |
 | A Byzantine primary that answered no fetch kept a peer one round behind for 30 s (seed 2159 at `7d9b6d1`). The 30 s penalty only ordered the sources, so every second fetch still waited for it, and an attempt asked for the decided proposal only once. | Rank the sources at each fetch, and ask again after each progress. With both changes, that seed passes at that commit. |
+
+## Deferring a bulk catch-up
+
+A returning provider's steps took up to 100 ms, and writes that had waited for it finished no sooner than its catch-up. Commit `70daaf4` has two switches that
+let writes go first. Providers had machines of their own, and the load per provider of the full size. Each figure is one run.
+
+| Variant | One provider returns after 9 s: slowest write, 3 cores | One of three distant sites returns after 20 s: last waiting write, 4 cores |
+|---|--:|--:|
+| **Unchanged** | 365, 626 and 639 ms | 5.3 and 6.4 s |
+| At most 64 fetched ranges per step | 420, 503 and 455 ms | 7.0 s |
+| No background attempt while 128 entries are queued | | 6.9 s |
+
+Neither helped, so neither is on the main line. Of a site's time, 2.2 to 2.8 s passed before a provider had its ledger feed: it recovered its store, and only then made
+two handshakes and three calls in sequence. The handshakes now overlap the recovery, and two of the calls each other.

@@ -10,7 +10,9 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
 use bucketlog_store::{OpenError, Store};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::SessionError;
 use crate::hook::HookFactory;
@@ -54,6 +56,7 @@ pub async fn run_provider_until(
     let admission = Admission::new(&config.admission, config.threads);
     let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
     let node = Arc::new(Node { config, key, genesis, tls, ledger, create_hook, admission, monitor });
+    let _handshakes = AbortOnDropHandle::new(tokio::spawn(connect_ledger_nodes(node.clone())));
     let mut store = None;
     let result = tokio::select! {
         biased;
@@ -85,6 +88,11 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
         // The runtime is shutting down, and is about to drop the caller.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Makes the handshakes with distant ledger nodes overlap the store's recovery. Later calls report any failure.
+async fn connect_ledger_nodes(node: Arc<Node>) {
+    join_all((0..node.genesis.ledger_nodes.len()).map(|index| node.ledger.get_node_status(index))).await;
 }
 
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.

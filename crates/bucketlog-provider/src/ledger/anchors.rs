@@ -10,6 +10,7 @@ use bucketlog_protocol::{Input, Storage, StorageError};
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 use bucketlog_store::{Anchor, Store};
+use futures::FutureExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::registration::check_registration;
@@ -24,11 +25,10 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCheck) -> Result<(), SessionError> {
     // The first heartbeat would overwrite the position that this check needs.
-    if let Err(error) = check_registration(&session).await {
+    if let Err(error) = tokio::try_join!(check_registration(&session), read_ledger_clock(&session).map(Ok)) {
         session.report_error(error);
         return Ok(());
     }
-    read_ledger_clock(&session).await;
     session.spawn_task("ledger clock", follow_ledger_clock(session.clone()));
     session.ledger_confirmation.record_confirmation();
     drop(startup_check);
