@@ -8,7 +8,7 @@ use bucketlog_proof::audit::{
 use bucketlog_proof::file::{Evidence, EvidenceFile, FailedChallengeEvidence};
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::verdict::Fault;
-use bucketlog_proof::{Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint};
+use bucketlog_proof::{BucketId, Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint, SigningKey};
 use bucketlog_protocol::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
@@ -53,38 +53,59 @@ impl Bucket {
         checkpoint: &SignedCheckpoint,
         ranges: &[(ByteRange, u8)],
     ) -> Result<Option<EvidenceFile>, Error> {
-        let requests = ranges.iter().map(|&(bytes, sample_count)| ChallengeRequest {
-            provider,
-            checkpoint: checkpoint.clone(),
-            bytes,
-            sample_count,
-            nonce: generate_u64() as u32,
-            vote: None,
-        });
-        let requests: Vec<_> = requests.collect();
-        let cases: Vec<_> = requests.iter().map(|request| request.get_case(&self.key.public_key())).collect();
+        let requests =
+            ranges.iter().map(|&(bytes, count)| create_challenge_request(provider, checkpoint, bytes, count));
+        self.client.run_challenges(&self.key, requests.collect()).await
+    }
+}
+
+pub(crate) fn create_challenge_request(
+    provider: ProviderId,
+    checkpoint: &SignedCheckpoint,
+    bytes: ByteRange,
+    sample_count: u8,
+) -> ChallengeRequest {
+    let (checkpoint, nonce) = (checkpoint.clone(), generate_u64() as u32);
+    ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce, vote: None }
+}
+
+impl Client {
+    /// Returns the evidence of the first of `requests` that fails. The ledger opens and charges each only once, so a
+    /// repeated call waits for the same challenges.
+    pub(crate) async fn run_challenges(
+        &self,
+        challenger: &SigningKey,
+        requests: Vec<ChallengeRequest>,
+    ) -> Result<Option<EvidenceFile>, Error> {
+        let cases: Vec<_> =
+            requests.iter().map(|item| (item.bucket(), item.get_case(&challenger.public_key()))).collect();
         let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
-        self.client.submit_item_operation(operation, ranges.len(), &self.key).await?;
+        self.submit_item_operation(operation, cases.len(), challenger).await?;
         let deadline = Instant::now() + VERDICT_TIMEOUT;
-        for case in cases {
-            if let Some(verdict) = self.wait_for_verdict(case, deadline).await? {
-                return self.client.build_challenge_evidence(verdict).await.map(Some);
+        for (bucket, case) in cases {
+            if let Some(verdict) = self.wait_for_verdict(bucket, case, deadline).await? {
+                return self.build_challenge_evidence(verdict).await.map(Some);
             }
         }
         Ok(None)
     }
 
     /// Returns `None` if the provider passes.
-    async fn wait_for_verdict(&self, case: Digest, deadline: Instant) -> Result<Option<RecordProof>, Error> {
+    async fn wait_for_verdict(
+        &self,
+        bucket: BucketId,
+        case: Digest,
+        deadline: Instant,
+    ) -> Result<Option<RecordProof>, Error> {
         let mut backoff = POLL_BACKOFF;
         while Instant::now() < deadline {
             // The challenge outlasts an outage of the ledger.
-            let proof = self.client.ledger().prove_case(case).await.ok().flatten();
+            let proof = self.ledger().prove_case(case).await.ok().flatten();
             match proof.as_ref().map(|proof| &proof.record) {
                 Some(Record::Verdict(_)) => return Ok(proof),
                 Some(Record::Audit(AuditRecord::ChallengePassed { .. })) => return Ok(None),
                 Some(Record::Audit(AuditRecord::ChallengeCancelled { .. })) => {
-                    return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
+                    return Err(UnavailableCause::ChangingPrimaries { bucket }.into());
                 }
                 _ => sleep(backoff.take_delay()).await,
             }

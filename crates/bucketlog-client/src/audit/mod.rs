@@ -1,7 +1,7 @@
 //! Checks that each primary holds a bucket, first directly and then, to obtain evidence, on the ledger.
 
 mod direct;
-mod ledger;
+pub(crate) mod ledger;
 
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::{Checkpoint, ProviderId, SignedCheckpoint};

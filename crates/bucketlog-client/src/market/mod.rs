@@ -19,7 +19,7 @@ use bucketlog_rpc::ledger::Outcome;
 
 pub use self::buckets::BucketStatus;
 pub use self::rebalance::{Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, StuckReason};
-pub use self::sampled_audit::SampledAudit;
+pub use self::sampled_audit::{AuditPlan, SampledAudit};
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
 use crate::transaction::report_mismatch;
 use crate::{Client, Error};

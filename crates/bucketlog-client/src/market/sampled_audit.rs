@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bucketlog_proof::audit::{ByteRange, MAX_SAMPLE_COUNT};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::audit::{ByteRange, ChallengeRequest, MAX_SAMPLE_COUNT};
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::market::BucketFilter;
 use bucketlog_proof::random::create_generator;
@@ -13,7 +14,8 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 
-use crate::{Bucket, Client, Error};
+use crate::audit::ledger::create_challenge_request;
+use crate::{Client, Error, Source, UnavailableCause};
 
 /// The most buckets whose sizes one audit reads.
 const MAX_BUCKET_COUNT: usize = 16_384;
@@ -23,6 +25,15 @@ const MAX_CONCURRENT_READS: usize = 64;
 /// The challenges that the ledger runs at once against one provider. An audit also ends after this many that the
 /// provider has not passed, because each takes 30 s or more.
 const MAX_CONCURRENT_CHALLENGES: usize = 16;
+
+/// The result of [`Client::plan_audit`]. Store it to resume its execution after an interruption.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditPlan {
+    bucket_count: usize,
+    requests: Vec<ChallengeRequest>,
+    /// The buckets whose checkpoints could not be read, each with the error's text.
+    unread_buckets: Vec<(BucketId, String)>,
+}
 
 /// The result of [`Client::audit_provider`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,23 +58,52 @@ impl Client {
         account: &SigningKey,
         provider: ProviderId,
         sample_count: usize,
-        mut report_progress: impl FnMut(u8),
+        report_progress: impl FnMut(u8),
     ) -> Result<SampledAudit, Error> {
+        let plan = self.plan_audit(account, provider, sample_count).await?;
+        Ok(self.execute_audit(account, &plan, report_progress).await)
+    }
+
+    /// Chooses the challenges of [`Self::audit_provider`]. It changes nothing.
+    pub async fn plan_audit(
+        &self,
+        account: &SigningKey,
+        provider: ProviderId,
+        sample_count: usize,
+    ) -> Result<AuditPlan, Error> {
         let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(account.public_key()) };
         let mut buckets = self.list_bucket_ids(filter).await?;
-        let mut audit = SampledAudit { bucket_count: buckets.len(), ..SampledAudit::default() };
+        let (bucket_count, mut unread_buckets) = (buckets.len(), Vec::new());
         buckets.shuffle(&mut create_generator());
         buckets.truncate(sample_count.saturating_mul(BUCKETS_PER_SAMPLE).min(MAX_BUCKET_COUNT));
-        let heads = self.read_heads(account, &buckets, &mut audit.errors).await?;
+        let heads = self.read_heads(account, &buckets, &mut unread_buckets).await?;
+        let requests = distribute_samples(&heads, sample_count).into_iter().map(|(index, count)| {
+            create_challenge_request(
+                provider,
+                &heads[index],
+                ByteRange::from_checkpoint(&heads[index].checkpoint),
+                count,
+            )
+        });
+        Ok(AuditPlan { bucket_count, requests: requests.collect(), unread_buckets })
+    }
 
+    /// Runs the challenges of `plan`. A repeated call pays only for those that were not opened, and returns all results.
+    pub async fn execute_audit(
+        &self,
+        account: &SigningKey,
+        plan: &AuditPlan,
+        mut report_progress: impl FnMut(u8),
+    ) -> SampledAudit {
+        let to_error = |(bucket, text)| (bucket, UnavailableCause::Application(Source::new(text)).into());
+        let errors = plan.unread_buckets.iter().cloned().map(to_error).collect();
+        let mut audit = SampledAudit { bucket_count: plan.bucket_count, errors, ..SampledAudit::default() };
         let unpassed_count = AtomicUsize::new(0);
         let may_continue = |_: &_| future::ready(unpassed_count.load(Ordering::Relaxed) < MAX_CONCURRENT_CHALLENGES);
-        let run_challenge = async |(index, sample_count): (usize, u8)| {
-            let (bucket, signed) = &heads[index];
-            let ranges = [(ByteRange::from_checkpoint(&signed.checkpoint), sample_count)];
-            (bucket.id(), sample_count, bucket.run_challenges(provider, signed, &ranges).await)
+        let run_challenge = async |request: ChallengeRequest| {
+            (request.bucket(), request.sample_count, self.run_challenges(account, vec![request]).await)
         };
-        let challenges = stream::iter(distribute_samples(&heads, sample_count)).take_while(may_continue);
+        let challenges = stream::iter(plan.requests.iter().cloned()).take_while(may_continue);
         let mut results = Box::pin(challenges.map(run_challenge).buffer_unordered(MAX_CONCURRENT_CHALLENGES));
         while let Some((bucket, sample_count, result)) = results.next().await {
             unpassed_count.fetch_add(usize::from(result != Ok(None)), Ordering::Relaxed);
@@ -74,7 +114,7 @@ impl Client {
             }
             report_progress(sample_count);
         }
-        Ok(audit)
+        audit
     }
 
     /// Returns the checkpoint of each of `buckets` that its primaries must keep, unless it is empty.
@@ -82,8 +122,8 @@ impl Client {
         &self,
         account: &SigningKey,
         buckets: &[BucketId],
-        errors: &mut Vec<(BucketId, Error)>,
-    ) -> Result<Vec<(Bucket, SignedCheckpoint)>, Error> {
+        errors: &mut Vec<(BucketId, String)>,
+    ) -> Result<Vec<SignedCheckpoint>, Error> {
         let summaries = self.get_bucket_statuses(buckets).await?.into_iter().flatten().map(|status| status.summary);
         let records: Vec<_> = summaries.filter(|item| item.agreement.is_kept()).map(|item| item.record).collect();
         let read_head = async |record: BucketRecord| {
@@ -95,8 +135,8 @@ impl Client {
             stream::iter(records).map(read_head).buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await
         {
             match head {
-                Ok(head) => heads.extend(head.signed.map(|signed| (bucket, signed))),
-                Err(error) => errors.push((bucket.id(), error)),
+                Ok(head) => heads.extend(head.signed),
+                Err(error) => errors.push((bucket.id(), error.to_string())),
             }
         }
         Ok(heads)
@@ -104,8 +144,8 @@ impl Client {
 }
 
 /// Draws buckets in proportion to their live bytes. Returns each challenge's index in `heads` and its sample count.
-fn distribute_samples(heads: &[(Bucket, SignedCheckpoint)], sample_count: usize) -> Vec<(usize, u8)> {
-    let weights = heads.iter().map(|(_, signed)| signed.checkpoint.live_byte_count as f64);
+fn distribute_samples(heads: &[SignedCheckpoint], sample_count: usize) -> Vec<(usize, u8)> {
+    let weights = heads.iter().map(|signed| signed.checkpoint.live_byte_count as f64);
     let Ok(distribution) = WeightedIndex::new(weights) else { return Vec::new() };
     let mut counts = BTreeMap::<usize, usize>::new();
     distribution

@@ -8,6 +8,7 @@ mod failures;
 mod fund;
 mod genesis;
 mod operator;
+mod plan_file;
 mod provider_audit;
 mod providers;
 mod rebalance;

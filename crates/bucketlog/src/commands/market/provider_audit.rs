@@ -1,18 +1,23 @@
 //! `account audit`.
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Error, Source, UnavailableCause, VerificationCause};
+use bucketlog_client::{AuditPlan, Client, Error, Source, UnavailableCause, VerificationCause};
 use bucketlog_ledger::state::SAMPLE_DEPOSIT;
-use bucketlog_proof::SigningKey;
+use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::BucketFilter;
+use bucketlog_proof::{SigningKey, decode, encode};
 use serde_json::json;
 
 use super::arguments::ProviderAuditOptions;
 use super::failures::Failures;
+use super::plan_file::PlanFile;
 use crate::commands::audit::write_challenge_evidence;
 use crate::context::Context;
-use crate::output::format_count;
-use crate::progress::create_count_bar;
+use crate::output::{format_count, print_diagnostic};
+use crate::progress::{create_count_bar, create_spinner};
+
+/// An older audit is not resumed, because its passed challenges say nothing about what the provider holds now.
+const MAX_PLAN_AGE_MS: u64 = 3_600_000;
 
 pub async fn audit_provider(context: &Context, key: &SigningKey, options: ProviderAuditOptions) -> Result<()> {
     let (client, provider) = (context.create_transient_client()?, options.provider);
@@ -25,8 +30,9 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
         let text = format!("This would sample {} for up to {cost} credits.", format_count(bucket_count, "bucket"));
         return context.print_result(json!({ "bucket_count": bucket_count, "cost": cost }), &text);
     }
+    let (plan, file) = load_or_create_plan(context, &client, key, &options).await?;
     let bar = create_count_bar("auditing", options.samples as usize);
-    let audit = client.audit_provider(key, provider, options.samples as usize, |count| bar.inc(count.into())).await?;
+    let audit = client.execute_audit(key, &plan, |count| bar.inc(count.into())).await;
     drop(bar);
     let (mut paths, mut failures) = (Vec::new(), Failures::default());
     let count = format_count(audit.bucket_count, "bucket");
@@ -36,6 +42,7 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
         text += &format!("\nFAILED in bucket {bucket}; evidence: {}", path.display());
         paths.push(path);
     }
+    file.remove_plan()?;
     audit.errors.iter().for_each(|(bucket, error)| failures.add_failure(*bucket, error));
     let json = json!({
         "provider": provider,
@@ -51,4 +58,24 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
     let to_unavailable =
         |error: anyhow::Error| Error::from(UnavailableCause::Application(Source::new(error.to_string())));
     failures.check_empty("audit").map_err(to_unavailable).context("the audit is incomplete")
+}
+
+async fn load_or_create_plan(
+    context: &Context,
+    client: &Client,
+    key: &SigningKey,
+    &ProviderAuditOptions { provider, samples, .. }: &ProviderAuditOptions,
+) -> Result<(AuditPlan, PlanFile)> {
+    let digest = hash_tagged("bucketlog/audit-plan/1", &(key.public_key(), provider, samples));
+    let file = PlanFile::new(context, client, &format!("audit-plan-{digest:.16}"), digest)?;
+    let now_ms = client.get_ledger_time_ms().await?;
+    let stored = file.read_plan().and_then(|bytes| decode::<(u64, AuditPlan)>(&bytes).ok());
+    if let Some((_, plan)) = stored.filter(|(time_ms, _)| now_ms.saturating_sub(*time_ms) < MAX_PLAN_AGE_MS) {
+        print_diagnostic("Resuming an interrupted audit.");
+        return Ok((plan, file));
+    }
+    let _spinner = create_spinner("choosing the buckets");
+    let plan = client.plan_audit(key, provider, samples as usize).await?;
+    file.write_plan(&encode(&(now_ms, &plan)))?;
+    Ok((plan, file))
 }

@@ -1,8 +1,6 @@
 //! `account rebalance`.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{
@@ -10,22 +8,18 @@ use bucketlog_client::{
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{Credits, ProviderId, SigningKey, decode, encode};
-use bucketlog_vault::atomic_file::{PRIVATE_MODE, replace_file};
 use serde_json::{Value, json};
 
 use super::arguments::{Criterion, RebalanceArguments};
 use super::failures::Failures;
+use super::plan_file::PlanFile;
 use crate::context::Context;
 use crate::output::{format_count, format_table, print_diagnostic};
 use crate::progress::{create_count_bar, create_counter};
 
-/// The file in the profile that holds an unfinished plan, after the digest of what it was made from.
-const PLAN_FILE_NAME: &str = "rebalance-plan";
-
 pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: RebalanceArguments) -> Result<()> {
     let client = context.create_transient_client()?;
-    let path = context.get_profile()?.create_state_directory(client.network_id())?.with_file_name(PLAN_FILE_NAME);
-    let plan = load_or_create_plan(&client, key, &arguments, &path).await?;
+    let (plan, file) = load_or_create_plan(context, &client, key, &arguments).await?;
     let mut failures = Failures::default();
     plan.stuck_buckets.iter().for_each(|(bucket, reason)| failures.add_failure(*bucket, reason));
     if arguments.dry_run {
@@ -49,7 +43,7 @@ pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: R
     let result = client.execute_moves(key, &plan.moves, options, add_outcome).await;
     drop(bar);
     result.context("the rebalancing is not complete; repeat the command to resume it")?;
-    fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    file.remove_plan()?;
     let (mut json, text) = describe_moves(&moved, "Moved");
     (json["pending"], json["failed"]) = (json!(pending), json!(failures));
     context.print_result(json, &text)?;
@@ -59,14 +53,14 @@ pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: R
     Ok(())
 }
 
-/// Resumes the plan at `path` if the options, the prices and the avoided providers are the same. A new plan would
+/// Resumes the stored plan if the options, the prices and the avoided providers are the same. A new plan would
 /// count `--limit` from the start.
 async fn load_or_create_plan(
+    context: &Context,
     client: &Client,
     key: &SigningKey,
     arguments: &RebalanceArguments,
-    path: &Path,
-) -> Result<RebalancePlan> {
+) -> Result<(RebalancePlan, PlanFile)> {
     let options = RebalanceOptions {
         goal: match arguments.by {
             Criterion::Record => None,
@@ -84,18 +78,17 @@ async fn load_or_create_plan(
         ensure!(terms.contains_key(provider), "{provider} is not a provider; `bucketlog providers` lists them");
     }
     let digest = hash_tagged("bucketlog/rebalance-plan/1", &(key.public_key(), &options, terms));
-    let stored = fs::read(path).ok().and_then(|bytes| decode::<RebalancePlan>(bytes.strip_prefix(&digest.0)?).ok());
-    if let Some(plan) = stored {
+    let file = PlanFile::new(context, client, "rebalance-plan", digest)?;
+    if let Some(plan) = file.read_plan().and_then(|bytes| decode::<RebalancePlan>(&bytes).ok()) {
         print_diagnostic(&format!("Resuming an interrupted plan of {}.", format_count(plan.moves.len(), "move")));
-        return Ok(plan);
+        return Ok((plan, file));
     }
     let counter = create_counter("examining buckets");
     let plan = client.plan_rebalance(key.public_key(), &options, || counter.inc(1)).await?;
     if !arguments.dry_run {
-        replace_file(path, &encode(&(digest, &plan)), PRIVATE_MODE)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        file.write_plan(&encode(&plan))?;
     }
-    Ok(plan)
+    Ok((plan, file))
 }
 
 /// Returns the totals of `moves`, and what each provider gains and loses.

@@ -163,3 +163,20 @@ fn successor_takes_over_from_a_leaked_key_while_the_users_are_offline() {
     assert_eq!(run_as_successor(&["rebalance", "--by", "price"])["move_count"], 1);
     assert_eq!(user.get_json(&["manager"])["delegation"]["manager"], account["account"]);
 }
+
+#[test]
+fn interrupted_audit_resumes_and_pays_for_each_sample_once() {
+    let market = start_market(3);
+    let _users: [User; 2] = sign_up_users(&market);
+    let get_balance = || parse_credits(&run_as_company(&market, &[])["balance"]);
+    let (provider, initial_balance) = (market.get_provider_id(0), get_balance());
+    let arguments = ["audit", &provider, "--samples", "1000"];
+    market.cluster.kill_node(&provider);
+    let mut child = market.treasury.build_command(&build_arguments(&arguments)).spawn().unwrap();
+    wait_until("a challenge is open", || (get_balance() < initial_balance).then_some(()));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    market.cluster.start_all();
+    assert_eq!(run_as_company(&market, &arguments)["passed_sample_count"], 1000);
+    assert_eq!(initial_balance - get_balance(), parse_credits(&json!("1")));
+}
