@@ -74,6 +74,13 @@ Looking for other ways to the same result found five, each now a test in `tests/
 - A write with another editor's ID and the highest index, after which that editor's saves were ignored as repeats.
 - A false chunk location that precedes the true one.
 
+## Concurrent key rotation
+
+Six devices that started `put` together after a grant each took about 130 s, on a loaded machine with a primary killed every 8 s. A key counted as shared only if
+one entry carried all keys. Concurrent entries lack each other's keys, so all six repeated theirs until one happened to run alone.
+Backoff would only have shortened that. Keys now count as shared if any valid entry since the last policy carried them. A snapshot lists at most five
+key entries, so its writer alone adds one with all keys if needed. In the same workload of 60 s, the devices saved 582 versions instead of 4.
+
 ## The offline queue
 
 | Option | Result |

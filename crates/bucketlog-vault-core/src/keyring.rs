@@ -49,8 +49,10 @@ pub struct Keyring {
     keys: Arc<HashMap<KeyId, DataKey>>,
     first_key: KeyId,
     current_key: KeyId,
-    /// True if exactly the policy's members hold the current key, and with it every key of this keyring.
+    /// True if exactly the policy's members hold the current key, and they have every key of this keyring.
     is_shared: bool,
+    /// The keys that valid shares have given to the members since the last policy entry.
+    member_keys: Arc<BTreeSet<KeyId>>,
     policy: Arc<Policy>,
     policy_entry: Option<u64>,
     /// The number of applied policy entries, or `None` if one of them has removed a key.
@@ -73,6 +75,7 @@ impl Keyring {
             first_key: id,
             current_key: id,
             is_shared: true,
+            member_keys: Arc::default(),
             policy: Arc::default(),
             policy_entry: None,
             grant_count: Some(0),
@@ -129,7 +132,7 @@ impl Keyring {
         self.policy.may_delete(&self.access.owner, key)
     }
 
-    /// Lists the entries from which a new keyring reaches this state, in order.
+    /// Lists the entries from which a new keyring reaches this state, in order. It has at most five shares.
     pub fn list_key_entries(&self) -> Vec<u64> {
         let shares = self.share_entries.iter().rev().take(MAX_KEY_ENTRIES - 1).copied();
         BTreeSet::from_iter(shares.chain(self.policy_entry)).into_iter().collect()
@@ -182,9 +185,11 @@ impl Keyring {
 
     /// Returns an entry with a new key for the policy's members, unless exactly they hold the current one.
     pub fn encrypt_share(&self, link: Link) -> Result<Option<Bytes>> {
-        if self.is_shared {
-            return Ok(None);
-        }
+        (!self.is_shared).then(|| self.encrypt_full_share(link)).transpose()
+    }
+
+    /// Returns an entry that gives the policy's members a new key, and all keys of this keyring.
+    pub fn encrypt_full_share(&self, link: Link) -> Result<Bytes> {
         if self.keys.len() >= MAX_KEY_COUNT {
             let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
             return Err(VaultError::InvalidInput(message));
@@ -196,7 +201,7 @@ impl Keyring {
             recipients: seal_key(&key, self.list_members()),
             earlier_keys: self.create_cipher(key).encrypt_blob(&earlier_keys).expect("the keys fit in one blob"),
         };
-        Ok(Some(self.encrypt_with_key(&self.keys[&self.first_key], link, BodyKind::Keys, &encode(&share))))
+        Ok(self.encrypt_with_key(&self.keys[&self.first_key], link, BodyKind::Keys, &encode(&share)))
     }
 
     /// Applies a policy, a key share or a private blob, and ignores any other entry.
@@ -207,6 +212,7 @@ impl Keyring {
             self.grant_count =
                 self.grant_count.filter(|_| members.is_subset(&self.list_members())).map(|count| count + 1);
             (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
+            self.member_keys = Arc::default();
             return;
         }
         match self.open_header(&entry.blob).map(|header| header.body_kind) {
@@ -243,10 +249,12 @@ impl Keyring {
                 .extend(earlier_keys.into_iter().map(DataKey).chain([key]).map(|key| (derive_key_id(&key), key)));
         }
         let recipients: BTreeSet<_> = share.recipients.iter().map(|recipient| recipient.public_key).collect();
-        self.is_shared = has_valid_recipients
-            && recipients == self.list_members()
-            && self.keys.keys().all(|id| shared_keys.contains_key(id));
-        if self.is_shared {
+        let is_valid = has_valid_recipients && recipients == self.list_members();
+        // Concurrent shares lack each other's keys. Requiring one share with all keys would make their authors repeat
+        // them for as long as any two overlap.
+        Arc::make_mut(&mut self.member_keys).extend(shared_keys.keys().filter(|_| is_valid));
+        self.is_shared = is_valid && self.keys.keys().all(|id| self.member_keys.contains(id));
+        if is_valid && self.keys.keys().all(|id| shared_keys.contains_key(id)) {
             self.share_entries.clear();
         }
         self.share_entries.push(entry.sequence);

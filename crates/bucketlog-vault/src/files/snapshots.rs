@@ -6,9 +6,9 @@ use futures::StreamExt;
 use rangemap::RangeSet;
 
 use super::Vault;
-use super::envelope::{BodyKind, compress_bytes};
+use super::envelope::{BodyKind, MAX_KEY_ENTRIES, compress_bytes};
 use super::error::{FileError, Result};
-use super::record::{Compaction, Operation, PageReference, hash_chunk};
+use super::record::{Compaction, Operation, PageReference, Snapshot, hash_chunk};
 use super::source::collect_ranges;
 use super::vault::Shared;
 use super::window::run_transfers;
@@ -26,6 +26,7 @@ impl Vault {
                 (state.start_snapshot(), state.encode_outline_pages())
             };
             let ((mut snapshot, pages), outline_pages) = self.run_blocking(encode_state).await;
+            self.complete_key_entries(&snapshot).await?;
             let page_count = pages.len();
             snapshot.pages = self.store_pages([pages, outline_pages].concat(), &[]).await?;
             snapshot.outline_pages.extend(snapshot.pages.drain(page_count..).map(|page| page.sequence));
@@ -52,6 +53,7 @@ impl Vault {
         };
         let ((mut snapshot, pages), history_pages, reusable, records, mut obsolete) =
             self.run_blocking(encode_state).await;
+        self.complete_key_entries(&snapshot).await?;
         let page_count = pages.len();
         snapshot.pages = self.store_pages([pages, history_pages].concat(), &reusable).await?;
         let history_pages = snapshot.pages.split_off(page_count);
@@ -63,6 +65,16 @@ impl Vault {
         let (sequence, _) = self.append_freeing_record(vec![Operation::Snapshot(snapshot)]).await?;
         let is_latest = self.0.state.read().compaction.as_ref().is_some_and(|pointer| pointer.record == sequence);
         if is_latest { Ok(()) } else { Err(FileError::ConcurrentCollection) }
+    }
+
+    /// If the key entries of `snapshot` may be truncated, appends one with all keys, which its readers then replay.
+    async fn complete_key_entries(&self, snapshot: &Snapshot) -> Result<()> {
+        if snapshot.key_entries.len() + 1 >= MAX_KEY_ENTRIES {
+            self.confirm_key().await?;
+            let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_full_share(link))?;
+            self.replay_log(self.0.log.append_blob(blob).await? + 1).await?;
+        }
+        Ok(())
     }
 
     async fn store_pages(&self, pages: Vec<Vec<u8>>, reusable: &[PageReference]) -> Result<Vec<PageReference>> {

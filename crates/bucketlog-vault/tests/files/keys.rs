@@ -5,6 +5,8 @@ use std::time::Duration;
 use bucketlog_proof::{EntryKind, Policy, PublicKey};
 use bucketlog_vault::files::{EntryLog, FileError, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::envelope::{BodyKind, Link};
+use bucketlog_vault_core::keyring::Keyring;
 
 use crate::support::{MIB, TestBucket, generate_bytes, parse_path};
 
@@ -110,4 +112,28 @@ async fn packs_that_wait_on_a_slow_link_are_encrypted_again_after_a_revocation()
     assert_eq!(packs.len(), 4);
     assert!(packs.iter().all(|pack| keyring.decrypt_entry(pack.sequence, &pack.blob).is_err()));
     assert!(keyring.decrypt_entry(1, &entries[1].blob).is_ok());
+}
+
+#[tokio::test]
+async fn devices_that_replace_the_key_concurrently_each_do_so_once() {
+    let (bucket, mut devices) = (TestBucket::new(), Vec::new());
+    bucket.set_policy(&Policy::default());
+    let mut keyring = Keyring::new(&Keys::derive(&bucket.phrase), &bucket.get_access());
+    keyring.apply_entry(&bucket.entries.lock()[0]);
+    for index in 0..10 {
+        let device = bucket.open_device().await;
+        // No share has the key of another, and each file is under its own.
+        device.log.append_blob(keyring.encrypt_share(Link::default()).unwrap().unwrap()).await.unwrap();
+        device.vault.write_file(&parse_path(&index.to_string()), vec![index; 100_000], None).await.unwrap();
+        devices.push(device);
+    }
+    let is_share = |blob| keyring.open_header(blob).is_some_and(|header| matches!(header.body_kind, BodyKind::Keys));
+    let entries = bucket.entries.lock().clone();
+    assert_eq!(entries.iter().filter(|entry| is_share(&entry.blob)).count(), 10);
+
+    devices[0].vault.collect_garbage(&Default::default()).await.unwrap();
+    let device = bucket.open_device().await;
+    for index in 0..10 {
+        assert!(device.read_remote(&index.to_string()).await == vec![index; 100_000]);
+    }
 }
