@@ -189,4 +189,4 @@ now the first key. With 12 runs and a row of that size, a proof takes 9 µs inst
 | Records encoded outside the locks | 9.1 (8.6 to 9.3) | 264 (244 to 333) | 966 (920 to 970) |
 | Recent batches in memory (107dbdd) | 8.8 (8.7 to 9.7) | 312 (198 to 314) | 904 (890 to 982) |
 
-For writes, only encoding outside the locks exceeds the noise. Not tried: two journal records per replica, and index rows built in the background.
+For writes, only encoding outside the locks exceeds the noise. [Later changes](store-cost.md) have their own entry.
