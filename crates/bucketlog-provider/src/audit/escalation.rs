@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, SignedVote};
+use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, RecoveryKind, SignedVote};
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
@@ -67,9 +67,14 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
         let prepare = move |session: &Session, state: BucketState| {
             let mut sequences = Vec::new();
             for (sequence, bytes) in failure.entries {
+                // A lag does not explain an entry that the peer has co-signed a checkpoint of.
+                let is_cosigned =
+                    || find_cosigned_checkpoint(&session.store, &state, &peer, sequence).map(|found| found.is_some());
+                let has_lost_disk = status.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
                 let is_explained = sequence >= state.checkpoint.size
                     || status.losses.iter().any(|loss| loss.contains(bytes.start))
-                    || is_recoverable(status.recovery, get_entry_age(session, &bucket, sequence)?);
+                    || (is_recoverable(status.recovery, get_entry_age(session, &bucket, sequence)?)
+                        && (has_lost_disk || !is_cosigned()?));
                 sequences.extend((!is_explained).then_some(sequence));
             }
             PreparedAudit::new(session, &state, sequences)

@@ -350,10 +350,42 @@ async fn recovery_from_a_disk_loss_ends_while_a_later_bucket_lags() {
     cluster.hooks[0] = Some(Arc::new(move |_| Box::new(LaggingBucket(lagging_id, hook_flag.clone()))));
     cluster.start_provider(0).await;
     Bucket::register_buckets(&cluster, std::slice::from_ref(&lagging)).await;
-    lagging.append_blob(&cluster.connect_provider(1), "missed").await;
-    cluster.wait_for_metric(0, "lagging_buckets", 2).await;
+    // It learns of a checkpoint only once it has the bucket's record and its peers' links.
+    let append_blob = async || {
+        lagging.append_blob(&cluster.connect_provider(1), "missed").await;
+        cluster.get_metric(0, "lagging_buckets").await.filter(|count| *count == 2)
+    };
+    wait_until("both buckets lag", append_blob).await;
     is_delayed.store(false, Ordering::Relaxed);
     let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
     wait_until_passed(&cluster, case).await;
     assert_eq!(cluster.get_metric(0, "lagging_buckets").await, Some(1));
+}
+
+#[tokio::test]
+async fn declared_lag_does_not_excuse_a_dropped_entry_that_the_provider_has_cosigned() {
+    let adversary =
+        Arc::new(Adversary { repair_mode: RepairMode::None, is_armed: false.into(), repair_count: 0.into() });
+    let mut cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(adversary.clone());
+        cluster.configs[1].audit_samples_per_second = 50;
+    })
+    .await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(2);
+    for byte in 0..2 {
+        bucket.append_blob(&cluster.connect_provider(1), vec![byte; 3000]).await;
+    }
+    let declaration = Transaction::sign(
+        Operation::Audit(AuditOperation::DeclareLag),
+        &cluster.keys[0],
+        &cluster.genesis.network_id(),
+    );
+    cluster.ledger.submit(&declaration).await.unwrap();
+    adversary.is_armed.store(true, Ordering::Relaxed);
+    let is_challenged = async || {
+        cluster.ledger.submit(&declaration).await.unwrap();
+        cluster.get_metric(1, "audit_escalations_total").await.filter(|count| *count > 0)
+    };
+    wait_until("the peer challenges the provider", is_challenged).await;
 }
