@@ -108,12 +108,13 @@ impl Segments {
         self.segments.read().values().any(|segment| segment.compacted_bytes.is_some())
     }
 
-    /// Lists each segment's positions and the bytes that its file takes. The last segment ends at `end`.
+    /// Lists each segment's positions and the bytes that its file takes. The last segment ends at `end`, or is
+    /// empty if it has started since the caller read `end`.
     pub fn list_sizes(&self, end: u64) -> Vec<(Range<u64>, u64)> {
         let segments = self.segments.read();
         let ends = segments.keys().skip(1).copied().chain([end]);
         let describe = |((&start, segment), end): ((&u64, &Segment), u64)| {
-            (start..end, segment.compacted_bytes.unwrap_or(end.saturating_sub(start)))
+            (start..end.max(start), segment.compacted_bytes.unwrap_or(end.saturating_sub(start)))
         };
         segments.iter().zip(ends).map(describe).collect()
     }
@@ -298,5 +299,17 @@ impl SegmentReader {
             }
             None => self.file.read_exact_at(bytes, offset),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segment_that_starts_after_the_end_was_read_is_empty() {
+        let segments = Segments::open(Vec::new()).unwrap();
+        [0, 4096].into_iter().for_each(|start| segments.add_segment(start, 0));
+        assert_eq!(segments.list_sizes(100), [(0..4096, 4096), (4096..4096, 0)]);
     }
 }
