@@ -170,3 +170,40 @@ and `MessageCounter`. Unit tests inside source files were compared by name only.
 | `replaced_directory_*`, `put_keeps_versions_*` | They asserted a returning file and an overwritten version, which were faults. |
 | Load generator's checker | Stricter: head reads, deliveries and avoided providers are checked too. |
 | File simulation's oracle, corrected while new | Requires each surviving text, but not its path or mode. After the import of an older archive, it excuses the return of any file that only a device had. |
+
+## Review of the changes after 89434b2
+
+A model that wrote none of the product compared the names of all tests, and every assertion and test constant, before and after these changes, and read the
+checkers' diffs. The changes that it made itself are marked, and another model checked the one that accepts more histories.
+
+### Earlier weakenings
+
+| Change | State |
+|---|---|
+| `fresh_read_skips_an_adversary_*` | Back at 20 ms, after a change to the relay. It is still 390 ms for a new device whose only connection is to the silent primary. |
+| The SDK's deleted failover tests | The three whose rules remain are in the client core's `tests/failover.rs`, for reads. Under general overload, a single device still repeats one request about every 13 s, when its other latencies expire. |
+| `retired_primary_keeps_no_entry_after_a_restart` | It now fails under a mutation. |
+| `revoked_device_cannot_decrypt_later_files` | The wait is now in `revoke_key` itself. |
+| `damaged_local_state_is_rebuilt` | The passes over all files are back. |
+| File simulation's oracle | It now requires each text at its path. |
+
+### New changes
+
+| Change | Verdict |
+|---|---|
+| Checker: a write that timed out before its receipt's deadline (the reviewer's) | **Changed after a failure.** It counted as lapsed even if the receipt came 9 µs before the timeout. It is now honored only if the final log has it, and a client verified a checkpoint with it by the deadline. The fresh read that shows this can complete an open round. |
+| Checker: incomplete subscriptions, and real devices' evidence (the reviewer's) | Stricter. |
+| Checker: collapsed logs | Unchanged without runs. Inside a run no root remains, so clients' roots are compared with each other and with signed ones, and the run's entries are counted exactly. |
+| Checker: the read-back starts again after a collapse entry | Changed after a failure. It had mixed pages of two states. No rule changed. |
+| Simulator: a collapsed entry may be gone, and its receipt may lapse | Only with `--collapses`, and only if the agreed history has that run or horizon. |
+| `cosignatures_of_a_fork_are_slashed_only_*` | Keeps its four cases. The **rule is more lenient**: a conflict that needs a prefix proof costs no stake, because a forged run can provoke it. |
+| Ledger `replay.rs`: pruned feeds | As exact, for more pruning. A feed must keep the latest record of each kind for the provider's active epochs, in order. |
+| Ledger `growth.rs` | Stricter. |
+| Market harness `advance_days` | Its jumps no longer count as outages. A new test has those that do. |
+| Store: damage tests flip two bits | As strict. One bit is now corrected, which has its own exhaustive test. The random one-bit test is unchanged. |
+| Store `runs.rs`: a known size inside a run | Stricter. It needs the partial consistency proof. |
+| `peer_timeout_follows_the_peer_*` | Exact values for a new formula, with the same limit of 400 ms. |
+| Batch verification: threads and batch length | The same properties, in the module that now has the threads. |
+| Vault: guests, a full bucket's collection, unconfirmed writes | Stricter: they check before any `gc`, after each deletion, and with SIGKILL. One new guest test could not fail, and was replaced. |
+| `last_primary_restores_*` expects entry 5, not 3 | As exact. The import adds a policy without grants, and the next write a key. |
+| `scenario faulty-primary --behavior evasive` | More tactics, and no check removed. |

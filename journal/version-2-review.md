@@ -32,4 +32,30 @@ Randomized tests should combine those.
 - The ledger's rejoin rules, grouped apply and pruning.
 - A manager's delegation and migrations, and the deletion of a bucket.
 
-Not read: the vault and file sync, payments and the track record, admission and device frames, the store's index, parity and compaction, archives, and the explorer.
+## The second reading
+
+Another model that wrote none of the product read the documentation, and the parts that the first had left out, at 89434b2. Each finding came from
+reading alone. The owners of the code reproduced and fixed them.
+
+| Schedule | Effect | Fix |
+|---|---|---|
+| Two colluders withhold entries from the third primary. The owner migrates to that primary and two honest ones, whose age limit then refuses its fetch. | Its fault counted against the honest pair, so three such buckets made it avoided. | f54d707 |
+| The owner migrates before it reports co-signatures that the colluders provoked. | The same, because the pair came from the active epoch | f54d707 |
+| A ledger outage spans the end of a grace period. | A provider could delete a bucket that nobody had been able to fund. | f54d707 |
+| A write is saved after 35 s, and the bucket migrates before its client disputes. | The SDK reported the receipt as honored. | 507cdef |
+| A client waits 35 s for its write, and then exits. | Its stored receipt was released, so it got no evidence. | 507cdef |
+| The quota refuses a queued edit. A later edit or removal that is based on it succeeds. | The earlier edit was saved afterwards, and reverted the later one. | 21d66b9 |
+| A granted writer shares a key with another writer, and seals garbage to the owner. | The owner ignored the honest writer's records, and its `gc` deleted them. | 21d66b9 |
+| A granted writer indexes the owner's new pack first, with wrong offsets. | `put` succeeded, and the file could not be read. | 21d66b9 |
+| A running device writes within 2 s after `revoke` has returned. | The revoked key could decrypt it. | 21d66b9 |
+| An import's last group is reordered. | The bucket had its full size, so `init --recover` and `switch` selected it. | d574d01 |
+| An import replays old policies, or cannot read the current one. | A revoked key had access again. | d574d01 |
+| A provider starts once with a clock that is a week ahead. | Its dispute proofs expired at once, and nothing expired afterwards. | 04a63a4 |
+
+The first two again lie between features: the track record assumed that a fault and its bucket's primaries are of one epoch.
+
+One finding stays as a pricing rule: an owner can buy a long term, use its whole write allowance, and get the term refunded by deleting the bucket.
+
+Read without a finding: the plans and renames of `sync`, escrow and credit totals, device frames and read authorization, the index's tiers, parity and pages,
+journal compaction, the export, the explorer's routes and form, the known peaks, the batch verification's results, and the pruning of migrations. Not read: the rate and memory
+limits in `rpc/src/admission`, the scan of local directories, the explorer's other pages, and the command line.
