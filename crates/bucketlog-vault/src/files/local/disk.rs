@@ -53,19 +53,24 @@ impl UnflushedPaths {
 
     /// It also write-protects the files' mapped pages, so that the next write through a mapping updates their times.
     pub fn flush(&mut self) -> io::Result<()> {
-        flush_paths(&self.0.drain().map(PathBuf::from).collect::<Vec<_>>())
+        // The journal commits a change no later than the following removal or rename of its directory.
+        let find_existing = |path: OsString| {
+            Path::new(&path).ancestors().find(|path| path.symlink_metadata().is_ok()).map(Path::to_owned)
+        };
+        let uses_syncfs = self.0.len() > MAX_FSYNC_COUNT;
+        flush_paths(self.0.drain().filter_map(find_existing).collect(), uses_syncfs)
     }
 }
 
-fn flush_paths(paths: &[PathBuf]) -> io::Result<()> {
+fn flush_paths(paths: HashSet<PathBuf>, uses_syncfs: bool) -> io::Result<()> {
     let mut flushed_devices = BTreeSet::new();
-    for path in paths {
+    for path in &paths {
         let Ok(metadata) = path.symlink_metadata() else { continue };
         if !(metadata.is_file() || metadata.is_dir()) || flushed_devices.contains(&metadata.dev()) {
             continue;
         }
         let result = match LocalItem::open(path) {
-            Ok(file) if paths.len() <= MAX_FSYNC_COUNT => flush_file(&file),
+            Ok(file) if !uses_syncfs => flush_file(&file),
             Ok(file) => {
                 flushed_devices.insert(metadata.dev());
                 #[cfg(test)]
@@ -124,6 +129,8 @@ pub(in crate::files) fn remove_item(path: &Path, node: &Node) -> io::Result<bool
 /// Renames `source` if `destination` has the contents and mode of `expected`, or is absent as expected. Returns true if it did.
 pub(in crate::files) fn rename_path(source: &Path, destination: &Path, expected: Option<&Node>) -> io::Result<bool> {
     check_fault()?;
+    #[cfg(test)]
+    crate::files::tree::simulation::check_same_mount(source, destination)?;
     if expected.is_none() {
         match rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
             Err(Errno::EXIST) => return Ok(false),

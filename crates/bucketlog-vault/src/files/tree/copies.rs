@@ -207,7 +207,9 @@ fn is_undecided(local: &LocalTree, synced: &SyncedTree, path: &VaultPath) -> boo
 fn list_possible_bases<'a>(remote: &Catalog, path: &VaultPath, state: &'a PathState) -> Vec<&'a Base> {
     match state.intent.as_deref() {
         Some(Intent::Upload { base, node }) if find_upload(remote, path, base, *node).is_some() => vec![base],
-        Some(Intent::Download { base, .. }) => [base].into_iter().chain(&state.base).collect(),
+        Some(Intent::Download { base, .. } | Intent::SetLocalMode(base)) => {
+            [base].into_iter().chain(&state.base).collect()
+        }
         _ => state.base.iter().collect(),
     }
 }

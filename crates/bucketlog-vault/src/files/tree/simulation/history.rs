@@ -105,7 +105,7 @@ impl History {
         events.any(|event| matches!(event, TextEvent::Rename { destination, .. } if destination == path))
     }
 
-    pub fn build_oracle(&self) -> Oracle {
+    fn build_oracle(&self) -> Oracle {
         let mut oracle = Oracle::default();
         self.actions.iter().flat_map(|action| &action.events).for_each(|event| oracle.record_event(event));
         oracle

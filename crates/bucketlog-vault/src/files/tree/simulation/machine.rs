@@ -61,6 +61,16 @@ pub(in crate::files) fn run_disk_step() -> io::Result<()> {
     }
 }
 
+/// Fails as a rename from `source` to `destination` does if they are on different mounts.
+pub(in crate::files) fn check_same_mount(source: &Path, destination: &Path) -> io::Result<()> {
+    match get_machine() {
+        Some(machine) if machine.get_mount_id(source) != machine.get_mount_id(destination) => {
+            Err(io::ErrorKind::CrossesDevices.into())
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Precedes the `fsync` of `file`, or else a `syncfs`.
 pub(in crate::files) fn record_flush(file: Option<&File>) {
     if let Some(machine) = get_machine().filter(|machine| !machine.is_killed.get()) {

@@ -39,10 +39,28 @@ pub(super) fn remove_conflict_labels(path: &str) -> String {
 }
 
 pub(super) enum TextEvent {
-    Write { path: String, text: String },
-    Removal { path: String, text: String },
-    Rename { source: String, destination: String, text: String },
-    Rollback { archive: Listing, devices: Vec<Listing> },
+    Write {
+        path: String,
+        text: String,
+    },
+    Removal {
+        path: String,
+        text: String,
+    },
+    /// An `rm` of a path that a copy lacks. It is no new removal if a user has already removed or renamed the file.
+    Confirmation {
+        path: String,
+        text: String,
+    },
+    Rename {
+        source: String,
+        destination: String,
+        text: String,
+    },
+    Rollback {
+        archive: Listing,
+        devices: Vec<Listing>,
+    },
 }
 
 /// Each edit writes a text that no other edit writes.
@@ -64,6 +82,11 @@ impl Oracle {
             TextEvent::Write { path, text } => self.record_write(path, text),
             TextEvent::Removal { path, text } => self.record_removal(path, text),
             TextEvent::Rename { source, destination, text } => self.record_rename(source, destination, text),
+            TextEvent::Confirmation { path, text } => {
+                if !self.removed_files.contains(&(path.clone(), text.clone())) {
+                    self.record_event(&TextEvent::Removal { path: path.clone(), text: text.clone() });
+                }
+            }
             TextEvent::Rollback { archive, devices } => self.record_rollback(archive, devices),
         }
         if let TextEvent::Removal { path, text } | TextEvent::Rename { source: path, text, .. } = event {
@@ -72,10 +95,6 @@ impl Oracle {
         if let TextEvent::Write { path, text } | TextEvent::Rename { destination: path, text, .. } = event {
             self.locations.entry((remove_conflict_labels(path), text.clone())).or_insert(true);
         }
-    }
-
-    pub fn is_removed(&self, path: &str, text: &str) -> bool {
-        self.removed_files.contains(&(path.into(), text.into()))
     }
 
     fn record_write(&mut self, path: &str, text: &str) {

@@ -408,10 +408,11 @@ impl World {
         path: &str,
         is_confirmation: bool,
     ) -> Result<(), String> {
-        let oracle = self.users.borrow().history.build_oracle();
-        let files =
-            list_files(listing, path).filter(|(path, text)| !(is_confirmation && oracle.is_removed(path, text)));
-        let events = files.map(|(path, text)| TextEvent::Removal { path: path.clone(), text: text.clone() }).collect();
+        let to_event = |(path, text): (&String, &String)| match is_confirmation {
+            true => TextEvent::Confirmation { path: path.clone(), text: text.clone() },
+            false => TextEvent::Removal { path: path.clone(), text: text.clone() },
+        };
+        let events = list_files(listing, path).map(to_event).collect();
         let mut remaining = listing.clone();
         remaining.retain(|other, _| !Path::new(other).starts_with(path));
         self.users.borrow_mut().history.record_action(BUCKET, events, [listing, &remaining]);
