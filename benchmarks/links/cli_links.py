@@ -136,7 +136,7 @@ def measure_commands(program: Path, link: Link, device: ThreadPoolExecutor, leng
         )
     assert Path("copy").read_bytes() == Path("photo").read_bytes()
 
-    for command in ("append", "put"):
+    for command in ("put", "append"):
         Path("photo").write_bytes(os.urandom(min(length, MAX_BACKGROUND_BYTES)))
         upload = device.submit(lambda: subprocess.Popen([program, "put", "photo"], stdout=subprocess.DEVNULL)).result()
         times: list[float] = []

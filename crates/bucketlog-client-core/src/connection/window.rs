@@ -16,11 +16,12 @@ const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// keeps the link's queue nearly empty. On a long one, a window that limited TCP would cost seconds at the start and
 /// after each loss.
 const DELAY_FACTOR_UNIT: Duration = Duration::from_millis(100);
-const DELAY_FACTORS: (f64, f64) = (1.25, 6.0);
-/// The target delay exceeds the round trip by at least this, which covers the scheduling delays of a nearby provider.
-const QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// The window is written in this many parts, each of which is acknowledged separately.
-const PART_COUNT: u64 = 4;
+const DELAY_FACTORS: (f64, f64) = (1.1, 6.0);
+/// It covers the scheduling delays of a nearby provider.
+const MIN_TARGET_DELAY: Duration = Duration::from_millis(100);
+const MAX_BASE_DELAY_STEP: Duration = Duration::from_millis(25);
+/// The window is written in up to this many equal parts, each of which is acknowledged separately.
+const MAX_PART_COUNT: u64 = 8;
 const FIRST_PART_BYTES: u64 = 1 << 10;
 /// Two TCP segments.
 const MIN_PART_BYTES: u64 = 2_800;
@@ -57,12 +58,8 @@ impl SendWindow {
     pub fn get_part_length(&self) -> usize {
         let free_bytes = self.window_bytes.saturating_sub(self.sent_bytes - self.acknowledged_bytes);
         // The first part is short, so that its delay is close to the round trip.
-        let part_bytes = if self.sent_bytes == 0 {
-            FIRST_PART_BYTES
-        } else {
-            (self.window_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES)
-        };
-        if free_bytes < MIN_PART_BYTES { 0 } else { free_bytes.min(part_bytes) as usize }
+        let part_bytes = if self.sent_bytes == 0 { FIRST_PART_BYTES } else { get_part_bytes(self.window_bytes) };
+        if free_bytes < MIN_PART_BYTES / 2 { 0 } else { free_bytes.min(part_bytes) as usize }
     }
 
     /// Records that the chunks written so far have `total_bytes`.
@@ -92,14 +89,22 @@ impl SendWindow {
         };
         // It rises in steps, because the recovery from a loss also delays a few acknowledgements.
         self.base_delay = self.base_delay.min(delay);
-        self.base_delay = min_delay.clamp(self.base_delay, self.base_delay + QUEUE_DELAY / 2);
+        self.base_delay = min_delay.clamp(self.base_delay, self.base_delay + MAX_BASE_DELAY_STEP);
         let factor = self.base_delay.div_duration_f64(DELAY_FACTOR_UNIT).clamp(DELAY_FACTORS.0, DELAY_FACTORS.1);
-        let target_delay = self.base_delay.mul_f64(factor).max(self.base_delay + QUEUE_DELAY);
-        let target_bytes = (flight_bytes as f64 * target_delay.div_duration_f64(delay)) as u64;
+        let target_delay = self.base_delay.mul_f64(factor).max(MIN_TARGET_DELAY);
+        let get_bytes = |time: Duration| (flight_bytes as f64 * time.div_duration_f64(delay)) as u64;
+        // The delay includes the part's own transmission. If TCP paces that at the rate which the window allows, as BBR
+        // does, the window grows only if it has room for a further part.
+        let paced_bytes = get_bytes(self.base_delay.mul_f64(DELAY_FACTORS.0)) + get_part_bytes(flight_bytes);
+        let target_bytes = get_bytes(target_delay).max(paced_bytes);
         // A short delay with few bytes in flight shows only a lower bound of the link's rate.
-        let window_bytes = if delay < target_delay { self.window_bytes.max(target_bytes) } else { target_bytes };
+        let window_bytes = if flight_bytes < target_bytes { self.window_bytes.max(target_bytes) } else { target_bytes };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
+}
+
+fn get_part_bytes(window_bytes: u64) -> u64 {
+    (window_bytes / (window_bytes / MIN_PART_BYTES).clamp(2, MAX_PART_COUNT)).min(MAX_PART_BYTES)
 }
 
 #[cfg(test)]
@@ -133,13 +138,24 @@ mod tests {
                 let (utilization, max_delay) =
                     simulate_upload(&mut SendWindow::default(), bytes_per_second, round_trip);
                 let initial_delay = get_transfer_time(INITIAL_WINDOW_BYTES, bytes_per_second);
-                let limit = (round_trip.mul_f64(DELAY_FACTORS.1) + 2 * QUEUE_DELAY).max(initial_delay);
+                let limit = (round_trip.mul_f64(DELAY_FACTORS.1) + MIN_TARGET_DELAY).max(initial_delay);
                 assert!(
                     utilization > 0.9 && max_delay <= limit,
                     "{bytes_per_second}, {round_trip:?}: {utilization}, {max_delay:?}"
                 );
             }
         }
+    }
+
+    #[test]
+    fn window_grows_if_tcp_paces_at_the_rate_that_it_allows() {
+        let round_trip = Duration::from_millis(100);
+        let mut window = SendWindow { window_bytes: MIN_WINDOW_BYTES, base_delay: round_trip, ..SendWindow::default() };
+        for _ in 0..100 {
+            let (flight_bytes, part_bytes) = (window.window_bytes, get_part_bytes(window.window_bytes));
+            window.resize_window(flight_bytes, round_trip * flight_bytes as u32 / (flight_bytes - part_bytes) as u32);
+        }
+        assert!(window.window_bytes > 1 << 20, "{window:?}");
     }
 
     #[test]
