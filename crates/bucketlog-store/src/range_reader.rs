@@ -25,6 +25,7 @@ const CHUNK_ROW_COUNT: u64 = 256;
 const MAX_SPAN_GAP_BYTES: u64 = 4096;
 const MAX_SPAN_BYTES: u64 = 4 << 20;
 const MIN_SCAN_ROW_COUNT: usize = 256;
+const MIN_SCAN_BYTES: u32 = 512 << 10;
 
 /// The bytes of one read, and the entries in them.
 struct Span<'a> {
@@ -139,9 +140,11 @@ impl Shared {
         Ok(entries)
     }
 
-    /// Returns true if `span` is part of a copy or an export, which reads each byte once and would only fill the page cache.
+    /// Returns true if `span` is part of a copy, an export or a restore, which reads each byte once and would only fill
+    /// the page cache.
     fn is_scan(&self, span: &Span<'_>) -> bool {
-        span.rows.len() >= MIN_SCAN_ROW_COUNT && span.location.get_end() <= self.journal.progress.get_durable_sequence()
+        (span.rows.len() >= MIN_SCAN_ROW_COUNT || span.location.length >= MIN_SCAN_BYTES)
+            && span.location.get_end() <= self.journal.progress.get_durable_sequence()
     }
 
     /// Returns the entry of `row` from `bytes`, which start at journal position `start`, if it is intact.
