@@ -9,6 +9,7 @@ The link delays IP packets between two network namespaces, and drops those that 
 
 import ctypes
 import fcntl
+import math
 import os
 import queue
 import socket
@@ -142,10 +143,16 @@ def measure_commands(program: Path, link: Link, device: ThreadPoolExecutor, leng
         times: list[float] = []
         while upload.poll() is None:
             Path("note").write_bytes(os.urandom(NOTE_BYTES))
-            times.append(measure_call(run_command, program, command, "note")[0])
+            try:
+                times.append(measure_call(run_command, program, command, "note")[0])
+            except subprocess.CalledProcessError:
+                times.append(math.inf)
         assert upload.returncode == 0
         median = sorted(times)[len(times) // 2]
-        print(f"{command} of {len(times)} notes during a put: p50 {median:.2f} s, max {max(times):.2f} s")
+        print(
+            f"{command} of {len(times)} notes during a put: p50 {median:.2f} s, max {max(times):.2f} s,"
+            f" {sum(seconds > 1 for seconds in times)} above 1 s, {times.count(math.inf)} failed"
+        )
 
 
 def main() -> None:
