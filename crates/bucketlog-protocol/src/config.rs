@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
 use bucketlog_proof::{BucketId, NetworkId, SigningKey, WindowConfig};
 
 use crate::storage::BucketInfo;
@@ -78,7 +79,8 @@ impl Default for ShardConfig {
             collapse_delay: Duration::from_hours(7 * 24),
             min_collapsed_count: 32,
             cached_bucket_count: 256,
-            max_queued_entries: 8192,
+            // One bucket may take half, which is a full round and the entries of the next.
+            max_queued_entries: 4 * MAX_ROUND_ENTRIES,
             max_queued_bytes: 64 << 20,
             max_catch_up_count: 1024,
             verifier_thread_count: 1,
