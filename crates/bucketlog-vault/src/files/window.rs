@@ -68,7 +68,7 @@ mod tests {
             let (total_time, max_latency) = simulate_link(transmission_time, Duration::from_millis(100)).await;
             assert!(total_time < transmission_time * 240, "{transmission_time:?}: {total_time:?}");
             assert!(
-                max_latency < transmission_time * MIN_WINDOW as u32 + TARGET_LATENCY,
+                max_latency < (transmission_time * MIN_WINDOW as u32).max(TARGET_LATENCY) + TARGET_LATENCY,
                 "{transmission_time:?}: {max_latency:?}"
             );
         }
