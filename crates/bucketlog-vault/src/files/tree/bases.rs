@@ -13,15 +13,23 @@ use crate::files::{Item, NodeSummary, VaultPath};
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
 pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
-    let (mut bases, mut updates) = (Vec::new(), Vec::new());
+    let (mut bases, mut updates, mut modes) = (Vec::new(), Vec::new(), Vec::new());
     for (path, state) in synced.walk_tree(&local.mapping.remote) {
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
         let base = match intent {
-            Intent::Compare | Intent::ConfirmRename { .. } => continue,
-            Intent::Upload { base, node } => find_upload(remote, path, base, *node)
-                .map(|version| Base { version, content_version: version, ..base.clone() })
-                .or(state.base.clone()),
+            Intent::Compare | Intent::ConfirmRename { .. } | Intent::RestoreRemoteMode(_) => continue,
+            Intent::Upload { base, node } => {
+                let to_base = |version| Base { version, content_version: version, ..base.clone() };
+                let uploaded = find_upload(remote, path, base, *node).map(to_base);
+                if let Some((previous, uploaded)) = state.base.as_ref().zip(uploaded.as_ref()) {
+                    modes.extend(
+                        find_overwritten_mode(remote, path, previous, uploaded, node.mode)
+                            .map(|mode| (path.clone(), mode)),
+                    );
+                }
+                uploaded.or(state.base.clone())
+            }
             Intent::RemoveRemote { version } => {
                 let summaries = remote.list_summaries(path);
                 let Some(next) = summaries.iter().find(|summary| summary.number > *version) else { continue };
@@ -51,6 +59,23 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
     }
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
     updates.into_iter().for_each(|update| synced.add_update(update));
+    modes.into_iter().for_each(|(path, mode)| synced.set_intent(&path, Some(Intent::RestoreRemoteMode(mode))));
+}
+
+/// Returns the mode of the version that an edit of `previous` has replaced, if it differs from `uploaded_mode` although
+/// the user changed only the contents.
+fn find_overwritten_mode(
+    remote: &Catalog,
+    path: &VaultPath,
+    previous: &Base,
+    uploaded: &Base,
+    uploaded_mode: u32,
+) -> Option<u32> {
+    let replaced = remote.list_summaries(path).into_iter().rfind(|summary| summary.number < uploaded.version)?;
+    let is_edit = previous.content_id != uploaded.content_id && previous.local_mode == uploaded.local_mode;
+    let node =
+        replaced.node.filter(|node| replaced.number > previous.version && node.content_id == previous.content_id)?;
+    (is_edit && node.mode != uploaded_mode).then_some(node.mode)
 }
 
 /// Returns the number of the version that an [`Intent::Upload`] has created.

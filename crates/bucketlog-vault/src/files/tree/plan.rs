@@ -280,7 +280,11 @@ impl Planner<'_> {
         }
         // File systems round times and shift them by time zones, so only `put` stores a new time of equal contents.
         let is_time_changed = is_put && base.is_none_or(|base| base.local_modified != item.node.modified);
-        let mode = if is_local_mode_changed { local_mode } else { node.mode };
+        let mode = match row.intent {
+            _ if is_local_mode_changed => local_mode,
+            Some(Intent::RestoreRemoteMode(mode)) if base.is_some_and(|base| base.version == version) => *mode,
+            _ => node.mode,
+        };
         let modified = if is_time_changed { item.node.modified } else { node.modified };
         // A removal that timed out may still be saved. If the user has restored the item, a new version outdates it.
         if (mode, modified) != (node.mode, node.modified) || matches!(row.intent, Some(Intent::RemoveRemote { .. })) {

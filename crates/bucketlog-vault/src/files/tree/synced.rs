@@ -79,6 +79,8 @@ pub(super) enum Intent {
         /// True if a directory that may have been copied had that old version.
         is_inherited: bool,
     },
+    /// The last upload has overwritten this mode, which another device stored after the upload was planned.
+    RestoreRemoteMode(u32),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

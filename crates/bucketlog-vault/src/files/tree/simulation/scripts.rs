@@ -151,3 +151,22 @@ fn download_keeps_a_local_mode_that_is_not_stored_yet() {
         }
     }
 }
+
+#[test]
+fn edit_keeps_a_mode_that_is_stored_during_its_upload() {
+    for message_count in 0..8 {
+        let devices = Devices::new();
+        devices.write_file(0, "note", "old");
+        devices.run_passes(&[0, 1]);
+        devices.write_file(0, "note", "new");
+        let mut pass = devices.start_pass(0);
+        let result = pass.run_steps(message_count);
+        fs::set_permissions(devices.get_path(1, "note"), Permissions::from_mode(0o600)).unwrap();
+        devices.run_passes(&[1]);
+        result.or_else(|| pass.run_steps(ALL_MESSAGES)).unwrap().unwrap();
+        devices.run_passes(&[1, 0]);
+        for device in [0, 1] {
+            assert_eq!(list_tree(&devices.get_path(device, ""))["note"], (Some("new".to_owned()), 0o600));
+        }
+    }
+}
