@@ -59,3 +59,5 @@ measured by themselves, since runs differ by 10%. Reading messages in place and 
 and 3% on creating and freeing rounds.
 
 One bucket saved 23,000 to 25,000 writes/s, with its three shards busy two thirds of the time. `2d550f2` divides the signatures of a large step among the provider's threads.
+
+[A compact data path](data-path.md) continues this entry.
