@@ -82,3 +82,19 @@ the whole import. A large gain needs an append that names its position and gets 
 The first test of a restore killed the survivor right after a read of entry 2, and export then correctly reported entry 2 as
 missing. A primary stores its peer's co-signature without a sync, so after SIGKILL it could prove only the previous round.
 The entry is on its disk, but has one signature. Export does not offer such entries.
+
+## Replacing a bucket that has no majority
+
+An import names its successor in the old bucket's policy, which needs two of the old primaries. If they returned later, other devices
+went on using the old bucket in silence.
+
+| Option | Result |
+|---|---|
+| The importing profile retries the policy entry | Other devices write until that profile runs again. |
+| Devices ask the ledger for a later bucket | It puts the ledger back on every session's path. |
+| Delete the old bucket | It may hold the only copy of the writes after the export. |
+| End its paid term on the ledger | A primary that lags the feed would issue receipts that no round may honor. |
+| The ledger names the successor, and marks the bucket's limits | Chosen, and the only one built. Providers already store the limits and carry them through migrations. The mark stops admission only, so receipts are still honored. A fresh statement then has a reserved policy hash, and only then does a device ask the ledger. |
+
+An import also replayed old policies, which gave revoked keys access in the meantime, and for good if the old bucket was lost. Leaving them out would
+change which file records were privileged. So their keys are inverted, which the primaries need not know, and the vault reverses it.

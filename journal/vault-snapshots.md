@@ -74,6 +74,22 @@ Looking for other ways to the same result found five, each now a test in `tests/
 - A write with another editor's ID and the highest index, after which that editor's saves were ignored as repeats.
 - A false chunk location that precedes the true one.
 
+## 100,000 versions
+
+`bucketlog-bench autosave` at 100 ms, three runs each. A new device's first edit took 1.06 to 1.18 s, as it did after 3,000 versions. By count, that is ten
+round trips: three to the ledger, three to a fresh head, and one each for the last entry, the snapshot with its tail, the note and the append. Guessing the tail
+would save one, and download up to 300 KB in vain, which costs more on a slow link. It is not built.
+
+The real size exposed three other costs.
+
+| Cost | Change | Before | After |
+|---|---|--:|--:|
+| The history followed one link per round trip, and a link covers eight snapshots. | Each outline page lists the metadata entries of its interval. | 16.8 to 17.5 s, on 32 cores | 7.4 to 7.6 s, on 8 |
+| `rm` of one note copied all 400 MB of inline versions into packs. | Only `gc` does. | Unfinished when each run was stopped at 120 s | 5.1 to 5.5 s and 5.3 MB, in runs of 107 to 115 s |
+| Each snapshot looked up the chunks of every inline version. | It visits only unfinished uploads. | Not timed by itself | |
+
+The history still needs two requests per snapshot, 64 at a time.
+
 ## Concurrent key rotation
 
 Six devices that started `put` together after a grant each took about 130 s, on a loaded machine with a primary killed every 8 s. A key counted as shared only if
