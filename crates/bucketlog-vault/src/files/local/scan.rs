@@ -229,12 +229,8 @@ impl DirectoryReader {
                 staging_paths.push(entry.path());
                 continue;
             }
-            match &tree.selection {
-                Selection::Paths(paths) if !paths.contains(&child) => continue,
-                Selection::Unignored { .. } if child.name() == IGNORE_FILE_NAME => {
-                    rules = Some(load_ignore_file(&entry.path())?)
-                }
-                _ => {}
+            if matches!(tree.selection, Selection::Unignored { .. }) && child.name() == IGNORE_FILE_NAME {
+                rules = Some(load_ignore_file(&entry.path())?);
             }
             children.push((child, entry));
         }

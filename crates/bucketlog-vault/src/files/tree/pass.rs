@@ -255,6 +255,10 @@ impl Trees {
                 resolve_missing_paths(remote, local, synced, self.command);
             }
             Command::Put => synced.clear_tree(&root),
+            // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
+            Command::Get if synced.first_unsynced_version() == 0 => {
+                update_uncompared_paths(local, synced, &[root].into());
+            }
             _ => {}
         }
     }

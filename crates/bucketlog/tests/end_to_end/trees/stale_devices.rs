@@ -43,6 +43,12 @@ fn renamed_directory_keeps_its_state() {
 }
 
 #[test]
+fn get_into_a_copy_does_not_make_its_deleted_files_new() {
+    // The `get` keeps a copy of the old `edited`, whose version is discarded.
+    check_no_edit("cp -a notes copy; rm -r notes; bucketlog get tree copy; rm copy/edited?*", "copy");
+}
+
+#[test]
 fn pass_over_an_empty_mount_point_keeps_the_state_of_the_disk() {
     check_no_edit("mv notes disk; bucketlog sync notes tree; mv notes mount-point; mv disk notes", "notes");
 }
