@@ -247,3 +247,42 @@ fn journal_levels_off_under_steady_writes_and_deletions() {
     assert!(store.list_runs(&bucket.id, 0..u64::MAX).unwrap().len() <= 11);
     assert!(bucket.verify_ranges(&disk.reopen_without_index(store), 4096) > 4000);
 }
+
+/// Returns the journal's growth for each period in which 40 blobs are saved, deleted and collapsed.
+fn measure_growth_per_period(has_policy: bool, has_renewal: bool, period_count: u64) -> u64 {
+    let mut disk = TestDisk::with_eager_compaction();
+    (disk.config.dispute_retention, disk.config.memtable_bytes) = (Duration::ZERO, 256 << 10);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    let mut sizes = Vec::new();
+    for period in 0..2 * period_count {
+        let (size, mut entries) = (bucket.entries.len() as u64, bucket.build_entries(&[2000; 40]));
+        entries.push(bucket.build_deletion(size..size + 40));
+        bucket.save_dated(&mut store, entries).unwrap();
+        store.confirm_anchor(&store.seal_anchor().unwrap().unwrap().root).unwrap();
+        if has_policy {
+            let mut entries = bucket.build_entries(&[100]);
+            entries[0].header.kind = EntryKind::Policy;
+            bucket.save_dated(&mut store, entries).unwrap();
+        }
+        if has_renewal {
+            bucket.set_incarnation(&mut store, period as u32 + 2).unwrap();
+        }
+        while bucket.vote_collapse(&mut store).unwrap() {
+            bucket.commit_with_runs(&mut store).unwrap();
+        }
+        store.compact_journal().unwrap();
+        sizes.push(store.get_statistics().journal_file_bytes);
+    }
+    let (earlier, later) = sizes.split_at(period_count as usize);
+    later.iter().sum::<u64>().saturating_sub(earlier.iter().sum()) / (period_count * period_count)
+}
+
+#[test]
+#[ignore = "slow"]
+fn only_policy_entries_and_renewals_are_permanent() {
+    let blob_bytes = measure_growth_per_period(false, false, 600);
+    let (policy_bytes, renewal_bytes) =
+        (measure_growth_per_period(true, false, 150), measure_growth_per_period(false, true, 150));
+    println!("40 blobs leave {blob_bytes} bytes, a policy entry {policy_bytes} and a renewal {renewal_bytes}");
+    assert!(blob_bytes < 40 && policy_bytes < 2100 && renewal_bytes < 450);
+}
