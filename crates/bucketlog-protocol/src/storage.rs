@@ -301,6 +301,11 @@ pub trait Storage: LogReader {
     /// completes the rounds that it has voted in.
     fn has_capacity(&self) -> bool;
 
+    /// Like [`Self::has_capacity`], but false at a smaller backlog, so that a long copy leaves capacity for writes.
+    fn has_copy_capacity(&self) -> bool {
+        self.has_capacity()
+    }
+
     /// Returns false only if disk space is the reason for a lack of capacity, and not a backlog of writes.
     fn has_free_space(&self) -> bool {
         self.has_capacity()

@@ -66,6 +66,11 @@ impl Storage for Store {
         self.has_free_space() && self.has_reserve()
     }
 
+    fn has_copy_capacity(&self) -> bool {
+        let shared = &self.shared;
+        self.has_capacity() && shared.state.unflushed_bytes.load(Ordering::Relaxed) <= shared.config.memtable_bytes
+    }
+
     fn has_free_space(&self) -> bool {
         let journal = &self.shared.journal;
         journal.has_free_space.load(Ordering::Relaxed) && !journal.is_disk_full.load(Ordering::Relaxed)

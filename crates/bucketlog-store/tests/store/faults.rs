@@ -164,3 +164,19 @@ fn capacity_follows_the_unsynced_backlog() {
     // No sync is requested.
     wait_until(|| store.has_capacity());
 }
+
+#[test]
+fn copy_pauses_before_the_memtable_refuses_writes() {
+    let mut disk = TestDisk::new();
+    disk.config.memtable_bytes = 64 << 10;
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    // A flush waits for the journal's sync.
+    disk.lock_faults().is_sync_blocked = true;
+    while store.has_copy_capacity() {
+        bucket.save(&mut store, &[10; 20]);
+    }
+    let has_capacity = store.has_capacity();
+    disk.lock_faults().is_sync_blocked = false;
+    assert!(has_capacity);
+    wait_until(|| store.has_copy_capacity());
+}

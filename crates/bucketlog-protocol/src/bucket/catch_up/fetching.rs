@@ -24,9 +24,12 @@ impl Bucket {
             entry_count: target.size.saturating_sub(first_sequence),
             byte_count: target.byte_count.saturating_sub(self.end.byte_count),
         };
-        let is_sync_behind =
-            missing.is_long() && context.unsynced_copies.is_full(context.storage.get_durable_sequence());
-        if is_sync_behind || !context.storage.has_capacity() {
+        let storage = &context.storage;
+        let has_capacity = match missing.is_long() {
+            true => storage.has_copy_capacity() && !context.unsynced_copies.is_full(storage.get_durable_sequence()),
+            false => storage.has_capacity(),
+        };
+        if !has_capacity {
             // A short copy for which no write waits is left to its next attempt.
             catch_up.resume_us =
                 (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
