@@ -47,7 +47,12 @@ With runs alone, the store test's journal still grew from 0.84 to 2.45 MB over 4
 compaction. Small neighbors are now merged, and anchors and old index snapshots are dropped. The test requires under 1.2 MB.
 
 Real providers with `dispute_retention="10s"` used 484 to 747 MB for about 350 MB of live data, and ended at 1.5 times after 82 turnovers.
-The peak is still above twice. That was one run on a loaded machine, and it checked no correctness: the benchmark's checker reports collapsed entries as violations.
+That peak of 2.15 came from one run on a loaded machine, and the benchmark's checker could not yet read collapsed logs.
+
+On an idle machine, 89434b2 used 1.38 to 1.72 times the live bytes, and 4fc9faa 1.33 to 1.63, with no change to compaction. The peak exceeds twice only while the
+compaction thread lacks CPU: 2.2 at a load average of 248. Slowing writes until compaction catches up would bound that, but was not built, because it trades latency for space that is freed anyway.
+[deletion.md](../docs/deletion.md#disk-use) has the runs. On the idle machine, the checker's first version reported false violations when a log was collapsed while it was read back.
+It now reads such a log again.
 
 ## What went wrong in copies
 
