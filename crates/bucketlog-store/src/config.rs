@@ -52,7 +52,7 @@ impl StoreConfig {
             extra_directories: Vec::new(),
             network,
             provider,
-            cache_bytes: 64 << 20,
+            cache_bytes: 56 << 20,
             min_free_bytes: 1 << 30,
             max_unsynced_bytes: 64 << 20,
             max_sync_delay: Duration::from_millis(2),
