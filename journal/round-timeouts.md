@@ -39,6 +39,17 @@ The measures are those tests, the scripted schedules, and 800 random seeds, in w
 | A follower with no waiting work steps in after four intervals instead of one | None | Removed in `d82ad75` |
 | A proposer with no vote does not plan for the ledger at its first retry | None | Removed in `d82ad75` |
 
+A second pass at `dffb165` ran the scripted tests, the load tests and the suite's seeds without each of these. None was removed.
+
+| Removed | Effect | Outcome |
+|---|---|---|
+| The winner of a contest leads for 1 s; a lagging provider yields its leadership | Without either, a write waits for a returning provider's fetches. | Kept |
+| A primary proposes an entry that a peer forwarded | 31 tests fail, since it is how a takeover works. | Kept |
+| Leaving a forwarded entry to a recently active leader | No test failed. A new one shows a second proposer in a busy bucket. | Kept |
+| A follower completes a disconnected proposer's round at once | No test failed. A new one shows that the next write is then late. | Kept |
+| Expiry of the measured vote delay | No simulation failed. | Kept for [its observed cause](catch-up-limits.md) |
+| A false vote tag sends the round to the ledger at once; the next round's proposal is exempt from the byte limit | No test failed. | Kept without a measurement: each bounds a delay that a Byzantine peer can cause. |
+
 Collecting the timeouts in `timing.rs` showed that the backoff multiplied an interval that load had stretched, to 24 s of a receipt's 30. It is now at most 6 s.
 
 ## On real processes
