@@ -135,6 +135,7 @@ impl ProviderConfig {
             extra_directories: self.extra_data_directories.clone(),
             dispute_retention: self.dispute_retention,
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
+            max_sync_delay: defaults.max_sync_delay.min(self.max_step_interval),
             min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
             ..defaults
         }
