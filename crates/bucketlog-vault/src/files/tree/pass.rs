@@ -17,6 +17,7 @@ use super::state::SyncState;
 use super::subtree::Subtrees;
 use super::synced::{PathState, Update};
 use super::{Command, SyncReport};
+use crate::files::discovery::ReplayDepth;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths, read_clock};
 use crate::files::vault::Shared;
@@ -98,7 +99,10 @@ impl Pass {
     /// Reads the local files that may equal a version, and corrects the synced tree. Planning can follow.
     pub async fn prepare_trees(&self) -> Result<()> {
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
-            self.vault.refresh_history().await?;
+            // The catalog is fresh, so this needs no further checkpoint.
+            let log_size = self.vault.0.state.read().log_size;
+            self.vault.0.raise_depth(ReplayDepth::History);
+            self.vault.replay_log(log_size).await?;
         }
         let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
         self.read_files(paths, ReadMode::Hash).await?;
