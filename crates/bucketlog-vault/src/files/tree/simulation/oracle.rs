@@ -111,7 +111,9 @@ impl Oracle {
         self.removed_files.insert((source.into(), text.into()));
         // A conflict created the file if no user did.
         self.creation_counts.entry((source.into(), text.into())).or_insert(1);
-        *self.creation_counts.entry((destination.into(), text.into())).or_default() += 1;
+        let file = (destination.to_owned(), text.to_owned());
+        let has_existed = self.removed_files.contains(&file);
+        *self.creation_counts.entry(file).or_insert(has_existed.into()) += 1;
     }
 
     /// The import of an older archive is the owner's request to restore its files. It abandons the later entries, so
