@@ -172,3 +172,62 @@ be cut so that unsynced writes were lost. `benchmarks/hosts.py` set them up. Fiv
 A bucket with two faulty primaries saves nothing until one of them has recovered. Each faulty provider also sends its rounds to the
 ledger, which decided up to 9,800 a second here. [The journal](promise-check.md#the-second-check) has the schedule and each promise's result.
 `benchmarks/check_history.py FILE` checks the `--history` of a run independently of the load generator.
+
+## Audits
+
+`bucketlog-bench scenario faulty-primary --behavior B --fraction F` has 50,000 buckets on 6 providers, and 5,000 writes/s for 60 s. The
+faulty provider is a primary of every bucket, so it receives 20 samples/s. A challenge is predicted after `4 + 1 / (20 F)` seconds on
+average, with an exponential spread. Each cell is one run on an 8-vCPU AMD EPYC VM, and gives the seconds from the fault until the
+challenge that slashed the provider, its verdict, and the repair of the last bucket. Every run slashed 500 credits, and had no violation
+and no verdict against another provider.
+
+| `B` | 10%, predicted 4.5 s | 1%, predicted 9 s | 0.1%, predicted 54 s |
+|---|---|---|---|
+| `drop-blobs` | 5.9; 36; 198 | 12.0; 42; 210 | 109; 139; 301 |
+| `drop-old-blobs` | 4.4; 35; 199 | 11.4; 42; 205 | 351; 382; 539 |
+| `outsource` | 4.7; 35; 194 | 12.8; 43; 205 | 6.1; 36; 194 |
+| `skip-cosigning` | 8.3; 39; 199 | 8.4; 39; 199 | 30; 60; 222 |
+
+A challenge under a vote takes at least 4 s more. In 36 further runs of the first two behaviors at 0.1% and `--scale 0.2`, the median was
+57 s and the estimated mean 71 s, with a standard error of 11 s. Two of them were stopped before they finished.
+
+| Cost | Result |
+|---|---|
+| Throughput of 60 providers on an idle 32-vCPU AMD EPYC VM, against a build without audits, scrubbing and anchors | The median of three runs is 1.9% lower, and the alternating pairs differ by 1.0%, 2.9% and 4.5%. It uses 2.6% more CPU per write. |
+| CPU of audits and scrubbing, 60 providers at 200 writes/s on that VM, two runs | 0.33 and 0.35 cores in all, or 5.6 ms/s per provider |
+| Resident memory that they add to one of those providers | 3 to 5 MB |
+| 100,000 challenges of 1 sample, opened at once against one provider, on a shared 32-vCPU VM | All passed in 390 s, with no verdict |
+
+The throughput is that of `bucketlog-bench run --providers 60 --buckets 200000 --generator-threads 6 --concurrency 8192 --warm-up 3s
+--duration 6s`. `audit_samples_per_second` trades the CPU against detection time.
+
+## Faulty primaries
+
+`scenario faulty-primary`, one run each on an 8-vCPU AMD EPYC VM. At 5dfe43a the slowest writes were 0.99, 0.65 and 4.5 s, and at b54fafe 1.4, 1.5 and 6.8 s, on
+other VMs of that size. The cause of the rise was not traced.
+
+| Behavior | Slowest write | Most receipts without a result, at once | Receipts without a retry | Outcome for the faulty primary |
+|---|---|---|---|---|
+| `withhold` | 0.55 s | 966 | 9,594 honored; 406 with evidence, within 40.6 s | Stopped leading after 12.6 s. |
+| `slow`, by 2 s | 0.43 s | 1,385 | All 8,949 honored | Deprioritized after 13.0 s. No verdict. |
+| `equivocate` | 1.29 s | 2,156 | | Whole stake slashed, and evicted |
+
+## Ledger
+
+`cargo test --release -p bucketlog-ledger --test node measure_full_size -- --ignored --nocapture` runs 5 nodes with default
+settings and 60 feeds. These figures are of the first release, from one run in which the nodes and the load shared an otherwise idle AMD EPYC VM
+with 8 cores and one disk.
+
+| Measurement | Result |
+|---|---|
+| Idle CPU | 1.3% of a core per follower, 3.6% on the leader |
+| Creating 3,000,000 buckets | 84 s |
+| Peak resident memory of a node | 1,017 MiB |
+| Reading one provider's feed of 150,000 buckets | 2.1 s |
+| Submission to all three feeds, 200 decisions/s, in the 8 s after that creation | p50 3.9 ms, p99 261 ms |
+| The same at 2,000/s, afterwards | p50 3.8 ms, p99 6.4 ms |
+| At 20,000/s, 10 per transaction | p50 12 ms, p99 117 ms |
+| At 50,000/s, 50 per transaction | Not sustained: p50 1.1 s |
+| Leader killed, until the next commit | 530 to 610 ms |
+| Restart, until current | 1.1 to 2.2 s |
+| Rebuilding an empty node from a snapshot during 2,000 decisions/s | 17 s; decisions p50 5.2 ms, p99 16 ms, at most 136 ms |

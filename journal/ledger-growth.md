@@ -33,6 +33,7 @@ New accounts share one budget, since otherwise one credit could walk through any
 | 2,000 s of anchors, decisions, purchases, posted checkpoints and challenges; 10 s retention | 3.2 MB of records. The state was 47,874, 47,748, 48,000 and 47,874 bytes at each quarter. |
 | 114 logs of the first release, pruned and not | The same roots and results. Every remaining record proves, and each feed keeps its latest records. |
 | A real node, 6,000 decisions and 60 anchors a second for 8 minutes, 10 s retention, 2 MiB snapshots | 20 to 78 MB of state on disk, as compaction comes and goes |
+| Three real nodes, 500 writes and deletions and 50 migrations a second, after the compaction at about 470 s | 48 MB with 10 s of retention, and 115 MB with 7 days. No violation in either. |
 | One migration among 180 anchors | 4,769 bytes for good with all its steps; 1,934 with only its continuity proof |
 
 The first test at first grew by 219 bytes a second: each purchase left three emptied rows in the table of expiring loads, which nobody had counted.

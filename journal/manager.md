@@ -31,9 +31,38 @@ A manager must not be able to delete. It could have, by moving a bucket to its o
 move may therefore at most double the cost, and does not bring the end of the grace period forward. An owner's deletion pays the providers for
 one more day, so that creating, filling and deleting buckets is not free.
 
+## Replacing the company's key
+
+A leaked key could move every bucket, and only each of 3 million offline owners could revoke it.
+
+| Option | Result |
+|---|---|
+| The key hands its buckets to another, in batches. | Rejected on paper. It takes as long as a renewal, and a thief who is first locks the company out, so its buckets expire. |
+| The key names any successor at any time. | The same race, in one transaction. |
+| **A successor is named once, in advance, and only it can take over.** | Chosen. The thief cannot change it. The cost is that a lost successor key cannot be replaced. |
+
+Rows keep the key with which they were written, and each read maps it to the current one: one more lookup, or two after a rotation, however many there
+were. A retired key may not create buckets, because its successor's renewals would pay for them.
+
+## Renewing 3 million buckets
+
+The first renewal did not finish at full size. It had three costs:
+
+| Cost | Change |
+|---|---|
+| The ledger charged the address 40 µs per bucket, as if each had a signature. At the default 0.4 cores, that alone is 300 s. | 10 µs, or 75 s |
+| Each bucket scanned the tree for its earlier limits, and a quote read the rows of expiring loads. | A point read, and none |
+| Consecutive nonces made each of 2,930 transactions wait for the previous commit. | Eight in flight |
+
+Consecutive nonces cannot simply be sent together, because the leader verifies transactions in parallel and can reorder them. So a renewal may take any of its
+account's next 16. Larger transactions were rejected, because no round is decided while one is applied. **The three changes were timed only together.**
+
+The run below then took a ledger node to 2.9 GB of resident memory. Snapshots followed only the log, in which a renewed bucket is 32 bytes. They now also follow the memtable.
+That was not measured again at full size.
+
 ## Runs
 
-Each row is one run of `bucketlog-bench scenario manager` on a 32-vCPU AMD EPYC machine.
+Each row is one run of `bucketlog-bench scenario manager` on a 32-vCPU AMD EPYC machine, before those changes.
 
 | Buckets, providers, writes/s | Machine and build | Moves | Renewal of all | Violations |
 |---|---|---|---|---|
@@ -44,5 +73,8 @@ Each row is one run of `bucketlog-bench scenario manager` on a 32-vCPU AMD EPYC 
 The full-size run is incomplete. Its load ended after 140 s at the disk limit of 72 GB, 39 s before the last move. During the moves the
 writes in flight rose three times, from 3,000 to 116,000, 145,000 and 41,000, and recovered within 22 s. The cause was not traced.
 
-An account's transactions have consecutive nonces, so a renewal waits for each commit. With the ledger's rate limit disabled, the first
-row's renewal took 21 s, so that limit is not the main cost. Larger or pipelined transactions were not tried.
+The [guide](../docs/company-guide.md#scale) has the complete run, at 5dfe43a on separate machines. The ledger's rate limit was off while the buckets were created. Its checker
+found no violation in 6.7 million writes, and read 50,000 buckets back. The second generator saved its 11.2 million writes, and was stopped during its check. The p99 fell
+slowly throughout, to about 70 ms at the end; against that, the moves' p99 is 1.2x and not 0.87x.
+
+A first attempt was void: two ledger nodes took over 4 s to stop and so were not restarted, and one generator with two threads could not send 40,000 writes/s.

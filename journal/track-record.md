@@ -47,6 +47,15 @@ A dispute was dismissed if the entry was in the log and a primary had lost its d
 was then gone. So a migration erased the evidence of a late save. Providers now keep anchor proofs through the dispute window, and only a timely
 anchor dismisses. After a disk loss the verdict has the exemption `lost_proof`, and counts against nobody.
 
+## Holes that the complete cheat and a review found
+
+| Hole | Fix | Rejected |
+|---|---|---|
+| A provider fills its own queue and answers each challenge at its deadline, which delays all others by 22 days. | Each peer has one slot beside the queue. | A queue for peers, which one colluder fills. A slot for each owner, since keys are free. |
+| Two colluders withhold entries, and the owner moves the bucket to honest peers, whose pair the fault then counted for. | Faults count only once the provider has confirmed its copy, and signatures only after the epoch's first checkpoint. | Treating it as joining, which lets a cheat escape a challenge through a migration. |
+| A busy provider always has some lagging bucket, so its recovery never ended and no challenge started. | It ends when no bucket is recovering. | |
+| For the same reason it was always in a declared lag, which excused its failed audits. | A lag excuses no entry that it has co-signed. | Declaring a lag only after a refusal. A provider whose fetches time out for 70 s would then report `undelivered`. |
+
 ## Runs
 
 Each row is one run of `scenario faulty-primary --behavior evasive`, which drops 1% of the blobs, with a development build on a shared
@@ -60,5 +69,13 @@ machine at a load average of 50 to 140. The cheat kept its stake, and no other p
 In the second run the nodes got under 3 cores, and up to 28,000 writes were in flight. All 300,000 were saved, those 27 after 30 to 38 s.
 It was not repeated on an idle machine.
 
-The scenario's cheat does not claim a later deletion, and does not keep a recovery from a disk loss open. While one is open its peers supply
-every blob, so it would be found only after its allowance had ended.
+With every exemption, a release build and an idle 8-vCPU VM, two runs of 50,000 buckets had no lapsed receipt and no violation:
+
+| Commit | Avoided after | Valid evidence files | Moved by the manager |
+|---|---|---|---|
+| 5dfe43a | 101 s | 28 | 49,893 in 198 s |
+| b54fafe | 82 s | 33 | 49,870 in 194 s |
+
+While a recovery is open the peers supply every blob, and nothing distinguishes a cheat from a provider that really recovers. So on a real network it is found
+an hour later, or after its allowance of 2 to 20 days. The scenario shortens both to 60 s. It leaves out the exemptions that a provider cannot bring about, a ledger outage
+and an offline peer, and cheating only beside two chosen operators, which by design is not avoided.
