@@ -170,8 +170,9 @@ impl Client {
                     bucket.replace_policy(current_policy.clone()).await?;
                 }
             }
-            None if policy == Policy::default() => {}
-            // Any key may have been revoked after the export.
+            // An earlier attempt has added the entry below.
+            _ if imported.resumed_count > archive.checkpoint().size => {}
+            // Any key may have been granted and revoked after the export.
             _ => {
                 bucket.replace_policy(Policy::default()).await?;
                 let Policy { writers, readers, .. } = policy.to_original();

@@ -108,7 +108,7 @@ impl Client {
         }
         imported.bucket.record_checkpoint(bucket.get_checkpoint_with_peaks()).await?;
         self.finish_import(archive, &mut imported, predecessor).await?;
-        Ok(imported)
+        Ok(Imported { resumed_count: imported.resumed_count.min(source.size), ..imported })
     }
 
     /// Returns the index of `owner`'s last bucket that is not an unfinished import, or of its successor.
@@ -224,11 +224,15 @@ async fn is_unfinished_import(bucket: &Bucket, size: u64) -> Result<bool, Error>
     }
 }
 
-/// Returns how many entries of `archive` an earlier import copied to `bucket`, or `None` if it holds anything else.
+/// Returns how many entries an earlier import of `archive` added to `bucket`, or `None` if it holds anything else.
 async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Option<u64>, Error> {
     let source = archive.checkpoint();
-    let size = bucket.head().await?.checkpoint.size;
-    if size > source.size {
+    let total_size = bucket.head().await?.checkpoint.size;
+    let size = total_size.min(source.size);
+    // An import that cannot confirm the grants ends with a policy entry that has none.
+    let is_final_policy =
+        |entry: LogEntry| entry.header.kind == EntryKind::Policy && entry.blob == encode(&Policy::default());
+    if total_size > size && (total_size > size + 1 || !is_final_policy(bucket.read(size).await?)) {
         return Ok(None);
     }
     // An import checks the order of each group before it sends the next, so only the last can be out of order.
@@ -242,7 +246,7 @@ async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Op
             return Ok(None);
         }
     }
-    Ok(Some(size))
+    Ok(Some(total_size))
 }
 
 /// Returns the entries from `first_sequence` on, with the kinds and blobs that they get in the new bucket.

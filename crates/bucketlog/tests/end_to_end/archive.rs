@@ -6,6 +6,7 @@ use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_client::{Archive, CopyProgress, EntryStream, ExportOptions, ImportOptions, LogEntry};
 use bucketlog_proof::market::{MarketConfig, Plan, Purchase};
 use bucketlog_proof::{Credits, EntryKind, SigningKey};
+use bucketlog_vault::{BlobCipher, Keys};
 use futures::TryStreamExt;
 
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_until};
@@ -59,7 +60,19 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     importer.get_stdout(&["import", file], phrase.as_bytes());
     assert_eq!(importer.get_json(&["import", file])["resumed_count"], 6);
     assert!((0..).zip(&blobs).all(|(sequence, blob)| importer.read_blob(sequence) == *blob));
-    assert_eq!(importer.append_blob(b"next"), 6);
+    // A policy entry and a key entry replace the data key, which a grant on the first network may have revealed.
+    assert_eq!(importer.append_blob(b"next"), 8);
+    let keys = Keys::derive(&phrase.parse().unwrap());
+    let can_decrypt = |sequence| {
+        let client = create_client(&other_cluster);
+        let (keys, cipher) = (&keys, BlobCipher::new(&keys.derive_owner_access()));
+        async move {
+            let entry = client.open_owned_bucket(keys.signing_key(), 0).await.unwrap().read(sequence).await.unwrap();
+            cipher.decrypt_blob(&entry.blob).is_ok()
+        }
+    };
+    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(8).await] }), [true, false]);
+    assert_eq!(importer.read_blob(8), b"next");
 }
 
 #[test]
