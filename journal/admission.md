@@ -70,6 +70,17 @@ bucketlog-bench run --providers 6 --buckets 5000 --sessions 250 --warm-up 3s --d
 These providers had spare cores. The costs are those of batched work: the paced valid appends arrive one at a time, and took about
 850 µs each at the three providers together, against an estimate of 300.
 
+At 1a72ddb, each provider was pinned to 3 cores of such a machine (`--pin-providers --ledger-nodes 3 --buckets 6000 --sessions 500 --duration 4s`), which is
+the full size's 83 sessions/s each. No device failed. The last column is from d12762e, with three providers on 2 cores each and 100 sessions/s.
+
+| Interference, three runs each | Write p99, ms | Read p99, ms | Write p99 on 2 cores, ms |
+|---|---|---|---|
+| None | 12; 13; 13 | 17; 18; 29 | 17; 12; 14 |
+| `invalid` | 27; 13; 15 | 43; 27; 28 | 15; 16; 15 |
+| `repeated` | 13; 11; 13 | 20; 14; 23 | 16; 15; 15 |
+| `valid` | 13; 13; 13 | 19; 19; 21 | 16; 15; 18 |
+| `paused-subscribers` | 20; 13; 13 | 38; 16; 19 | 16; 17; 16 |
+
 ## Open
 
 Somebody with thousands of addresses, such as an IPv6 /48, gets a share for each. Only the limits of [overload.md](overload.md) then apply.

@@ -64,8 +64,70 @@ gain was not measured; `--interference uploads` is the load for it.
 
 Sixty providers on one such machine no longer collapse with `--rate 56000 --read-fraction 0.28`: nothing failed, there were 172 retries, and the
 ledger decided 0.1% of the rounds. But p50 and p99 were 116 and 286 ms for writes, and 104 and 404 ms for reads, in one run, against a target
-of 100 ms. Six cores were idle. The suspects are [step pacing](step-pacing.md), which a read passes up to five times, and disk reads that delay
-syncs. Neither was tested. Overload by separate devices, which have no backlog to limit, was not measured on real processes.
+of 100 ms. Six cores were idle.
+
+## Sixty providers with reads
+
+That load later had a p99 of 4.5 to 9 s. These runs of 6 to 7 s also sampled each thread's `schedstat` and the machine's steal time. They had
+32 vCPUs without AVX-512. The latency of seconds has two causes, and neither is a feedback loop.
+
+- **The host takes CPUs away.** With 7 cores of steal time, 18,000 to 20,000 writes/s were saved, with under 200 retries and under 0.05% of
+  the rounds on the ledger. The load needs 26 cores, so it was above capacity, and the excess waited.
+- **The generator was saturated.** The SDK had three tasks for its six threads, and those threads waited for a CPU as long as they ran. One run had a p50 of
+  512 ms with no steal time in its sample and providers no busier than usual. The SDK now has one task for each thread.
+
+| Variant | p99 of writes, ms | p99 of reads, ms |
+|---|---|---|
+| 89434b2 | 301; 225; 231 | 436; 336; 352 |
+| The allocator never returns memory | 402; 199; 396 | 689; 292; 741 |
+| c2cabb3, on a noisier machine | 1,445; 1,192; 7,072 | 1,659; 2,671; 10,953 |
+| Six client tasks | 1,050; 141; 147 | 1,529; 195; 204 |
+| Three tasks, and `max_step_interval` of 14 ms | 462; 205; 479 | 1,015; 323; 784 |
+| The same with 8 ms | 5,321; 968; 894 | 7,998; 2,127; 2,007 |
+| Three tasks, and `SCHED_BATCH` for all processes | 8,657; 3,778; 5,204 | 13,063; 7,678; 8,951 |
+| **1a72ddb, with six tasks, on a third machine** | 214; 126; 141 | 305; 171; 195 |
+| Without reading a fresh head while the peers answer | 211; 131; 308 | 311; 178; 469 |
+
+So the target of 100 ms is missed, and the early read gains nothing beyond the noise. The shards and their connections use 17.4 cores, the generator 4.8, the
+read threads 2.2 and the syncs 1.0. Between 5 and 6 stay idle while threads wait, for an unknown reason.
+
+Serving reads on the shard's thread was not built. A bucket of this load is written every 5 s and the journal keeps about 1.3 s in memory, so most reads
+need the disk, and `pread` is a third of the read threads' time. The estimated gain was one core, at the price of disk reads that block rounds.
+
+## Thirty seconds of overload
+
+| Defect | Change |
+|---|---|
+| 1,136 writes were admitted just before their timeout, and abandoned with a receipt. | The first receipt restarts the timeout. |
+| A client with 500,000 pending operations saved nothing, with its sockets unread. Each operation had a timer every second, and all due timers ran after every 1,024 inputs. This cause is from reading the code. | The timer slows to 4 s, and queued input goes first. That run was not repeated. |
+| An operation that one primary kept refusing never waited for a throttled one (simulator seed 27925 with `--collapses`). | Its second of waiting starts again after each refusal. |
+
+```sh
+bucketlog-bench run --providers 6 --ledger-nodes 3 --buckets 50000 --server-cpus 0-1 --generator-cpus 2-7 \
+  --read-fraction 0.28 --timeout 10s --duration 30s --concurrency 1500    # then --rate, at 3 times its operations
+```
+
+At d12762e on 8 vCPUs with AVX-512, the capacity was 6,649, 5,445 and 7,793 writes/s, and the run after each saved 5,928, 7,043 and 7,009. That is 89%, 129% and 90%; the
+second capacity was too low. The ledger decided at most 0.21% of the rounds, and there was no violation. An earlier run with 4 cores for each side saved 79% of
+a capacity that was measured for 10 s. Its generator was saturated, because a waiting operation still costs the client time.
+
+## Separate devices
+
+Separate devices have no backlog to limit, and **their overload still costs more than the excess**. Three providers had a machine of one core each, and
+saved 1,530 writes/s from 200 sessions/s with a p50 of 92 ms. These are single runs of 25 s at 600 sessions/s, with `source_cpu_percent = 0`.
+The machines' tunnels and their hosts left a provider a quarter of its core.
+
+| Variant, each added to the one above | Writes/s, about | Appends that one provider refused in 21 s |
+|---|--:|--:|
+| None | 700 | 76,000 |
+| After two primaries report overload, a device waits for the operation's age, up to 4 s. A refused handshake is held for 2 s. | 950 | 35,000 |
+| An overloaded provider gives handshakes 3% of its threads instead of 30% | 850 | 31,000 |
+
+The second variant saved almost nothing for 15 s after the arrivals ended, for an unknown reason. The third kept saving, and was adopted with 5%.
+A session opened about 10 connections, and lookups saturated the ledger's 2 cores. A confirmed epoch now postpones the next lookup by 4 s, which was not measured.
+
+A refusal costs two packets and a wake-up that nothing shares, and a device repeats an admitted write after 180 ms although the provider aims for 500 ms. Untried: a
+target latency below the devices' timeout, and one refusal that pauses all of a device's operations.
 
 ## What the simulator's test detects
 
