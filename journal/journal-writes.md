@@ -104,3 +104,11 @@ preallocates, syncs once, and takes the fastest of six patterns. On an idle 8-vC
 2,335 MB/s over 2 GB, but the fastest gave only 1,414 to 1,533 MB/s over 16 GB. So the host's cache absorbs short runs, and
 probe and cluster must write the same amount. In three rounds of 11 to 13 s the cluster saved 1,211 to 1,356 MB/s, which is 79% to
 88% of the best sustained probe and 52% to 58% of the best burst.
+
+## The share on version 2
+
+At `28e36d8` on 32 vCPUs, three runs of 12 GB saved 548, 597 and 908 MB/s, beside probes of 1,530, 1,038 and 1,389 MB/s. Each run had seconds near 2,300 writes/s
+with under 3 cores busy. The cause was not found. The host's writeback is a guess, since the probe syncs only once.
+
+On 8 vCPUs, `f7a7ead` saved 1,232 and 943 MB/s and `89434b2` 1,119 MB/s, beside a probe of 2,448 MB/s. The store had about 15% of a profile of that load. With that disk limited
+to 500 MiB/s, so that nothing else limits the rate, payload was 97% of its bandwidth.

@@ -51,6 +51,20 @@ A fixed interval would slow a single client, so `74e0ca6` used 100 µs for each 
 clients fell from 5,100 to 3,200 writes/s. With the index's changes, saturation went from 292 to 277 µs, and from 38,000 to 37,000 writes/s (medians of six). The rule now
 ignores the first 16 buckets and ends at 2 ms.
 
+That rule against none, at `28e36d8`. The host delayed the CPUs in the first two runs, and not in the third.
+
+| Load | µs per write: none | With the rule | Thousand writes/s: none | With the rule |
+|---|---|---|---|---|
+| Saturation | 289; 309; 279 | 299; 305; 268 | 36.8; 28.3; 35.0 | 34.2; 29.3; 37.3 |
+| 64 closed-loop clients on idle cores | 647; 661; 556 | 579; 513; 451 | 8.7; 9.0; 14.2 | 6.9; 8.3; 9.3 |
+| 16 of them | 1,146; 1,173; 1,097 | 1,158; 1,205; 1,133 | 4.8; 4.5; 5.0 | 4.8; 4.3; 5.1 |
+
+So it is a trade: about 2 ms of latency for a fifth of the CPU time below saturation. Devices on real links hardly notice 2 ms, and the providers' cores are what
+limits them. A client next to the providers loses up to a third of its rate, and `max_step_interval = "0s"` restores it. At saturation only the sync thread's own gain
+exceeds the noise: 7.5, 9.1 and 5.9 µs against 10.3, 11.3 and 12.5.
+
+The same runs without the prefetch of heads took 317, 279 and 262 µs, which shows no gain from it.
+
 ## Not kept, or not built
 
 | Option | Result |
