@@ -84,3 +84,34 @@ the 50 reported errors named a destination that was offline, which is 5 s withou
 no unsaved write. The test is unchanged, and now prints the errors.
 
 The abort is the documented behavior, but it discards a long copy for a short outage. A grace period for a destination was not tried.
+
+## The index and the page cache
+
+At 89434b2, 5 million entries took 17.6 s. The index's flush thread was the limit: 2.3 µs per entry, and 35% of its time waiting for syncs.
+Half of a source's CPU went to filling the page cache. Four changes followed:
+
+| Commit | Change |
+|---|---|
+| 70c0c58 | Another thread syncs the index's unfinished tables. |
+| 1dc0fc3 | One index row holds 32 entries of one update. |
+| 98a3cc3 | A flush copies rows in chunks, so that their cache misses overlap. |
+| 1b9a9e2 | A source reads 256 or more small entries without the page cache. |
+
+They were not timed one by one. With all nodes on one machine of 8 cores, the first two gained nothing (7.2 s against 7.3 s), because its CPU was the limit.
+
+| Build | Entries | Copy | Link | Share | Peak memory of the new primaries |
+|---|--:|--:|--:|--:|--:|
+| 89434b2, on other machines | 5 million | 39 MB/s | 248 MB/s | 16% | 342 to 399 MB |
+| 1dc0fc3 | 1.5 million | 68 MB/s | 190 MB/s | 36% | 247 to 257 MB |
+| 1dc0fc3 | 11.2 GB of large blobs | 130 MB/s | 190 MB/s | 68% | 239 to 283 MB |
+| 1b9a9e2 | 5 million | 85 MB/s | 177 MB/s | 48% | 254 to 264 MB, and 280 MB during the read-back |
+| 1b9a9e2, stopped before its history was checked | 15 million | About 86 MB/s | 193 MB/s | About 45% | 303, 418 and 424 MB |
+| Shortly before ff445e2, with that change on two destinations | 15 million | 77 MB/s | 204 MB/s | 38% | 260 and 269 MB with it, 275 MB without |
+
+**The target is still missed with small entries.** No thread is saturated now. A destination uses about 2.5 of its 4 cores, and a source 2.
+Destinations with links of 470 to 630 MB/s were only a fifth faster. A window of more than 16 small ranges was not tried.
+
+The 418 MB rose in steps while the flush thread's load rose from 40% to 75%. A copy could fill the active and the frozen memtable to three times their limit each,
+so since ff445e2 it pauses at the limit. That this caused the peak is an inference: no heap profile was taken, and in the next run the destination without the change stayed at 275 MB.
+
+`scenario repair --providers 12` had a p99 of 767 ms at 1dc0fc3, against 391 ms in an earlier run on another machine. The cause was not investigated.
