@@ -2,7 +2,7 @@
 
 ## Runbook
 
-Each row of "A bucket is stuck" and "The ledger has stopped" was run on a fresh local cluster of 5 ledger nodes and 3 or 6 providers, at 32d6e2a. `cluster stop` and
+Each row of "A bucket is stuck" and "The ledger has stopped" was run on a fresh local cluster of 5 ledger nodes and 3 or 6 providers, at 32d6e2a and again at 7eda8e0. `cluster stop` and
 `cluster start` stood for `systemctl`. After the step, an append had to succeed and the first entry had to read back; after a ledger's, also an `init`.
 
 | Cause | How it was produced | Result |
@@ -20,3 +20,16 @@ Each row of "A bucket is stuck" and "The ledger has stopped" was run on a fresh 
 
 Two rows ran only as process tests: an unpaid term (`an_unpaid_bucket_is_read_only_and_exportable_until_it_is_funded`) and a diverged history
 (`a_node_whose_history_diverges_stops_before_it_answers`).
+
+## Upgrade
+
+A local cluster of 5 ledger nodes and 6 providers was used with the programs of 678d78e, and upgraded to 7eda8e0 by the changelog's steps. It held 379 MB: 10,000 buckets with
+27,250 writes and 300 migrations, and six owners' buckets with files, versions, deletions, a guest, a revoked key, an import and a payer. A migration was open, a receipt was
+undisputed, and a synced directory had an unsent edit and deletion.
+
+| What | Result |
+|---|---|
+| Node data | Each provider was ready within 2 s in its old incarnation. The four whose counts were compared had the same buckets, entries and bytes, but for the open migration. Heads, stakes and the payer's account were equal. |
+| Profiles | The owner, the guest and a device recovered from the phrase restored identical trees. The revoked key was refused. The edit and the deletion synced without a conflict. |
+| Files | Two archives, an inclusion proof, a continuity proof, a receipt and two evidence files verified. An archive was read offline, and imported. |
+| Unfinished work | The migration completed, and the old receipt yielded evidence. |
