@@ -137,12 +137,16 @@ pub(super) fn mark_missing_paths<'a>(
         equal_paths.extend(equal.into_iter().map(|(path, _)| path));
     }
     let (mut changed_paths, mut sources) = (BTreeSet::new(), BTreeMap::new());
+    let moved_ids: BTreeSet<ContentId> = different_bases.iter().map(|(_, base)| base.content_id).collect();
     for (path, base) in different_bases {
         let list_ancestors = || path.list_ancestors().skip(1).filter_map(|path| local.items.get_key_value(&path));
         // A removal sets the time of a directory, so an older copy, such as a backup, never had the contents.
         let is_newer = list_ancestors().all(|(_, item)| item.node.modified < base.local_modified);
-        let is_below_file =
-            list_ancestors().any(|(path, item)| !item.node.is_directory() && equal_paths.contains(path));
+        let is_below_file = list_ancestors().any(|(path, item)| {
+            !item.node.is_directory()
+                && equal_paths.contains(path)
+                && !moved_ids.contains(&item.node.content.compute_id())
+        });
         if is_newer && base.local_modified <= now || is_below_file {
             continue;
         }

@@ -199,6 +199,9 @@ impl Planner<'_> {
         let is_sync_root = self.command == Command::Sync && row.path == self.root;
         let is_changed = local_content.map(Content::compute_id) != row.base.map(|base| base.content_id);
         let is_possible_rename = matches!(row.intent, Some(Intent::ConfirmRename { .. }));
+        if is_possible_rename && !is_changed {
+            self.plan.skipped.push((row.path.clone(), SkipReason::PossiblyRenamed));
+        }
         let is_undecided =
             has_undecided_child || row.base.is_none() && self.synced.source_contents().contains_key(row.path);
         match (row.local, row.remote) {
@@ -208,7 +211,6 @@ impl Planner<'_> {
                 return RemoteEffect::Undecided;
             }
             _ if !is_changed && !has_uploaded_child && (is_possible_rename || has_postponed_child) => {
-                self.plan.skipped.extend(is_possible_rename.then(|| (row.path.clone(), SkipReason::PossiblyRenamed)));
                 return RemoteEffect::Postponed;
             }
             _ if (is_sync_root || !is_changed) && !has_uploaded_child => self.accept_remote(row, false),
