@@ -52,8 +52,35 @@ times the bytes. With 5,600 bytes, and an `R` that rises in steps, it sends 1.01
 
 At 1 Mbit/s and 100 ms, the slowest of 290 notes during the upload took 764 ms.
 
+## Keeping the connection supplied
+
+With CUBIC at 20 Mbit/s and 600 ms, `put` took 1.8 times the baseline for 3 MB and up to 2.4 for 24 MB. With two packs in flight, the connection idled until the first was saved. The third then left
+as one burst, of which half or more was dropped.
+
+| Option | Result |
+|---|---|
+| Start a pack when the unsent bytes run low | Not built. The pack first needs a fresh policy, and that request waits behind 3.6 s of window in the socket, so the gap stays. |
+| **Queue 24 packs, and withdraw the unsent ones if the policy changes** (d0293d9) | 1.02 to 1.08 for 3 MB, and 0.90 to 0.99 for 24 MB |
+
+Late policy requests opened connections to the other primaries, and later packs followed them into a new slow start: 60 MB took 61 s against 41 s. Uploads now stay on one connection, and it takes 33 s against 35 s.
+Downloads had the same gap: a minimum of 8 packs in place of 2 took a `get` of 24 MB from 1.14-1.43 to 0.87-1.08.
+
+## A note from a second process
+
+At 1 Mbit/s and 100 ms, a new process needs two round trips for its handshake, one for the checkpoint and one for the append. Each also waits in the upload's queue.
+
+| Change | Result |
+|---|---|
+| Target delay 1.5 R in place of 1.75 R | `append` p50 0.75 to 0.56 s. **But with BBR, two of five uploads took over twice the baseline.** |
+| 1.1 R plus one part, in up to 8 parts (b45bd3f) | p50 0.61 to 0.71 s, and no slow upload. Bytes rose from 1.03 to 1.05. |
+| Request a new entry and its length together, and cancel a pack | The cancelled pack still cost 55 KB, or 0.45 s. |
+| Ask for lengths first if the log has grown by 64 KiB (197553e) | One round trip, only beside an upload |
+
+BBR paces at the rate that the window allows. With two parts in flight, each acknowledgement then takes 2 R on an empty link, so the window never left its minimum.
+
+`put` of a note also lost two round trips: the note is part of its record, and loading the history requests no second checkpoint.
+
 ## What is left
 
-With CUBIC at 20 Mbit/s and 600 ms, `put` takes 1.6 to 1.8 times the baseline. The vault starts with two packs in flight, which is less than two
-round trips of that link. The connection idles until the first is saved, and the third pack then leaves as one burst, of which 40% is dropped.
-The vault should start a pack when the client's unsent bytes run low. A larger fixed number would send packs long after their key was confirmed.
+- With BBR at 20 Mbit/s and 600 ms, a `put` of 24 MB sends 1.15 to 1.23 times the bytes. The link drops about 21% of them, against 12% for plain TLS. Only a window below 1.33 R would avoid the losses.
+- A note whose handshake loses a packet takes up to 1.6 s.

@@ -96,8 +96,34 @@ Single runs of `time_sync.py` on the loaded machine suggest a cost for small fil
 | `sync`, one upload | 1.0 | 2.4 | 0.8 | 1.6 | 144 | 235 |
 | `get` | 4.5 | 15.6 | 20.3 | 12.8 | 206 | 365 |
 
-The likely causes for `get` are that one thread renames all files, and that `syncfs` also waits for other programs' data. Building a new directory inside the staging
-directory and renaming it once would remove the first.
+### Small files: one rename per subtree
+
+Single runs of a `get` of 100,000 files of 4 KiB, on an idle 8-core VM.
+
+| Build | Seconds |
+|---|--:|
+| 678d78e, which does not flush | 1.6 |
+| One rename per file | 7.5, 8.2 |
+| Fewer `lstat` calls and map lookups, `RENAME_NOREPLACE`, 64 staging subdirectories | 6.3 |
+| **New subtrees of up to 16 MiB are built in staging** (74233d2) | 2.5 |
+
+**Wrong guess: that the flushes were the cost.** Installing took 5.2 of the 6.3 s, of which `syncfs` was the smaller part. Linux serializes renames between directories, so threads cannot help.
+
+`time_sync.py` later gave 3.9 and 4.2 s against 1.6 and 1.7 s for 678d78e, and 3.5 s against 9.5 and 15 s for the first `sync`. The difference from 2.5 s is not explained. In a profile, the first `syncfs` lasts as long as the
+download keeps writing, and the bookkeeping for all files, about 1 s, follows it. Flushing in a stage of its own, and one intent per subtree, are the next things to try.
+
+### Large files: the provider's page cache
+
+The first `get` of 2 GiB took 5.7 s and the second 2.0 s, so the slow memory was the provider's. Two alternating runs each, with c8dd6a7:
+
+| | Seconds |
+|---|--:|
+| Cached reads | 5.1, 5.0 |
+| `POSIX_FADV_DONTNEED` after each read of 512 KiB or more | 2.2, 2.3 |
+| Also 48 MiB in place of 128 MiB of the restored file in the cache | 1.9, 2.1 |
+
+`dd` writes that much in 1.5 s. The store had meanwhile gained direct reads for scans, so large blobs use those and need no second mechanism: 3.6 to 4.0 s for 4 GiB, against 19.9 s in one run of 678d78e. The price is a disk read for each
+device that downloads the same large blob.
 
 ### What limits `put`
 

@@ -117,5 +117,63 @@ Each row removes one rule, and gives the failures among the 300 seeds that the t
 ## A conflict copy that is renamed over its original
 
 Seeds 79817 and 99678 of the first 100,000 lost an edit. The renamed copy had the contents of a version after the path's base, so it counted as outdated, and `sync`
-replaced it. Contents now count as already stored only from the first version that the directory has not synchronized. Both seeds and seeds 0 to 3,999 pass with that
-rule. The other seeds were not repeated.
+replaced it. Contents now count as already stored only from the first version that the directory has not synchronized.
+
+## Power loss, changed copies, paths and modes
+
+### The cost of a seed
+
+The profile is flat: 49% kernel, about 15% signatures, and 7% a thread per opened vault. The thread, a key derivation per process and two system calls per listed file were removed. The gain was not
+separated from the machine's load: a seed took 89 ms at a load average of 96 before, and 45 ms at 49 afterwards, with the additions below.
+
+### Three seeds that remained
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 85829 | A pass over the directory under a mount point replaced the disk's bases. | Each file system at a mount point keeps its own. |
+| 45991 | A `gc` in a full bucket had dropped the hashes of old versions for a moment. | In `gc`. |
+| 99604 | It already passed after the previous section's fix. | |
+
+Any change in the number of messages shifts what a seed does, so a fixed seed is a weak regression test. `scripts.rs` has exact schedules.
+
+### A file that a copy lacks
+
+"Copied, then deleted" and "not copied" can leave identical disks.
+
+| Option | Wrong when |
+|---|---|
+| Download it, as before | The user deleted it. |
+| Remove it from the bucket | The copy was interrupted. Every device then loses the file. |
+| Decide by the directory's creation and modification times | The user saves any file in an incomplete directory. |
+| **Change nothing, and name `get` and `rm`** | Never, but the user must act. |
+
+Times still rule out a deletion in one direction: a directory that is older than a file cannot have lost it. A restored backup therefore needs no answer.
+
+Renames were harder. A file that is renamed to a name it once had equals an old version, and would be removed as outdated. A profile can have several candidate states, such as that of
+an empty mount point. Uploading the file once its source was gone, or once this device had removed the source, made idle devices upload in 3 or more of 30,000 seeds. Such a file now waits for the user too.
+
+### Power loss
+
+A snapshot of the directory, taken before the first unflushed change, is independent of the code under test. An undo log would need a hook per operation. Any `fsync` in the directory commits all names and
+attributes, as on ext4, so the model cannot detect the flush of a wrong directory.
+
+Only downloads had been flushed. But a user's edit that is uploaded and then reverted by a power loss is a new edit, with the old contents. Now every save of the synced tree first flushes what it describes.
+
+| Further finding | Effect | Fix |
+|---|---|---|
+| The user moved a directory just after a download into it | Nothing was flushed, and the old contents won. | The nearest existing ancestor is flushed. |
+| A `chmod` after the scan, or one that the quota refused | The download made the file readable again. | The mode is compared before the rename, and carried over. |
+| Another device's `chmod` between the plan and the commit of an edit | The same, on all devices | The uploader stores that mode again. |
+| A file became a directory just before it was renamed as a conflict copy | The whole directory got the conflict name. | The source is compared first. |
+| A removal intent outlived a kill and the import of an older archive | A deleted file returned. | The user decides. |
+
+Errors of the simulation: a rename succeeded across mounts; a change of type did not count as a removal; an `rm` was recorded against an action that a power loss later reverted; and a user's
+rename onto a removed conflict copy counted as its return.
+
+| Mutation, 300 seeds | Lost edit | Returned file | Upload without an edit | Sole editor changed | Wrong path or mode |
+|---|--:|--:|--:|--:|--:|
+| A save flushes nothing | 11 | 1 | 36 | | 2 |
+| The user's changes are not flushed | 1 | 2 | 7 | | |
+| Staged files are not flushed | 3 | | 1 | | 2 |
+| The state file is not flushed | | 20 | 9 | 12 | 1 |
+| Missing files of a copy are downloaded | | 10 | | | |
