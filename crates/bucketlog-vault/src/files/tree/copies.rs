@@ -93,12 +93,14 @@ pub(super) fn inherit_bases(
         let is_outdated = remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content);
         let is_equal = |base: &&Base| has_content(item, base) && (is_outdated || base.local_mode == item.node.mode);
         let Some(inherited) = list_possible_bases(remote, path, state).into_iter().find(is_equal) else { continue };
+        // The intent of a change of attributes does not name the version that wrote the contents.
+        let earlier_base = state.base.as_ref().filter(|base| base.content_id == inherited.content_id);
+        let content_version = earlier_base.unwrap_or(inherited).content_version;
         // An import may have dropped the base's own version.
         let to_base = |summary: VersionSummary| {
             let node = summary.node.filter(|node| node.content_id == inherited.content_id)?;
-            let base =
-                Base { content_version: inherited.content_version, ..Base::for_copy(summary.number, node, item) };
-            (summary.number >= inherited.content_version).then_some(base)
+            let base = Base { content_version, ..Base::for_copy(summary.number, node, item) };
+            (summary.number >= content_version).then_some(base)
         };
         let inferred = synced.get_base(path).map(|base| Base { is_inferred: false, ..base.clone() });
         if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base).or(inferred) {
