@@ -93,6 +93,8 @@ pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedT
     let is_outermost = |path: &&&VaultPath| path.parent().is_none_or(|parent| !undecided_paths.contains(&parent));
     let undecided = undecided_paths.iter().rev().filter(is_outermost);
     planner.plan.skipped.extend(undecided.map(|path| ((*path).clone(), SkipReason::MissingFromCopy)));
+    // The report lists these in reverse, and a path can be restored only after the file at its ancestor is decided.
+    planner.plan.skipped.sort_by(|left, right| right.0.cmp(&left.0));
     planner.plan
 }
 
