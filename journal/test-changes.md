@@ -183,7 +183,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `fresh_read_skips_an_adversary_*` | Back at 20 ms, after a change to the relay. It is still 390 ms for a new device whose only connection is to the silent primary. |
 | The SDK's deleted failover tests | The three whose rules remain are in the client core's `tests/failover.rs`, for reads. Under general overload, a single device still repeats one request about every 13 s, when its other latencies expire. |
 | `retired_primary_keeps_no_entry_after_a_restart` | It now fails under a mutation. |
-| `revoked_device_cannot_decrypt_later_files` | The wait is now in `revoke_key` itself. |
+| `revoked_device_cannot_decrypt_later_files` | `revoke_key` now waits by itself. The test has an in-memory log, and still sleeps for 2 s. |
 | `damaged_local_state_is_rebuilt` | The passes over all files are back. |
 | File simulation's oracle | It now requires each text at its path. |
 
@@ -207,3 +207,9 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Vault: guests, a full bucket's collection, unconfirmed writes | Stricter: they check before any `gc`, after each deletion, and with SIGKILL. One new guest test could not fail, and was replaced. |
 | `last_primary_restores_*` expects entry 5, not 3 | As exact. The import adds a policy without grants, and the next write a key. |
 | `scenario faulty-primary --behavior evasive` | More tactics, and no check removed. |
+| Transfer window: the latency bound | **Weaker** on the slowest link, 33 s in place of 9 s, because the window is at least 8. Tighter on the three other links. |
+| File simulation: power loss, copied directories, paths and modes | Stricter. Its user now follows the advice that `sync` prints, and gets one more pass. |
+| File simulation: the oracle and the model of `EXDEV` | Corrected after seeds 25559, 42695, 43749, 52509 and 82693 failed. In each the expectation was wrong. |
+| `only_policy_entries_and_renewals_are_permanent` | It now seals anchors too. Its bounds are unchanged. |
+| A new test of a takeover's delay | Its limit was corrected to one tick plus 20 ms before it was added. |
+| A test of an overflow | It could not fail, and was replaced. |
