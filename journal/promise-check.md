@@ -5,7 +5,7 @@
 Every feature had tests by its author, but nothing had run them all at once at full size. A model that wrote none of the
 product listed the promises of the brief, the README and `docs/`, recorded what clients sent and received under faults, and
 checked the record with [benchmarks/check_history.py](../benchmarks/check_history.py). The same model wrote the fixes below.
-Another one, which wrote no product code, reviewed them and made [the second check](#the-second-check), which has the current results.
+Another one, which wrote no product code, reviewed them and made [the second check](#the-second-check). [The third check](#the-third-check) has the current results.
 
 The script shares no code with the load generator's checker. Nine alterations of a real history each made it fail: a changed
 root, sequence number or blob, a removed write, two stale reads, a false and an ignored deletion, and a short first checkpoint.
@@ -281,3 +281,69 @@ At 300,000 offered, 60 providers saved about 245,000/s, and 0.7% of the writes r
 tunnels already took 0.7 of each provider's 3 cores. The networks of 15 and 30 ran at the same time.
 
 On 4-core machines, a bucket of 11.1 GB moved in 78 s (143 MB/s) while it took 200 writes/s. The slowest write took 263 ms.
+
+## The third check
+
+A model that wrote none of the product repeated the check with real devices.
+[guarantees.md](../docs/guarantees.md#many-faults-at-once) has the command and the results.
+
+### Gaps in the previous run
+
+| [That run](real-devices.md#many-faults-at-once) | Cause | Change |
+|---|---|---|
+| Excused 113 late receipts | Every deadline after second 39 included a total power loss. | The total power losses come after second 129. |
+| Slashed one of two cheats | The dropper cheated for 44 s, and its eviction needs about 40 s. It probably also had the excuse of the second rehearsal, below. | The cheats last 110 s. |
+| Could not miss a device's evidence | Real devices in the generator collected none. | They do, and each lapsed receipt is matched with its evidence. |
+| Could not see a subscription end early, or a timeout with a quorum | Not checked | The first is a violation, and the second is counted. |
+
+### Rehearsals
+
+| Commit | Providers, buckets | Saved writes | Findings |
+|---|---|---|---|
+| 89434b2 | 16, 300,000 | 609,000; none lost | About 2,600 `stalled_migration`: under load, the recovery period after a disk loss never ended, so nothing was released (fixed in c967a2b). 39 `lapsed_receipt` and 6 `missing_evidence` were faults of the [checker](test-changes.md#new-changes). 2 `stalled_bucket`. |
+| 3791b90 | 30, 1 million | 2.6 million; none lost | The dropper was not slashed: incoming copies kept it in a declared lag, which excused all recent entries (fixed in b54fafe). 1 `stalled_bucket`. |
+
+### Schedule
+
+At 7eda8e0. Each fault on one provider hit a different one. The generators had 8 cores, and the windows were 10 s.
+
+| Seconds | Fault |
+|---|---|
+| 8, 10 and 12 to 118 | Withholding, dropped blobs and equivocation. The equivocator was evicted at 13, and the dropper at 46. |
+| 14 to 27 | Power loss on a provider |
+| 20 | A ledger node's disk is emptied. It is back at 78. |
+| 25 | A provider's disk is emptied. It has recovered at 121, once the withholding has ended. |
+| 34 to 75 | A provider and a ledger node are partitioned. The ledger node is current again only at 146. |
+| 45 to 55 | A provider is paused. |
+| 50 to 118 | A provider's clock is an hour ahead. |
+| 55 to 59 | Eight bits flip on a provider's disk. |
+| 60 | A provider's disk is replaced by its copy from second 30. It has recovered at 120. |
+| 65 to 85 | A provider's disk is full. |
+| 70 to 110 | A provider is killed. |
+| 129 to 146 | Power loss on all ledger nodes |
+| 149 to 157 | Power loss on all providers |
+
+The eight users read back all 3,092 of their appends and 2,058 files. Afterwards, two of their audits failed once because the generators' read-back
+overloaded the ledger. A search of all 60 providers' disks found none of their plaintext.
+
+### The halted bucket
+
+All three runs had this violation, in buckets with the equivocator and an emptied or restored disk. The last run's, shortened:
+
+```text
+stalled_bucket: bucket 6040343 on [44, 33, 7]: a fresh read failed: no verified answer within 45s
+  (provider 998a69c094ba: the provider is catching up on this bucket; provider 2ea3ec6f7544: the provider cannot reach enough primaries;
+   provider b83326856769: the provider is catching up on this bucket)
+```
+
+It was still halted three minutes after the last fault. The likely cause, which was not confirmed from the disks: a round was decided with the votes of
+those two providers, and neither has its entries any more. The ledger could void such a round. That was rejected, because a client may hold its checkpoint,
+and a halt would become a fork. A salvage was not tried on these buckets.
+
+### Limits of the check
+
+- Providers' own signatures are recorded only on one machine. On separate machines, a fork must reach a client or a replica to be seen.
+- The checker counts a provider with a lost disk as faulty until it has recovered all of its buckets. That was 96 s and 60 s, and most lapsed receipts involve one of those two.
+- The checker relies on the SDK for signatures, and for anchors that show that a receipt was honored in time.
+- The run was too short to collapse logs. [Random faults](random-faults.md#runs-after-89434b2) cover that.
+- The withholding provider was deprioritized, and not fined.

@@ -60,3 +60,19 @@ In the first, a provider was still recovering from disk damage when a second was
 The cause of the remaining lapse is not established. The bucket was on providers 4, 8 and 3. The receipt came at 553 s and the
 write was saved at 584 s. Provider 3 had bits flipped at 495 s and withheld from 553 to 557 s. Provider 4 was paused at 551 s,
 and a ledger node was wiped at 541 s.
+
+## Runs after 89434b2
+
+The options are as above, on one 8-core VM each. No run had a violation. A shape with sessions used real devices.
+
+| Seed | Commit | Shape | Load | Saved writes | Slowest write |
+|---|---|---|---|--:|--:|
+| 101 | 89434b2 | 6, 2,000, 1,500 | 30 min | 2,159,385 | 20.7 s |
+| 303 | 89434b2 | 12, 30,000, 2,000, which failed above | 19 min | 1,767,021 | 38.7 s |
+| 303 | 89434b2 | 12, 5,000, 80 sessions/s | 30 min | 918,314 | 5.5 s |
+| 505 | 3791b90 | With `history_retention` of 10 s | 12 min | 1,151,792 | 5.7 s |
+
+Seeds 202, 404, 606, 707 and 808 passed on commits in between. They added collapsed logs, contended buckets and blobs of up to 256 KiB.
+
+`scenario faulty-primary --behavior equivocate` **failed** at 89434b2: 14,287 of 300,000 writes timed out, because devices' epoch lookups overloaded the
+ledger after the eviction. 9feac90 fixed that.

@@ -63,7 +63,8 @@ were down for 8 s, the rate fell by the tenth of the devices that had no state. 
 
 ### Many faults at once
 
-[docs/guarantees.md](../docs/guarantees.md#many-faults-at-once) has the command and the results. In seconds from the start: withholding 12 to 60, equivocation 14 to 60,
+At `25947f4`, the device load ran for 100 s with 53 migrations/s. None of 4.3 million saved writes was lost, the p99 was 20 s, the slowest write took 42 s, and 113 receipts
+were late. [The third check](promise-check.md#the-third-check) replaces this run. In seconds from the start: withholding 12 to 60, equivocation 14 to 60,
 dropped blobs 16 to 60, one provider without power 19 to 29, an empty ledger disk at 20, an empty provider disk at 25, the partition 34 to 54, the pause 40 to 50,
 all providers without power 69 to 72, and all ledger nodes 86 to 89. The checker was told that the emptied provider stayed faulty until the end.
 
