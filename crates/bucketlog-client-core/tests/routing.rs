@@ -25,7 +25,7 @@ const CONFIG: CoreConfig = CoreConfig {
 
 /// Primary `index` drops its first `drop_counts[index]` appends, and refuses the later ones as unauthorized.
 fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, OperationError> {
-    run_append(|index, _| {
+    run_appends(1, |index, _| {
         let remaining_count = drop_counts[index].checked_sub(1);
         drop_counts[index] = remaining_count.unwrap_or(0);
         remaining_count.is_none().then_some(Refusal::Unauthorized)
@@ -33,20 +33,27 @@ fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, Operatio
 }
 
 /// `answer_append` gets the index of a primary and the time, and returns `None` to drop the append.
-fn run_append(mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>) -> Result<Answer, OperationError> {
+/// Returns the first result.
+fn run_appends(
+    append_count: u8,
+    mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
+) -> Result<Answer, OperationError> {
     let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
     let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
     let (owner, primaries) = (key.public_key(), Primaries([0, 1, 2].map(|index| PublicKey([index; 32]))));
     let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };
     let bucket =
         BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(record.bucket)), None, false).into();
-    let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([0; 16]), owner, vec![0].into()).unwrap();
-    let task =
-        Task::Append { entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0), predecessor: None };
     let mut core = ClientCore::new(genesis.into(), CONFIG, Arc::new(CachingVerifier::new(16)), || ReadNonce([0; 16]));
     let (mut now, mut connections) = (Now::default(), BTreeMap::new());
-    let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
-    core.start_operation(OperationId(1), operation, now);
+    for id in 1..=append_count {
+        let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([id; 16]), owner, vec![0].into()).unwrap();
+        let task =
+            Task::Append { entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0), predecessor: None };
+        let (bucket, key) = (Arc::clone(&bucket), key.clone());
+        let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
+        core.start_operation(OperationId(id.into()), operation, now);
+    }
     loop {
         assert!(now.elapsed < 4 * CONFIG.append_timeout, "the append has no result after {:?}", now.elapsed);
         now.elapsed += Duration::from_millis(10);
@@ -104,7 +111,7 @@ fn lost_request_is_repeated_while_another_primary_keeps_refusing() {
 #[test]
 fn append_waits_for_a_slow_lookup_only_once_two_primaries_report_that_its_bucket_has_moved() {
     let mut send_times = Vec::new();
-    let result = run_append(|_, time| {
+    let result = run_appends(1, |_, time| {
         send_times.push(time);
         Some(Refusal::Moved)
     });
@@ -117,7 +124,7 @@ fn append_waits_for_a_slow_lookup_only_once_two_primaries_report_that_its_bucket
 fn only_the_overload_of_two_primaries_extends_a_pause_beyond_one_second() {
     for overloaded_count in [1, 3] {
         let mut send_times = Vec::new();
-        let result = run_append(|index, time| {
+        let result = run_appends(1, |index, time| {
             send_times.push(time);
             Some(if index < overloaded_count { Refusal::Overloaded } else { Refusal::CatchingUp })
         });
@@ -128,4 +135,20 @@ fn only_the_overload_of_two_primaries_extends_a_pause_beyond_one_second() {
             _ => assert!(max_pause <= Duration::from_secs(4) && send_times.len() <= 7, "{send_times:?}"),
         }
     }
+}
+
+#[test]
+fn unanswered_attempts_do_not_keep_other_appends_waiting_after_an_overload() {
+    const APPEND_COUNT: u8 = 40;
+    let (mut send_count, mut first_index) = (0, None);
+    let result = run_appends(APPEND_COUNT, |index, time| {
+        if *first_index.get_or_insert(index) != index {
+            return Some(Refusal::CatchingUp);
+        }
+        let is_overloaded = time < Duration::from_millis(100);
+        send_count += usize::from(!is_overloaded);
+        is_overloaded.then_some(Refusal::Overloaded)
+    });
+    assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
+    assert!(send_count >= APPEND_COUNT.into(), "{send_count} requests");
 }

@@ -15,7 +15,8 @@ use crate::{OperationId, Target, Task};
 const MIN_LIMIT: usize = 4;
 /// The limit grows by one for this many answers, so about one attempt in this many is refused under lasting overload.
 const ANSWERS_PER_INCREASE: usize = 16;
-/// After this long without a refusal, the limit grows with each answer, and ends once nothing waits.
+/// After this long without a refusal, the limit grows with each answer, doubles at this interval, and ends once
+/// nothing waits.
 const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 
 /// The attempts of one [`crate::health::RequestClass`] at one provider.
@@ -31,6 +32,8 @@ struct Limit {
     /// The most attempts, multiplied by [`ANSWERS_PER_INCREASE`].
     scaled_count: usize,
     refused_at: Duration,
+    /// The time of the latest refusal or doubling.
+    changed_at: Duration,
 }
 
 impl Throttle {
@@ -40,20 +43,26 @@ impl Throttle {
 
     /// The attempts that are left are those that the provider has accepted or has yet to refuse.
     pub fn record_refusal(&mut self, now: Duration) {
-        self.limit =
-            Some(Limit { scaled_count: self.attempt_count.max(MIN_LIMIT) * ANSWERS_PER_INCREASE, refused_at: now });
+        self.limit = Some(Limit {
+            scaled_count: self.attempt_count.max(MIN_LIMIT) * ANSWERS_PER_INCREASE,
+            refused_at: now,
+            changed_at: now,
+        });
     }
 
     pub fn record_answer(&mut self, now: Duration) {
         let Some(limit) = &mut self.limit else { return };
         let is_recovering = now >= limit.refused_at + RECOVERY_DELAY;
         limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { 1 };
-        self.end_unused_limit(now);
+        self.relax_limit(now);
     }
 
     /// This needs no answer, since attempts that are lost or wait for a quorum can hold every slot.
-    fn end_unused_limit(&mut self, now: Duration) {
+    fn relax_limit(&mut self, now: Duration) {
         self.limit.take_if(|limit| now >= limit.refused_at + RECOVERY_DELAY && self.waiting.is_empty());
+        if let Some(limit) = self.limit.as_mut().filter(|limit| now >= limit.changed_at + RECOVERY_DELAY) {
+            (limit.scaled_count, limit.changed_at) = (2 * limit.scaled_count.min(usize::MAX / 4), now);
+        }
     }
 }
 
@@ -78,7 +87,7 @@ impl ClientCore {
         let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
         for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
-            throttle.end_unused_limit(now);
+            throttle.relax_limit(now);
             if throttle.has_capacity() && throttle.waiting.first().is_none_or(|first| *first >= operation.id) {
                 throttle.attempt_count += 1;
                 return Some(index);
