@@ -101,6 +101,7 @@ need the disk, and `pread` is a third of the read threads' time. The estimated g
 | 1,136 writes were admitted just before their timeout, and abandoned with a receipt. | The first receipt restarts the timeout. |
 | A client with 500,000 pending operations saved nothing, with its sockets unread. Each operation had a timer every second, and all due timers ran after every 1,024 inputs. This cause is from reading the code. | The timer slows to 4 s, and queued input goes first. That run was not repeated. |
 | An operation that one primary kept refusing never waited for a throttled one (simulator seed 27925 with `--collapses`). | Its second of waiting starts again after each refusal. |
+| Attempts that waited for a quorum held a client's whole limit, which grew only with answers (seed 488 with `--migrations --collapses`). | The limit doubles every 2 s without a refusal. |
 
 ```sh
 bucketlog-bench run --providers 6 --ledger-nodes 3 --buckets 50000 --server-cpus 0-1 --generator-cpus 2-7 \
@@ -128,6 +129,19 @@ A session opened about 10 connections, and lookups saturated the ledger's 2 core
 
 A refusal costs two packets and a wake-up that nothing shares, and a device repeats an admitted write after 180 ms although the provider aims for 500 ms. Untried: a
 target latency below the devices' timeout, and one refusal that pauses all of a device's operations.
+
+Commit 11621cb admits fewer devices as soon as the runtime's timers are 25 ms late, restores the share over several seconds, and holds a refused handshake for 4 s.
+Three providers shared one core of an 8-vCPU machine, without tunnels, and each had a third of the usual share. They sustained 2,500 writes/s, which is a lower bound of their
+capacity. Devices then offered 4,800 for 20 s, with a timeout of 10 s. Each figure is one run on one of three machines.
+
+| Variant | Writes/s | Retries |
+|---|---|---|
+| **The adopted rules** | 2,259; 2,680; 2,374 | 150,000; 118,000; 106,000 |
+| Late timers lower the share to 0.8%; 1.5%; 3% | 1,843; 1,733; 2,123 | 9,000; 5,000; 13,000 |
+| The same with 6% | 2,519; 3,037 | 42,000; 7,000 |
+
+It was not adopted. The best share depends on the machine's speed, a low one loses a quarter of the throughput, and a mass reconnection was not tested with it. A share that
+follows the measured rate of handshakes would need no such constant.
 
 ## What the simulator's test detects
 
