@@ -177,3 +177,6 @@ rename onto a removed conflict copy counted as its return.
 | Staged files are not flushed | 3 | | 1 | | 2 |
 | The state file is not flushed | | 20 | 9 | 12 | 1 |
 | Missing files of a copy are downloaded | | 10 | | | |
+
+Seeds 0 to 99,999 pass at e9c0e77, with 291,517 power losses and 13,179 paths that the user decided. The three full runs before it had one or two failures each, and four of those five were in copies. Other seeds may
+well find more there.
