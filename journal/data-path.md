@@ -24,6 +24,17 @@ busy. Each sample counts for the first row that matches any of its frames. The f
 | State machine | 12% | 15% | 8% |
 | Tasks | 4% | 4% | 1% |
 
+Counts per write, summed over its three providers, from temporary counters under that load. The second column includes the changes to the store and the connections.
+
+| | Before | `8adc7f1` |
+|---|--:|--:|
+| Allocations; their KB | 120; 216 | 82; 172 |
+| SHA-256 compressions | 308 | 190 |
+| Signatures verified in batches; batches; signatures made | 3.26; 0.25; 0.14 | 3.25; 0.26; 0.14 |
+| Peer messages; their KB | 6; 12.0 | 6; 12.0 |
+| Update records, beside 3 entry records | 7 | 7 |
+| Visits to the bucket | 12 | 12 |
+
 The state machine's hottest lines are the first reads of a bucket, its round and its candidate in each step. None has over 0.5%. A round waits
 for milliseconds between its steps, while megabytes of blobs and verification tables pass through the cache.
 
@@ -76,9 +87,12 @@ Input that waits for the end of one sync misses the start of the next, so the ra
 
 - At `89434b2`, one thread per provider took 202 and 214 µs per write in the two undisturbed runs, and four threads 274 and 283. That suggested
   a cost of sharing memory between cores, and led to decoding in the shard. But the load generator's own time per write also rose between those runs, from 55
-  and 64 µs to 70 and 72. So much of the difference is probably the machine: its virtual CPUs slow each other down.
+  and 64 µs to 70 and 72. So much of the difference between thread counts is probably the machine: its virtual CPUs slow each other down.
 - Without AVX-512, the three writer signatures alone take over 60 µs. The library's cheaper method starts at 95 signatures, and a shard
   rarely has that many with 1,024 writes in flight.
+
+At `7eda8e0`, three alternating runs of 6 s with 100,000 buckets took 276, 275 and 242 µs, against 293, 299 and 264 for `678d78e`. The floor took 134 to 135 in the
+same runs, so the machine does not explain the gap to it. Untested differences are that its shards own their sockets and journals, and reuse their buffers.
 
 ## Not built
 
