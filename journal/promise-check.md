@@ -346,4 +346,5 @@ and a halt would become a fork. A salvage was not tried on these buckets.
 - The checker counts a provider with a lost disk as faulty until it has recovered all of its buckets. That was 96 s and 60 s, and most lapsed receipts involve one of those two.
 - The checker relies on the SDK for signatures, and for anchors that show that a receipt was honored in time.
 - The run was too short to collapse logs. [Random faults](random-faults.md#runs-after-89434b2) cover that.
+- Later commits were only read: the client's limit after an overload (83d8ed6), and file sync in copied directories.
 - The withholding provider was deprioritized, and not fined.

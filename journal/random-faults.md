@@ -71,8 +71,13 @@ The options are as above, on one 8-core VM each. No run had a violation. A shape
 | 303 | 89434b2 | 12, 30,000, 2,000, which failed above | 19 min | 1,767,021 | 38.7 s |
 | 303 | 89434b2 | 12, 5,000, 80 sessions/s | 30 min | 918,314 | 5.5 s |
 | 505 | 3791b90 | With `history_retention` of 10 s | 12 min | 1,151,792 | 5.7 s |
+| 101 | 7eda8e0 | 6, 2,000, 1,500 | 30 min | 2,159,385 | 3.8 s |
+| 303 | 7eda8e0 | 12, 5,000, 80 sessions/s | 20 min | 609,992 | 5.2 s |
+| 404 | 7eda8e0 | 9, 500, 80 sessions/s, with 9,150 collapse entries | 15 min | 455,926 | 6.7 s |
 
 Seeds 202, 404, 606, 707 and 808 passed on commits in between. They added collapsed logs, contended buckets and blobs of up to 256 KiB.
 
 `scenario faulty-primary --behavior equivocate` **failed** at 89434b2: 14,287 of 300,000 writes timed out, because devices' epoch lookups overloaded the
-ledger after the eviction. 9feac90 fixed that.
+ledger after the eviction. 9feac90 fixed that. At 7eda8e0, all 50,000 buckets kept saving, and the slowest write took 3.5 s.
+`scenario handoff --generator-threads 3 --generator-cpus 0-2 --server-cpus 3-7` passed with at least 6,097 writes in flight at each boundary. Without
+pinned cores, the generator did not reach 5,000.

@@ -59,3 +59,9 @@ One finding stays as a pricing rule: an owner can buy a long term, use its whole
 Read without a finding: the plans and renames of `sync`, escrow and credit totals, device frames and read authorization, the index's tiers, parity and pages,
 journal compaction, the export, the explorer's routes and form, the known peaks, the batch verification's results, and the pruning of migrations. Not read: the rate and memory
 limits in `rpc/src/admission`, the scan of local directories, the explorer's other pages, and the command line.
+
+## Records that a pruned feed lacks
+
+Reading found no way to a wrong `Released`. One finding is **open**, and has no test. A provider sees epoch 1 opened and goes offline. That epoch activates
+without it, a second migration aborts, and its feed is pruned before its release. `list_missed_records` returns the abort first, which clears the provider's
+successor, so it ignores the activation. Until its release it stays in epoch 0, without a quorum, and does not answer `Moved`. Returning the activation first should fix that.
