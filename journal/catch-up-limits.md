@@ -71,3 +71,5 @@ let writes go first. Providers had machines of their own, and the load per provi
 
 Neither helped, so neither is on the main line. Of a site's time, 2.2 to 2.8 s passed before a provider had its ledger feed: it recovered its store, and only then made
 two handshakes and three calls in sequence. The handshakes now overlap the recovery, and two of the calls each other.
+
+That change was not timed alone. At full size, `7eda8e0` needed 8.8 s, although the backlog per provider is the same as in the runs above. The cause of the difference was not profiled.

@@ -18,14 +18,14 @@ the AVX-512 instructions of the fastest signature verifier. `baseline` is a [git
 | P4 | Server CPU per write against the best peer | 1x | 0.5x | 1.96x NATS; 1.12x etcd. Zen 5: 1.14x NATS. | **Missed** | 2.3x NATS | The same |
 | P5 | 4 to 256 KiB: 3 x payload rate against the disk | 60% | 85% | 63% and 68% of 2,775 MB/s, in 6 s runs. On another machine, with 5 cores of steal time, 14% to 38% of 4,871 MB/s. | Required met on one of two machines | Not measured | `benchmarks/large_blobs.py --gigabytes 12`, one machine. [8 vCPUs](../docs/storage.md#measurements): 79% to 88%. |
 | P6 | A machine per provider: rate with p99 at most 100 ms | 120,000/s | 400,000/s | 90,000/s. At 120,000/s, p99 is 114, 123 and 124 ms. | **Missed** | Not measured | [Separate machines](#one-provider-per-machine) |
-| P7 | A provider killed, paused or slow: slowest write | 2 s | 300 ms | 458, 481 and 469 ms; 1.9 s on one machine with 6 cores of steal time | Required met | Not measured | [60 machines](../docs/degraded-performance.md#failed-providers-at-40000-writess), one run each of an earlier build |
+| P7 | A provider killed, paused or slow: slowest write | 2 s | 300 ms | 458, 481 and 469 ms; 1.9 s on one machine with 6 cores of steal time | Required met | Not measured | [60 machines](first-release-faults.md#failed-providers-at-40000-writess), one run each of an earlier build |
 | P8 | Hand-off: added to the slowest write | 250 ms | 25 ms | 30, 32 ms | Required met | Not measured | `scenario handoff --server-cpus 0-17 --generator-cpus 18-29`, one machine |
 | P9 | Migration: write pause; copy rate against the link | 500 ms; 50% | 50 ms; 85% | Real-size blobs: 137 ms; 81%. Small entries: 107 ms; 37%. | Required met, but the rate is **missed** with small entries | Not measured | [A machine per provider](../docs/migration.md#measurements) |
 | P10 | Ledger bytes/s; rounds that it decides | 100 KB/s; 1% | 30 KB/s; 0.1% | 5.7, 5.8, 10.2 KB/s; 0.005%, 0.009%, 0.16% | Required met; goal met in two runs | 26 to 50 KB/s; 0.6% to 1.3% | [Full size](#full-size-on-one-machine), over the whole curve |
 | P11 | Wide area: p50 above three round trips | 25 ms | 5 ms | 11 to 14 ms above three times the added delay, in three runs | Required met | Not measured | [Separate machines](#one-provider-per-machine) |
 | P12 | Provider memory; restart | 400 MB; 3 s | 150 MB; 1 s | Mean 185, 187, 192 MB; 1.02 s under load, in one run | Required met | 153 to 156 MB, after a shorter load | [Full size](#full-size-on-one-machine) |
 
-[degraded-performance.md](../docs/degraded-performance.md) covers faults, overload and reads, and [audits.md](../docs/audits.md) the cost of audits.
+[first-release-faults.md](first-release-faults.md) covers faults, overload and reads, and [audits.md](../docs/audits.md) the cost of audits.
 
 ## Full size on one machine
 

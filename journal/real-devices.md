@@ -46,6 +46,23 @@ first run, the p99 fell to between 129 and 160 ms for the three seconds in which
 that proposers wait too long for a peer that is slow but within its own adaptive timeout. A fixed limit was not tried, because it would send the rounds of
 distant providers to the ledger. Fifteen providers with less steal time saved 14,000 writes/s from devices, 1.4 times the load per provider, with a p99 of 63 ms.
 
+### At `7eda8e0`
+
+Earlier generators had their default of 2 threads, which were up to 80% busy, so part of those tails was theirs. These runs used 6. Each row is one run.
+
+| Provider's machine | Writes/s | p50; p95; p99, ms | Busy cores | Steal time, median and most |
+|---|--:|--:|--:|--:|
+| 3 cores | 40,186 | 26; 83; 158 | 2.0 | 0.04; 0.69 |
+| 3 cores, the 8 s before a fault | 40,167 | 29; not kept; 104 | | |
+| 3 cores | 60,000 | 86; 204; 293 | 2.2 | 0.30; 0.49 |
+| 3 cores | 80,090 | 181; 428; 639 | | |
+| 4 cores, the provider restricted to 3 | 40,189 | 19; 50; 106 | | |
+
+Busy time stops near three quarters of the cores while steal time rises with the load, also at 160,000 writes/s on 4 cores. The host's own work for a
+machine's packets therefore seems to count against it. A provider's machine sent 26,000 TCP segments a second, its tunnels' included, and each peer link carries too few
+messages to batch. Bounding [the wait for a slow peer](round-timeouts.md) cannot reach 100 ms, since the vote timeout alone is that long. Not tried: a
+device that leaves a primary which is slower than its peers, and fewer packets per round.
+
 ### All devices reconnect at once
 
 At `a6c901c` this collapsed. For 70 s the cluster saved between 0 and 44,000 writes/s, 195,219 writes timed out, and 10,822 receipts lapsed as seen by their

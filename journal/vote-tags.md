@@ -40,4 +40,4 @@ Three alternating runs each on a 32-vCPU AMD EPYC virtual machine, with 60 provi
 
 The medians fall by 4% and 12%. Only the second is outside the range of the signed runs. At 60,000/s both versions were
 overloaded, and each run reported 3 to 100 violations whose kind was not recorded. That build had no admission by latency,
-which [overload](../docs/degraded-performance.md) runs later showed to be necessary.
+which [overload](first-release-faults.md) runs later showed to be necessary.
