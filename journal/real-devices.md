@@ -63,6 +63,10 @@ machine's packets therefore seems to count against it. A provider's machine sent
 messages to batch. Bounding [the wait for a slow peer](round-timeouts.md) cannot reach 100 ms, since the vote timeout alone is that long. Not tried: a
 device that leaves a primary which is slower than its peers, and fewer packets per round.
 
+At 120,000 writes/s offered, the rate peaked near 103,000/s and averaged 93,000. A session opened 21 connections at the median generator, and 197,310 of 3.6 million writes timed out.
+The checker reported one `lapsed_receipt`: a device had a receipt at 9 s and its saved reply at 49 s. There was no verdict. The logs were not kept, so it is
+unknown whether the round was late or only the device's next connection.
+
 ### All devices reconnect at once
 
 At `a6c901c` this collapsed. For 70 s the cluster saved between 0 and 44,000 writes/s, 195,219 writes timed out, and 10,822 receipts lapsed as seen by their
