@@ -74,3 +74,9 @@ The same runs without the prefetch of heads took 317, 279 and 262 µs, which sho
 | One record for the entry and the vote, so two per follower | Not built. It saves a 16-byte header and one lock, about 0.3% of the profile. Compaction keeps entries and drops votes, so it would have to split the record again. |
 | No head row in each flush | Not built. Replay would have to start at the oldest unflushed head, which at 150,000 buckets breaks the 2 s of a restart. |
 | Anchor leaves that omit the signatures' paths | Not built. About 1% of the profile, for a new format in every verifier. |
+
+## Large blobs against the release
+
+`run --providers 3 --buckets 10000 --concurrency 1024 --blob-size 4096..262144 --duration 20s` ran three times per commit, alternately, on one idle machine.
+Three times the payload was 866, 901 and 895 MB/s at `678d78e`, and 677 (delayed by the host), 876 and 853 at `7eda8e0`. Both fell from about 2,800 to 450 MB/s
+after 5 s, which suggests a disk limit that a probe of 2 GB misses. The release's higher share of the disk therefore came mostly from its machine.
