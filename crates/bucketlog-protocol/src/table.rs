@@ -169,6 +169,11 @@ impl BucketTable {
 
     fn get_catch_up_start_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let (start_us, _) = self.catch_up_order.front()?;
+        static LIMIT: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var("X_QUEUE").map_or(usize::MAX, |value| value.parse().unwrap()));
+        if context.usage.queued_entries >= *LIMIT {
+            return None;
+        }
         context.may_start_attempt(AttemptClass::Background).then_some(*start_us)
     }
 

@@ -159,14 +159,14 @@ async fn acquire_slots<'a>(
 }
 
 async fn deliver_responses(session: &Session, peer: ProviderId, results: Vec<(FetchRequest, Response)>) {
-    let (mut inputs, mut byte_count) = (Vec::with_capacity(results.len()), 0);
+    let mut inputs = Vec::with_capacity(results.len());
     for (request, response) in results {
         response.iter().for_each(|response| audit::report_refused_fetch(session, request, response));
         let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
-        byte_count += entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum::<usize>();
-        inputs.push(Input::Fetched { peer, request, response: response.map(Box::new) });
+        let byte_count = entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum::<usize>();
+        inputs.push((Input::Fetched { peer, request, response: response.map(Box::new) }, byte_count));
     }
-    session.shards.send_inputs(inputs, byte_count).await;
+    session.shards.send_fetched_ranges(inputs).await;
 }
 
 /// Returns the peer's unverified copy of one entry.
