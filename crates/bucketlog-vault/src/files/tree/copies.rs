@@ -120,7 +120,7 @@ pub(super) fn mark_missing_paths<'a>(
     root: &'a VaultPath,
     now: Timestamp,
 ) {
-    let (mut equal_paths, mut different_bases) = (BTreeSet::new(), Vec::new());
+    let (mut equal_paths, mut different_bases, mut latest_time) = (BTreeSet::new(), Vec::new(), None);
     for other in others {
         let states = other.walk_all_mounts(root).filter(|(path, _)| *path != root);
         let (equal, different): (Vec<_>, Vec<_>) = states
@@ -129,7 +129,11 @@ pub(super) fn mark_missing_paths<'a>(
             })
             .partition(|(path, base)| local.items.get(*path).is_some_and(|item| has_content(item, base)));
         // A directory that shares nothing with `other` is no copy of it.
-        different_bases.extend(different.into_iter().filter(|_| !equal.is_empty()));
+        if equal.is_empty() {
+            continue;
+        }
+        latest_time = latest_time.max(equal.iter().chain(&different).map(|(_, base)| base.local_modified).max());
+        different_bases.extend(different);
         equal_paths.extend(equal.into_iter().map(|(path, _)| path));
     }
     let (mut changed_paths, mut sources) = (BTreeSet::new(), BTreeMap::new());
@@ -152,10 +156,12 @@ pub(super) fn mark_missing_paths<'a>(
     for (path, item) in local.items.range(root.get_descendant_range()) {
         let Some(content_id) = synced.get_base(path).map(|base| base.content_id) else { continue };
         let is_inherited = equal_paths.contains(path);
+        let is_new = latest_time.is_some_and(|time| item.node.modified >= time)
+            && local.items.range(path.get_descendant_range()).next().is_none();
         match sources.get(&content_id) {
             _ if has_remote_content(remote, path, content_id) => {}
-            // All directories have equal contents, so one that has replaced a file is no old version.
-            _ if item.node.is_directory() && !is_inherited && changed_paths.contains(path) => {
+            // All directories have equal contents, so one that is new or has replaced a file is no old version.
+            _ if item.node.is_directory() && !is_inherited && (is_new || changed_paths.contains(path)) => {
                 synced.set_base(path, None)
             }
             Some(&source) if !item.node.is_directory() && (!is_inherited || is_undecided(local, synced, source)) => {

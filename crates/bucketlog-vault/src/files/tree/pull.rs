@@ -150,6 +150,7 @@ impl Trees {
 
     /// `paths` lists children first.
     fn remove_local_items(&mut self, paths: Vec<VaultPath>) -> Result<()> {
+        self.check_disks()?;
         for path in &paths {
             let inode = self.local.items[path].fingerprint.inode;
             self.state.tree.set_intent(path, Some(Intent::RemoveLocal { inode }));

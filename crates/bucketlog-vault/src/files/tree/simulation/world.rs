@@ -226,7 +226,7 @@ impl World {
                     self.remove_remote_path(index, &listing, path, true)?;
                 }
                 SkipReason::MissingFromCopy => drop(self.run_program(index, Program::GetPath(path.into()))?),
-                SkipReason::PossiblyRenamed if is_renamed => {
+                SkipReason::PossiblyRenamed | SkipReason::Deleted if is_renamed => {
                     let (text, source) = (fs::read_to_string(local_path).unwrap(), path.to_owned());
                     renames.push(TextEvent::Rename { destination: source.clone(), source, text });
                 }
