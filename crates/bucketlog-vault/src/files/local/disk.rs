@@ -1,12 +1,14 @@
 //! Changes of the user's files. Nothing here follows a symbolic link at the path that it is given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{AtFlags, CWD, OFlags, RenameFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::io::Errno;
 
 use super::{Fingerprint, LocalItem, SkipReason};
 use crate::files::envelope::PACK_BYTES;
@@ -33,10 +35,29 @@ impl LocalItem {
     }
 }
 
-/// Makes the files and directories among `paths` durable.
-///
-/// It also write-protects their mapped pages, so that the next write through a mapping updates the file's times.
-pub(in crate::files) fn flush_paths(paths: &[PathBuf]) -> io::Result<()> {
+/// Files and directories whose changes must become durable.
+#[derive(Default)]
+pub(in crate::files) struct UnflushedPaths(HashSet<OsString>);
+
+impl UnflushedPaths {
+    /// Adds `path`, which need not exist, and its parent.
+    pub fn add_path(&mut self, path: &Path) {
+        if let Some(parent) = path.parent().map(Path::as_os_str).filter(|parent| !self.0.contains(*parent)) {
+            self.0.insert(parent.to_owned());
+        }
+        // Beyond that count, the `syncfs` of the parent includes it.
+        if self.0.len() <= MAX_FSYNC_COUNT {
+            self.0.insert(path.into());
+        }
+    }
+
+    /// It also write-protects the files' mapped pages, so that the next write through a mapping updates their times.
+    pub fn flush(&mut self) -> io::Result<()> {
+        flush_paths(&self.0.drain().map(PathBuf::from).collect::<Vec<_>>())
+    }
+}
+
+fn flush_paths(paths: &[PathBuf]) -> io::Result<()> {
     let mut flushed_devices = BTreeSet::new();
     for path in paths {
         let Ok(metadata) = path.symlink_metadata() else { continue };
@@ -103,6 +124,14 @@ pub(in crate::files) fn remove_item(path: &Path, node: &Node) -> io::Result<bool
 /// Renames `source` if `destination` has the contents and mode of `expected`, or is absent as expected. Returns true if it did.
 pub(in crate::files) fn rename_path(source: &Path, destination: &Path, expected: Option<&Node>) -> io::Result<bool> {
     check_fault()?;
+    if expected.is_none() {
+        match rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => return Ok(false),
+            // NFS and some FUSE file systems lack the flag.
+            Err(Errno::INVAL) => {}
+            result => return Ok(result.map(|()| true)?),
+        }
+    }
     if is_unchanged(destination, expected)? { fs::rename(source, destination).map(|()| true) } else { Ok(false) }
 }
 

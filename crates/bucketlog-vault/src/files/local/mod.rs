@@ -11,7 +11,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 pub(super) use self::disk::{
-    OWNER_ACCESS, check_fault, flush_file, flush_paths, remove_item, rename_path, rename_unchanged, restore_mode,
+    OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, remove_item, rename_path, rename_unchanged, restore_mode,
     set_mode, set_modified,
 };
 pub(super) use self::identity::{DirectoryId, Fingerprint, is_within_resolution, read_clock};

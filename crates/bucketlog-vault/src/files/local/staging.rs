@@ -1,6 +1,6 @@
 //! Downloads are built in a private directory on the destination's mount, and renamed when they are complete.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -20,6 +20,8 @@ use crate::files::{Content, Node};
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
 /// Staged items are spread over subdirectories, because the kernel serializes the creations in one directory.
 const ITEMS_PER_SUBDIRECTORY: usize = 128;
+/// The subdirectories are used in rotation, because removing one may wait for the disk.
+const SUBDIRECTORY_COUNT: usize = 64;
 /// The part of a staged file that stays in the page cache.
 const CACHED_BYTES: u64 = 128 << 20;
 /// An aligned block of this many zeros becomes a hole.
@@ -39,7 +41,7 @@ fn generate_staging_name() -> String {
 pub(in crate::files) struct StagingDirectory {
     pub path: PathBuf,
     /// The staged paths that the stored sync state names. One that is missing counts as renamed.
-    pub pending_paths: BTreeSet<PathBuf>,
+    pub pending_paths: Vec<PathBuf>,
     item_count: usize,
     _lock: File,
 }
@@ -58,14 +60,15 @@ impl StagingDirectory {
         match lock.try_lock() {
             Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
             // NFS cannot lock a directory.
-            _ => Ok(Self { path, pending_paths: BTreeSet::new(), item_count: 0, _lock: lock }),
+            _ => Ok(Self { path, pending_paths: Vec::new(), item_count: 0, _lock: lock }),
         }
     }
 
     /// Returns an unused path.
     pub fn allocate_path(&mut self) -> io::Result<PathBuf> {
-        let subdirectory = self.path.join((self.item_count / ITEMS_PER_SUBDIRECTORY).to_string());
-        if self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
+        let index = self.item_count / ITEMS_PER_SUBDIRECTORY;
+        let subdirectory = self.path.join((index % SUBDIRECTORY_COUNT).to_string());
+        if index < SUBDIRECTORY_COUNT && self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
             fs::create_dir(&subdirectory)?;
         }
         self.item_count += 1;
@@ -82,7 +85,8 @@ impl StagingDirectory {
         }
         let subdirectories = self.path.read_dir()?.flatten().flat_map(|entry| entry.path().read_dir());
         let paths = subdirectories.flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| !self.pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
+        let pending_paths: HashSet<&PathBuf> = self.pending_paths.iter().collect();
+        paths.filter(|path| !pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
     }
 }
 

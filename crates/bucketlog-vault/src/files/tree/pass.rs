@@ -5,7 +5,7 @@ use std::error::Error as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use itertools::iproduct;
+use itertools::{EitherOrBoth, iproduct, merge_join_by};
 use parking_lot::Mutex;
 
 use super::bases::{has_content, infer_bases, remove_unknown_bases, resolve_intents};
@@ -14,10 +14,10 @@ use super::migration::{find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
 use super::state::SyncState;
-use super::synced::Update;
+use super::synced::{PathState, Update};
 use super::{Command, SyncReport};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, flush_paths, read_clock};
+use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths, read_clock};
 use crate::files::vault::Shared;
 use crate::files::{SkipReason, Skipped, Vault, VaultPath};
 
@@ -187,19 +187,27 @@ impl Trees {
         }
         outdated_paths.iter().for_each(|path| state.tree.set_cache(path, None));
         let uncached = items.iter().filter(|(_, item)| item.is_cacheable && item.is_unread());
-        flush_paths(&uncached.map(|(path, _)| mapping.to_local(path)).collect::<Vec<_>>()).with_path(&mapping.local)
+        let mut paths = UnflushedPaths::default();
+        uncached.for_each(|(path, _)| paths.add_path(&mapping.to_local(path)));
+        paths.flush().with_path(&mapping.local)
     }
 
     /// Makes the next save flush the user's changes. If a power loss reverted one after that, it would count as an edit.
     fn flush_changes_before_save(&mut self) {
         let (local, synced) = (&self.local, &self.state.tree);
-        let is_changed = |(path, item): &(&VaultPath, &LocalItem)| {
-            synced.get_base(path).is_none_or(|base| base.local_mode != item.node.mode || !has_content(item, base))
+        let get_changed_path = |pair: EitherOrBoth<(&VaultPath, &LocalItem), (&VaultPath, &PathState)>| {
+            let (path, is_changed) = match pair {
+                EitherOrBoth::Both((path, item), (_, PathState { base: Some(base), .. })) => {
+                    (path, base.local_mode != item.node.mode || !has_content(item, base))
+                }
+                EitherOrBoth::Both((path, _), _) | EitherOrBoth::Left((path, _)) => (path, !path.is_root()),
+                EitherOrBoth::Right((path, _)) => (path, local.is_known_absent(path, false)),
+            };
+            is_changed.then(|| local.mapping.to_local(path))
         };
-        let changed = local.items.iter().filter(|item| !item.0.is_root()).filter(is_changed).map(|(path, _)| path);
-        let removed = synced.walk_tree(&local.mapping.remote).map(|(path, _)| path);
-        let removed = removed.filter(|path| !local.items.contains_key(*path) && local.is_known_absent(path, false));
-        let paths: Vec<PathBuf> = changed.chain(removed).map(|path| local.mapping.to_local(path)).collect();
+        let pairs =
+            merge_join_by(&local.items, synced.walk_tree(&local.mapping.remote), |left, right| left.0.cmp(right.0));
+        let paths: Vec<PathBuf> = pairs.filter_map(get_changed_path).collect();
         paths.into_iter().for_each(|path| self.state.flush_before_save(path));
     }
 

@@ -11,6 +11,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rayon::prelude::*;
+
 use super::Command;
 use super::download::{Download, DownloadResult};
 use super::pass::{Pass, Trees};
@@ -19,11 +21,14 @@ use super::state::SyncState;
 use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
-    Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, create_chunkless_item, flush_paths,
+    Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, UnflushedPaths, create_chunkless_item,
     is_within_resolution, read_clock, remove_item, rename_path, rename_unchanged, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::{Conflict, Content, Item, SkipReason, VaultPath};
+
+/// Fewer staged items than this are read without other threads.
+const ITEMS_PER_TASK: usize = 512;
 
 impl Pass {
     pub async fn pull_changes(&self, plan: Plan) -> Result<()> {
@@ -59,15 +64,15 @@ impl Pass {
 impl SyncState {
     /// Undoes the temporary modes of a killed pass, and ends the intents whose staging directory exists. Returns the
     /// staged paths of those intents.
-    pub fn recover_downloads(&mut self) -> Result<BTreeSet<PathBuf>> {
-        let (mut bases, mut pending_paths) = (Vec::new(), BTreeSet::new());
+    pub fn recover_downloads(&mut self) -> Result<Vec<PathBuf>> {
+        let (mut bases, mut pending_paths) = (Vec::new(), Vec::new());
         for (path, state) in self.tree.walk_tree(&VaultPath::default()) {
             let Some(Intent::Download { base, staged_path }) = state.intent.as_deref() else { continue };
             let staged_path = self.root.directory.join(OsStr::from_bytes(staged_path));
             let is_renamed = staged_path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
             if staged_path.parent().is_some_and(Path::is_dir) {
                 bases.push((path.clone(), if is_renamed { Some(base.clone()) } else { state.base.clone() }));
-                pending_paths.insert(staged_path);
+                pending_paths.push(staged_path);
             }
         }
         for (path, base) in bases {
@@ -101,7 +106,7 @@ impl Drop for Trees {
 
 impl Trees {
     /// Removes the staging directories of killed passes. The stored state still names `pending_paths`.
-    pub fn remove_abandoned_staging(&mut self, pending_paths: BTreeSet<PathBuf>) -> Result<()> {
+    pub fn remove_abandoned_staging(&mut self, pending_paths: Vec<PathBuf>) -> Result<()> {
         let paths = std::mem::take(&mut self.local.staging_paths);
         let mut directories: Vec<_> = paths.into_iter().flat_map(StagingDirectory::open).collect();
         directories.iter_mut().for_each(|directory| directory.pending_paths.clone_from(&pending_paths));
@@ -234,32 +239,28 @@ impl Trees {
         *path == self.local.mapping.remote || parent.is_some_and(|item| item.node.is_directory())
     }
 
-    /// `batch` lists parents first.
     fn install_batch(&mut self, batch: Vec<DownloadResult>) -> Result<()> {
+        let read_item = |(download, result): DownloadResult| {
+            let result = result.and_then(|()| read_staged_item(&download).with_path(&download.file.path));
+            (download, result)
+        };
         let mut staged = Vec::new();
-        for (download, result) in batch {
-            let Download { plan: PlannedDownload { item, local_mode, .. }, file } = &*download;
-            // The base has the version's mode, so that `local_mode` remains a change.
-            let set_local_mode =
-                |local| local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode)).map(|()| local);
-            match result.and_then(|()| read_local_item(&file.path, item).and_then(set_local_mode).with_path(&file.path))
-            {
-                Ok(mut local) => {
-                    // A directory loses its temporary permissions later.
-                    local.node.mode &=
-                        if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
-                    let base = Base::new(item.version, item.node.to_summary(), &local);
-                    let base = Base { content_version: download.plan.content_version, ..base };
-                    staged.push((download, local, base));
-                }
-                Err(error) => self.fail_path(&item.path, error),
+        for (download, result) in batch.into_par_iter().with_min_len(ITEMS_PER_TASK).map(read_item).collect::<Vec<_>>()
+        {
+            match result {
+                Ok((local, base)) => staged.push((download, local, base)),
+                Err(error) => self.fail_path(&download.plan.item.path, error),
             }
         }
         if staged.is_empty() {
             return Ok(());
         }
+        // Concurrent packs interleave their files, and lookups in path order are faster.
+        staged.sort_by(|left, right| left.0.plan.item.path.cmp(&right.0.plan.item.path));
         let staged_paths: Vec<PathBuf> = staged.iter().map(|(download, ..)| download.file.path.clone()).collect();
-        flush_paths(&staged_paths).with_path(&self.local.mapping.local)?;
+        let mut unflushed_paths = UnflushedPaths::default();
+        staged_paths.iter().for_each(|path| unflushed_paths.add_path(path));
+        unflushed_paths.flush().with_path(&self.local.mapping.local)?;
         staged.iter().for_each(|(download, _, base)| self.set_download_intent(download, base));
         self.staging_directories
             .values_mut()
@@ -267,19 +268,19 @@ impl Trees {
         self.state.save()?;
         for (download, local, base) in staged {
             let path = &download.plan.item.path;
-            self.state.tree.set_cache(path, None);
-            self.state.tree.set_intent(path, None);
-            match self.has_parent_directory(path).then(|| self.rename_staged_item(&download)) {
+            let local_path = self.local.mapping.to_local(path);
+            match self.has_parent_directory(path).then(|| self.rename_staged_item(&download, &local_path)) {
                 Some(Ok(true)) => {
-                    self.state.flush_before_save(self.local.mapping.to_local(path));
-                    self.record_download(path, base);
-                    self.add_installed_item(path, local);
+                    self.add_installed_item(path, local_path, local, base);
+                    continue;
                 }
                 Some(Ok(false)) if self.command == Command::Sync => self.needs_next_pass = true,
                 Some(Ok(false)) => self.fail_local_path(path, io::Error::other(SkipReason::Changing.to_string())),
                 Some(Err(error)) => self.fail_local_path(path, error),
                 None => {}
             }
+            self.state.tree.set_cache(path, None);
+            self.state.tree.set_intent(path, None);
         }
         self.state.save()?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clear());
@@ -288,18 +289,24 @@ impl Trees {
 
     /// Also caches a file's contents, so that the next pass does not read it. Its change time is recent, but any write
     /// would replace the old modification time that it has just been given.
-    fn add_installed_item(&mut self, path: &VaultPath, mut item: LocalItem) {
-        item.is_cacheable =
-            path.parent().and_then(|parent| self.local.items.get(&parent)).is_some_and(|parent| parent.is_cacheable);
-        if self.command == Command::Sync
-            && item.is_cacheable
+    fn add_installed_item(&mut self, path: &VaultPath, local_path: PathBuf, mut item: LocalItem, base: Base) {
+        let get_parent = || self.local.items.get(&path.parent()?);
+        item.is_cacheable = self.command == Command::Sync && get_parent().is_some_and(|parent| parent.is_cacheable);
+        let mut cache = None;
+        if item.is_cacheable
             && item.node.size() > 0
             && !is_within_resolution(item.node.modified, read_clock())
-            && let Ok(fingerprint) = self.local.mapping.to_local(path).symlink_metadata().as_ref().map(Fingerprint::new)
+            && let Ok(fingerprint) = local_path.symlink_metadata().as_ref().map(Fingerprint::new)
             && fingerprint == (Fingerprint { changed: fingerprint.changed, ..item.fingerprint })
         {
-            self.state.tree.set_cache(path, Some((fingerprint, item.node.content.clone())));
+            cache = Some((fingerprint, item.node.content.clone()));
         }
+        match self.command {
+            Command::GetVersion => self.state.tree.set_cache(path, None),
+            _ => self.state.tree.set_base_and_cache(path, base, cache),
+        }
+        self.state.flush_before_save(local_path);
+        self.report.downloaded.push(path.clone());
         self.local.items.insert(path.clone(), item);
     }
 
@@ -317,22 +324,22 @@ impl Trees {
     }
 
     /// Returns false if the destination has changed since the scan.
-    fn rename_staged_item(&mut self, Download { plan, file }: &Download) -> io::Result<bool> {
-        let (path, mapping) = (&plan.item.path, &self.local.mapping);
-        let (local_path, expected) = (mapping.to_local(path), self.local.items.get(path).map(|item| &item.node));
+    fn rename_staged_item(&mut self, Download { plan, file }: &Download, local_path: &Path) -> io::Result<bool> {
+        let path = &plan.item.path;
+        let expected = self.local.items.get(path).map(|item| &item.node);
         if !plan.keeps_copy {
-            return rename_path(&file.path, &local_path, expected);
+            return rename_path(&file.path, local_path, expected);
         }
         let list_labels = std::iter::once("local".to_owned()).chain((2_u64..).map(|number| format!("local-{number}")));
         let mut copies = list_labels.map(|label| path.to_conflict_path(&label));
         let is_unused = |copy: &VaultPath| local_path.with_file_name(copy.name()).symlink_metadata().is_err();
         let copy = copies.find(is_unused).expect("the labels do not end");
-        if !rename_unchanged(&local_path, &local_path.with_file_name(copy.name()), expected)? {
+        if !rename_unchanged(local_path, &local_path.with_file_name(copy.name()), expected)? {
             return Ok(false);
         }
         self.report.conflicts.push(Conflict { path: path.clone(), copy });
         self.needs_next_pass |= self.command == Command::Sync;
-        rename_path(&file.path, &local_path, None)
+        rename_path(&file.path, local_path, None)
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.
@@ -399,6 +406,18 @@ impl Trees {
     fn fail_local_path(&mut self, path: &VaultPath, source: io::Error) {
         self.fail_path(path, crate::files::FileError::Io { path: self.local.mapping.to_local(path), source });
     }
+}
+
+/// Returns the local item and the base that the destination gets.
+fn read_staged_item(Download { plan, file }: &Download) -> io::Result<(LocalItem, Base)> {
+    let (item, mut local) = (&plan.item, read_local_item(&file.path, &plan.item)?);
+    // The base has the version's mode, so that `local_mode` remains a change.
+    plan.local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode))?;
+    // A directory loses its temporary permissions later.
+    local.node.mode &= if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
+    let base =
+        Base { content_version: plan.content_version, ..Base::new(item.version, item.node.to_summary(), &local) };
+    Ok((local, base))
 }
 
 /// Reads the attributes of `path`, which holds the contents of `item`.

@@ -3,7 +3,6 @@
 //! Each target of `sync` or `get` has its own. All other sources of `put` share the *put state*, so that a rebuilt
 //! directory or another file replaces what the profile stored before.
 
-use std::collections::HashSet;
 use std::path::PathBuf;
 
 use bucketlog_proof::{Digest, encode};
@@ -13,7 +12,7 @@ use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{DirectoryId, LocalTree, PathMapping, flush_paths};
+use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths};
 use crate::files::packs::hash_chunk;
 
 /// A pair of a local and a remote path that can have a state.
@@ -66,7 +65,7 @@ pub(super) struct SyncState {
     pub is_new: bool,
     file: StateFile,
     /// Local paths whose changes the tree describes, and that may not be durable.
-    unflushed_paths: HashSet<PathBuf>,
+    unflushed_paths: UnflushedPaths,
 }
 
 impl SyncState {
@@ -89,7 +88,7 @@ impl SyncState {
         let root = roots.swap_remove(roots.iter().position(is_source).unwrap_or(0));
         if command == Command::Put {
             let is_new = !store.contains(PUT_STATE_NAME);
-            return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: HashSet::new() });
+            return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }
         let mut state = Self::load(store, root, command)?;
         if state.is_new && state.root.is_put_source(&put_tree) {
@@ -106,15 +105,12 @@ impl SyncState {
 
     /// Makes the next save flush `path`, if it exists, and its parent.
     pub fn flush_before_save(&mut self, path: PathBuf) {
-        if let Some(parent) = path.parent().filter(|parent| !self.unflushed_paths.contains(*parent)) {
-            self.unflushed_paths.insert(parent.to_owned());
-        }
-        self.unflushed_paths.insert(path);
+        self.unflushed_paths.add_path(&path);
     }
 
     /// The stored tree never describes a local change that a power loss could revert.
     pub fn save(&mut self) -> Result<()> {
-        flush_paths(&Vec::from_iter(self.unflushed_paths.drain())).with_path(&self.root.mapping.local)?;
+        self.unflushed_paths.flush().with_path(&self.root.mapping.local)?;
         self.file.save(&mut self.tree)
     }
 
@@ -143,6 +139,6 @@ impl SyncState {
         let (file, tree) = StateFile::load(store, &root.get_name())?;
         // Without an origin, the state is merely never inherited or removed.
         store.set_origin(&file.name, &root.directory, command == Command::Sync).ok();
-        Ok(Self { tree, is_new: !store.contains(&file.name), root, file, unflushed_paths: HashSet::new() })
+        Ok(Self { tree, is_new: !store.contains(&file.name), root, file, unflushed_paths: UnflushedPaths::default() })
     }
 }

@@ -1,6 +1,7 @@
 //! The synced tree: the version that each local path derives from. It performs no I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
@@ -127,7 +128,6 @@ pub(super) struct SyncedTree {
     unmounted_states: BTreeMap<MountKey, Vec<(VaultPath, PathState)>>,
     /// In a copied directory, what its source had at the paths that differed, while those have no base.
     source_contents: BTreeMap<VaultPath, ContentId>,
-    unsaved_paths: BTreeSet<VaultPath>,
     unsaved_updates: Vec<Update>,
 }
 
@@ -184,14 +184,18 @@ impl SyncedTree {
     }
 
     /// Also ends the path's intent.
-    pub fn set_base(&mut self, path: &VaultPath, mut base: Option<Base>) {
-        if let Some((base, previous)) = base.as_mut().zip(self.get_base(path))
-            && base.content_id == previous.content_id
-        {
-            base.content_version = base.content_version.min(previous.content_version);
-        }
+    pub fn set_base(&mut self, path: &VaultPath, base: Option<Base>) {
         self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
-        self.change_state(path, |state| (state.base, state.intent) = (base, None));
+        self.change_state(path, |state| replace_base(state, base));
+    }
+
+    /// [`Self::set_base`] and [`Self::set_cache`] with one lookup.
+    pub fn set_base_and_cache(&mut self, path: &VaultPath, base: Base, cache: Option<(Fingerprint, Content)>) {
+        self.raise_first_unsynced_version(base.version.saturating_add(1));
+        self.change_state(path, |state| {
+            replace_base(state, Some(base));
+            state.cache = cache;
+        });
     }
 
     pub fn raise_first_unsynced_version(&mut self, version: u64) {
@@ -261,14 +265,7 @@ impl SyncedTree {
 
     /// Returns the changes since the last call.
     pub fn take_updates(&mut self) -> Vec<Update> {
-        let to_update = |path| {
-            let state = self.paths.get(&path).cloned().unwrap_or_default();
-            Update::Path(path, Box::new(state))
-        };
-        self.unsaved_updates
-            .drain(..)
-            .chain(std::mem::take(&mut self.unsaved_paths).into_iter().map(to_update))
-            .collect()
+        std::mem::take(&mut self.unsaved_updates)
     }
 
     /// Returns the updates that build this tree from an empty one.
@@ -286,14 +283,28 @@ impl SyncedTree {
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {
-        let state = self.paths.entry(path.clone()).or_default();
-        let previous = state.clone();
-        change(state);
-        if *state != previous {
-            self.unsaved_paths.insert(path.clone());
+        let mut entry = match self.paths.entry(path.clone()) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(PathState::default()),
+        };
+        let previous = entry.get().clone();
+        change(entry.get_mut());
+        if *entry.get() != previous {
+            self.unsaved_updates.pop_if(|update| matches!(update, Update::Path(last, _) if last == path));
+            self.unsaved_updates.push(Update::Path(path.clone(), Box::new(entry.get().clone())));
         }
-        if *state == PathState::default() {
-            self.paths.remove(path);
+        if *entry.get() == PathState::default() {
+            entry.remove();
         }
     }
+}
+
+/// Keeps the version that first had the contents.
+fn replace_base(state: &mut PathState, mut base: Option<Base>) {
+    if let Some((base, previous)) = base.as_mut().zip(state.base.as_ref())
+        && base.content_id == previous.content_id
+    {
+        base.content_version = base.content_version.min(previous.content_version);
+    }
+    (state.base, state.intent) = (base, None);
 }
