@@ -107,6 +107,13 @@ pub(crate) fn prefetch_bytes(_file: &File, _offset: u64, _length: u32) -> io::Re
     Ok(())
 }
 
+/// Drops `length` bytes at `offset` from the page cache.
+pub(crate) fn evict_bytes(_file: &File, _offset: u64, _length: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    posix_fadvise(_file, _offset as _, _length as _, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    Ok(())
+}
+
 /// Syncs `file` and drops its cached pages. After a failed sync they may hold bytes that the disk does not.
 pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
     file.sync_data()?;

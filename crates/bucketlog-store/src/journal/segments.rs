@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use super::compacted::ExtentTable;
-use super::file::{disable_read_ahead, prefetch_bytes};
+use super::file::{disable_read_ahead, evict_bytes, prefetch_bytes};
 use super::frame::Location;
 use crate::directory::ignore_missing;
 
@@ -195,6 +195,9 @@ impl Segments {
         let (reader, offset) = self.open_reader(location.position)?;
         let mut bytes = vec![0; location.length as usize];
         reader.read_exact_at(&mut bytes, offset)?;
+        if location.length >= 512 << 10 && std::env::var_os("BL_DROP").is_some() {
+            let _ = evict_bytes(&reader.file, offset, location.length);
+        }
         Ok(bytes)
     }
 

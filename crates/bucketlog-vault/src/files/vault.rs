@@ -211,7 +211,12 @@ impl Vault {
 
     pub(super) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
         let shared = self.0.clone();
-        run_blocking(move || task(&shared)).await
+        static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+let (name, start) = (std::any::type_name_of_val(&task), START.elapsed());
+let output = run_blocking(move || task(&shared)).await;
+let time = START.elapsed() - start;
+if time.as_millis() > 25 && std::env::var_os("BL_T").is_some() { eprintln!("T {} +{} {}", start.as_millis(), time.as_millis(), name.replace("bucketlog_vault::files::", "").replace("::{{closure}}", "").rsplit("::").next().unwrap()); }
+output
     }
 }
 

@@ -145,7 +145,7 @@ impl StagedFile {
 /// the page cache, so that a large file reuses a few pages.
 fn start_writeback(file: &File, offset: u64, length: usize) {
     rustix::fs::fadvise(file, offset, NonZero::new(length as u64), Advice::DontNeed).ok();
-    if let Some(prefix_bytes) = NonZero::new(offset.saturating_sub(CACHED_BYTES)) {
+    if let Some(prefix_bytes) = NonZero::new(offset.saturating_sub(std::env::var("BL_CACHED").map_or(CACHED_BYTES, |mib| mib.parse::<u64>().unwrap() << 20))) {
         rustix::fs::fadvise(file, 0, Some(prefix_bytes), Advice::DontNeed).ok();
     }
 }
