@@ -165,6 +165,11 @@ impl FailureLog {
         self.entries.iter().any(|entry| entry.provider == *provider && matches!(entry.failure, Failure::Overloaded(_)))
     }
 
+    /// Returns true if the latest failure of a provider other than `provider` is overload.
+    pub fn is_another_overloaded(&self, provider: &ProviderId) -> bool {
+        self.entries.iter().any(|entry| entry.provider != *provider && matches!(entry.failure, Failure::Overloaded(_)))
+    }
+
     fn has_majority_repeated(&self, failure: &Failure, candidate_count: usize, period: Duration) -> bool {
         let is_repeated = |entry: &&LoggedFailure| {
             entry.failure.is_same_kind(failure) && entry.last_seen_at >= entry.first_seen_at + period

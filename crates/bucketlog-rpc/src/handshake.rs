@@ -27,6 +27,8 @@ use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 /// The share of the threads for the handshakes of all devices, so that rounds continue when all reconnect at once.
 const DEVICE_HANDSHAKE_SHARE: f64 = 0.3;
+/// The share while the node is overloaded. A device that is not admitted costs less than refusing its requests.
+const OVERLOADED_HANDSHAKE_SHARE: f64 = 0.05;
 /// A device that would wait longer is refused, well before it gives up by itself.
 const MAX_DEVICE_DELAY: Duration = Duration::from_secs(2);
 /// How much of a refused device's input is read, so that closing the socket does not discard the refusal.
@@ -118,7 +120,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
             Err(overload) => overload,
         };
         // Telling the device the cause takes a handshake, which must not delay those of admitted devices.
-        self.schedule_device(budget, Duration::ZERO).ok_or(overload)?;
+        self.schedule_device(self.get_device_share(budget), Duration::ZERO).ok_or(overload)?;
         let mut stream = start.into_stream(self.device_config.clone()).await?;
         let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
         encoder.push_message(0, &Response::Overloaded(overload));
@@ -139,11 +141,16 @@ impl<H: ConnectionHandler> Acceptor<H> {
         start: Box<StartHandshake<TcpStream>>,
         budget: &ConnectionBudget,
     ) -> Result<TlsSocket, Box<dyn Error + Send + Sync>> {
-        let refuse = || budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
-        let delay = self.schedule_device(budget, MAX_DEVICE_DELAY).ok_or_else(refuse)?;
+        let share = self.get_device_share(budget);
+        let Some(delay) = self.schedule_device(share, MAX_DEVICE_DELAY) else {
+            let overload = budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
+            // Without a handshake the device cannot be told to wait, and it reconnects as soon as the socket closes.
+            sleep(MAX_DEVICE_DELAY).await;
+            return Err(overload.into());
+        };
         wait_unless_zero(delay).await;
         if !delay.is_zero() && matches!(start.io.peek(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
-            self.device_pacer.lock().remove_work(HANDSHAKE_COST, get_device_share(budget));
+            self.device_pacer.lock().remove_work(HANDSHAKE_COST, share);
             return Err("the device closed the connection while it waited".into());
         }
         // A small response can overtake only those bytes of a download that are not yet in the kernel.
@@ -154,16 +161,17 @@ impl<H: ConnectionHandler> Acceptor<H> {
     }
 
     /// Returns the delay of one more handshake, unless it exceeds `max_delay`.
-    fn schedule_device(&self, budget: &ConnectionBudget, max_delay: Duration) -> Option<Duration> {
+    fn schedule_device(&self, share: f64, max_delay: Duration) -> Option<Duration> {
         let (mut pacer, now) = (self.device_pacer.lock(), Instant::now());
         let delay = Some(pacer.get_delay(now)).filter(|delay| *delay <= max_delay)?;
-        pacer.add_work(HANDSHAKE_COST, get_device_share(budget), now);
+        pacer.add_work(HANDSHAKE_COST, share, now);
         Some(delay)
     }
-}
 
-fn get_device_share(budget: &ConnectionBudget) -> f64 {
-    DEVICE_HANDSHAKE_SHARE * budget.admission().thread_count() as f64
+    fn get_device_share(&self, budget: &ConnectionBudget) -> f64 {
+        let share = if self.handler.is_overloaded() { OVERLOADED_HANDSHAKE_SHARE } else { DEVICE_HANDSHAKE_SHARE };
+        share * budget.admission().thread_count() as f64
+    }
 }
 
 /// A zero sleep would still wait for the timer's next tick.

@@ -43,6 +43,11 @@ pub trait ConnectionHandler: Send + Sync + 'static {
         CallerClass::Client
     }
 
+    /// Returns true while the node cannot serve the devices that it has. It then accepts few further ones.
+    fn is_overloaded(&self) -> bool {
+        false
+    }
+
     fn accept_link(self: Arc<Self>, _link: LinkStream) {}
 
     /// The connection closes when the future completes.

@@ -35,7 +35,13 @@ const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
 /// The smallest size at which rustls's ticket cache keeps a server's entry.
 const TICKET_CACHE_SIZE: usize = 16;
 
-static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut provider = aws_lc_rs::default_provider();
+    // This suite is as strong as the identity keys, and common processors have instructions for its hash.
+
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+});
 
 /// A certificate that is bound to an identity key and a network. Clones share it.
 #[derive(Clone, Debug)]

@@ -45,7 +45,7 @@ impl ClientCore {
                 retry_at = self.get_retry_time(operation);
             } else {
                 // The throttle resumes it. This timer only tries the other primaries, ever less often in a long backlog.
-                let delay = (self.now - operation.started_at).clamp(MAX_BACKOFF, MAX_ATTEMPT_TIMEOUT);
+                let delay = (self.now - operation.get_ready_time()).clamp(MAX_BACKOFF, MAX_ATTEMPT_TIMEOUT);
                 (operation.retries.is_throttled, retry_at) = (true, self.now + delay);
             }
         }
@@ -269,10 +269,14 @@ impl ClientCore {
         }
         // Each candidate is tried once without a pause, unless one reports overload or a later epoch.
         let candidate_count = operation.list_candidates().len();
+        let age = self.now - operation.started_at;
         let retries = &mut operation.retries;
         let mut pause = match failure {
             Failure::Overloaded(overload) => {
-                Some(Duration::from_millis(overload.retry_after_ms.into()).min(MAX_BACKOFF))
+                // Of two overloaded primaries one is honest. Refusing all devices each second would take its capacity.
+                let is_confirmed = retries.failures.is_another_overloaded(&provider);
+                let min_pause = if is_confirmed { age.min(MAX_ATTEMPT_TIMEOUT) } else { Duration::ZERO };
+                Some(Duration::from_millis(overload.retry_after_ms.into()).min(MAX_BACKOFF).max(min_pause))
             }
             _ => (failure.suggests_migration() || retries.attempt_count as usize >= candidate_count)
                 .then_some(Duration::ZERO),

@@ -127,6 +127,11 @@ impl PendingOperation {
         if let Purpose::Consistency(Some(overlap)) = &self.purpose { overlap.end_sequence } else { 0 }
     }
 
+    /// Returns the time from which the next attempt may have waited for a throttle.
+    pub fn get_ready_time(&self) -> Duration {
+        self.started_at.max(self.retries.retry_at)
+    }
+
     pub fn is_download(&self) -> bool {
         matches!(self.request.task, Task::Read(query) if query.max_count > 0)
     }

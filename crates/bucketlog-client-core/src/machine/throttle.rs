@@ -74,7 +74,7 @@ impl ClientCore {
     /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
     pub(super) fn reserve_attempt(&mut self, operation: &PendingOperation) -> Option<usize> {
         let (preferred, now) = (self.select_provider(operation), self.now);
-        let may_change = self.now >= operation.started_at + MAX_BACKOFF;
+        let may_change = self.now >= operation.get_ready_time() + MAX_BACKOFF;
         let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
         for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };

@@ -19,7 +19,7 @@ use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
 use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, LinkStream, TlsSocket};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::clients::{Clients, wait_for_round};
 pub(crate) use self::grpc::create_server;
@@ -41,6 +41,10 @@ enum RequestError {
 impl ConnectionHandler for Session {
     fn classify_caller(&self, caller: &PublicKey) -> CallerClass {
         if self.peers.is_registered(caller) { CallerClass::Provider } else { CallerClass::Client }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.clients.append_limiter.is_refusing_devices(Instant::now())
     }
 
     fn accept_link(self: Arc<Self>, link: LinkStream) {

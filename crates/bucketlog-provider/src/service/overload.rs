@@ -39,6 +39,8 @@ struct State {
     generation: usize,
     generation_start_time: Instant,
     interval: Interval,
+    /// When a light stream was last refused, which bulk writers alone cannot cause.
+    light_refusal_time: Option<Instant>,
 }
 
 /// What happened since the last adjustment.
@@ -68,6 +70,7 @@ impl Default for State {
             generation: 0,
             generation_start_time: now,
             interval: Interval::new(now),
+            light_refusal_time: None,
         }
     }
 }
@@ -77,6 +80,10 @@ impl AppendLimiter {
     /// provider serves about one read for three appends.
     pub fn get_read_quota(&self) -> usize {
         self.small.lock().limit / 8
+    }
+
+    pub fn is_refusing_devices(&self, now: Instant) -> bool {
+        self.small.lock().light_refusal_time.is_some_and(|time| now < time + TARGET_LATENCY)
     }
 
     /// Returns a slot for a stream that has `stream_append_count` pending appends, unless the provider is overloaded.
@@ -113,6 +120,9 @@ impl State {
         self.advance_generation(now);
         let has_capacity = self.count_pending() < if is_light_stream { self.limit / 2 * 3 } else { self.limit };
         self.interval.has_refused |= !has_capacity;
+        if is_light_stream && !has_capacity {
+            self.light_refusal_time = Some(now);
+        }
         has_capacity
     }
 
