@@ -10,7 +10,9 @@ use bucketlog_proof::{
     SignedEntry, SigningKey, WriteId,
 };
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::device::{Decoded, FrameDecoder, FrameEncoder, MAX_REQUEST_BYTES, Request, Response};
+use bucketlog_protocol::device::{
+    Decoded, FrameDecoder, FrameEncoder, MAX_REQUEST_BYTES, Overload, OverloadCause, Request, Response,
+};
 
 const CONFIG: CoreConfig = CoreConfig {
     append_timeout: Duration::from_secs(15),
@@ -61,6 +63,10 @@ fn run_append(mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>)
                     while let Some(Decoded::Message { id, message }) = decoder.decode_next(&mut input).unwrap() {
                         let response = match message {
                             Request::Append(_) => match answer_append(*index, now.elapsed) {
+                                Some(Refusal::Overloaded) => Response::Overloaded(Overload {
+                                    cause: OverloadCause::AppendQueue,
+                                    retry_after_ms: 500,
+                                }),
                                 Some(refusal) => Response::Refused(refusal),
                                 None => continue,
                             },
@@ -105,4 +111,21 @@ fn append_waits_for_a_slow_lookup_only_once_two_primaries_report_that_its_bucket
     assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
     assert!(send_times[1] - send_times[0] <= CONFIG.min_failover_timeout, "{send_times:?}");
     assert!((3..=7).contains(&send_times.len()), "{send_times:?}");
+}
+
+#[test]
+fn only_the_overload_of_two_primaries_extends_a_pause_beyond_one_second() {
+    for overloaded_count in [1, 3] {
+        let mut send_times = Vec::new();
+        let result = run_append(|index, time| {
+            send_times.push(time);
+            Some(if index < overloaded_count { Refusal::Overloaded } else { Refusal::CatchingUp })
+        });
+        assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
+        let max_pause = send_times.windows(2).map(|times| times[1] - times[0]).max().unwrap();
+        match overloaded_count {
+            1 => assert!(max_pause <= Duration::from_secs(1), "{send_times:?}"),
+            _ => assert!(max_pause <= Duration::from_secs(4) && send_times.len() <= 7, "{send_times:?}"),
+        }
+    }
 }
