@@ -73,6 +73,8 @@ impl CoreTask {
         let (origin, mut inputs) = (Instant::now(), Vec::new());
         let mut timer = pin!(sleep_until(origin));
         let mut is_timer_set = false;
+        // The unhandled inputs that arrived before the timeouts were last handled.
+        let mut backlog_count = 0_usize;
         loop {
             tokio::select! {
                 biased;
@@ -85,8 +87,13 @@ impl CoreTask {
                 }
             }
             let now = Now { elapsed: origin.elapsed(), unix_ms: get_unix_ms() };
+            backlog_count = backlog_count.saturating_sub(inputs.len());
             inputs.drain(..).for_each(|input| input(&mut self, now));
-            self.core.handle_timeout(now);
+            // Timeouts after each batch of a long backlog would leave no time for the responses that prevent them.
+            if backlog_count == 0 {
+                self.core.handle_timeout(now);
+                backlog_count = receiver.len();
+            }
             loop {
                 let output = self.core.poll_output();
                 self.publish_statistics();
