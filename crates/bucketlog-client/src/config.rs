@@ -70,7 +70,7 @@ impl Default for ClientConfig {
             signature_cache_capacity: 32_768,
             uncached_verification_fraction: 0.0,
             verifier_task_count: tokio::runtime::Handle::try_current()
-                .map_or(1, |runtime| runtime.metrics().num_workers().div_ceil(2).min(4)),
+                .map_or(1, |runtime| runtime.metrics().num_workers().min(8)),
             connector: Arc::new(DirectConnector),
         }
     }
