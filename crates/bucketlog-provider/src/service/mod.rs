@@ -10,6 +10,7 @@ mod read;
 mod read_queue;
 mod read_quota;
 mod relay;
+mod replies;
 mod subscribe;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout};
 pub(crate) use self::clients::{Clients, wait_for_round};
 pub(crate) use self::grpc::create_server;
 pub(crate) use self::relay::fetch_ledger_statements;
+pub(crate) use self::replies::ReplyQueue;
 use crate::session::Session;
 
 /// How long a request for an unknown bucket waits for the ledger's feed to announce it.

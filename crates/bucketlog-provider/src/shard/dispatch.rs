@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_protocol::Output;
-use bucketlog_rpc::provider::AppendResponse;
-use foldhash::HashMap;
 use tokio::time::Instant;
 
 use crate::peer::{self, Outbox, QueueResult};
+use crate::service::ReplyQueue;
 use crate::session::Session;
 
 /// How long a message that is not urgent waits for other traffic to its peer.
@@ -28,22 +27,19 @@ pub(super) struct Dispatcher {
     session: Arc<Session>,
     /// In deadline order.
     lazy_flushes: VecDeque<LazyFlush>,
-    replies: HashMap<u64, Vec<AppendResponse>>,
+    replies: ReplyQueue,
 }
 
 impl Dispatcher {
     pub fn new(session: Arc<Session>) -> Self {
-        Self { session, lazy_flushes: VecDeque::new(), replies: HashMap::default() }
+        Self { session, lazy_flushes: VecDeque::new(), replies: ReplyQueue::default() }
     }
 
     pub fn dispatch_outputs(&mut self, outputs: &mut Vec<Output>, now: Instant) {
         self.send_messages(outputs, now);
         for output in outputs.drain(..) {
             match output {
-                Output::Reply { token, reply } => {
-                    let response = AppendResponse { request_id: token.request_id, reply };
-                    self.replies.entry(token.connection_id).or_default().push(response);
-                }
+                Output::Reply { token, reply } => self.replies.add_reply(token, reply, now),
                 Output::RoundReached { token, result } => self.session.clients.finish_round_wait(token, result),
                 Output::Relay(output) => self.session.clients.handle_relay_output(output),
                 Output::Send { .. } => {}
@@ -65,14 +61,13 @@ impl Dispatcher {
             }
             self.lazy_flushes.pop_front();
         }
-        for (stream_id, responses) in self.replies.drain() {
-            self.session.clients.send_responses(stream_id, responses);
-        }
+        self.replies
+            .send_due_replies(now, |stream_id, responses| self.session.clients.send_responses(stream_id, responses));
     }
 
     /// Returns the time at which `dispatch_outputs` must next be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.lazy_flushes.front().map(|lazy| lazy.deadline)
+        self.lazy_flushes.front().map(|lazy| lazy.deadline).into_iter().chain(self.replies.get_deadline()).min()
     }
 
     fn send_messages(&mut self, outputs: &[Output], now: Instant) {
