@@ -11,8 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, encode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::backoff::Backoff;
-use bucketlog_rpc::{FrameReader, FrameWriter, LinkStream};
-use futures::StreamExt;
+use bucketlog_rpc::{FrameReader, LinkStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::audits::{self, AUDIT_FRAME_TAG};
@@ -148,7 +147,7 @@ async fn run_link(
     let silent_tick_count = AtomicU32::new(0);
     let result = tokio::select! {
         biased;
-        result = send_frames(stream.writer, outbox.clone()) => result,
+        result = outbox.send_frames(stream.writer) => result,
         result = receive_frames(&session, &peer, &outbox, stream.reader, &silent_tick_count) => result,
         error = keep_alive(&outbox, &silent_tick_count) => Err(error),
     };
@@ -161,14 +160,6 @@ async fn run_link(
         }
         is_removed
     });
-    Ok(())
-}
-
-async fn send_frames(mut writer: FrameWriter, outbox: Arc<Outbox>) -> io::Result<()> {
-    let mut frames = outbox.stream_frames();
-    while let Some(frame) = frames.next().await {
-        writer.write_frame(&frame).await?;
-    }
     Ok(())
 }
 

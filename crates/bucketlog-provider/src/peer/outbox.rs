@@ -1,12 +1,13 @@
 //! The messages that wait to be sent on one link.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker, ready};
 
 use bucketlog_protocol::Message;
-
-use futures::{Stream, stream};
+use bucketlog_rpc::FrameWriter;
 use parking_lot::Mutex;
 
 use super::messages::{MAX_FRAME_MESSAGES, encode_message};
@@ -17,6 +18,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// A frame of at most this many bytes is copied into the previous one, which costs less than a write of its own.
 const MAX_MERGED_BYTES: usize = 32 << 10;
+/// A longer write takes more time than waking the link's task, which another thread can then run.
+const MAX_DIRECT_BYTES: usize = 32 << 10;
 /// Enough for the header and statements of a frequent message.
 const STATEMENT_BYTES: usize = 1 << 10;
 
@@ -48,6 +51,8 @@ struct State {
     flush_count: u64,
     is_closed: bool,
     waker: Option<Waker>,
+    /// The link's task owns it, so that the socket closes with that task.
+    writer: Weak<Mutex<FrameWriter>>,
 }
 
 /// What will send the queued frames.
@@ -96,11 +101,21 @@ impl Outbox {
         }
     }
 
+    /// Sends the queued frames. If they are short and the link is idle, the caller writes them instead of waking its task.
     pub fn flush(&self) {
-        self.wake_stream(|state| {
-            state.schedule = Schedule::Sending;
-            state.flush_count += 1;
-        });
+        let mut state = self.0.lock();
+        (state.schedule, state.flush_count) = (Schedule::Sending, state.flush_count + 1);
+        // Without a waker, another thread is sending or the socket is full, and the frames follow the earlier ones.
+        let Some(waker) = state.waker.take() else { return };
+        let writer = state.writer.upgrade().filter(|_| state.byte_count <= MAX_DIRECT_BYTES);
+        drop(state);
+        let is_handled = writer
+            .as_ref()
+            .and_then(|writer| writer.try_lock())
+            .is_some_and(|mut writer| self.poll_send(&mut writer, &mut Context::from_waker(&waker)).is_pending());
+        if !is_handled {
+            waker.wake();
+        }
     }
 
     /// Flushes, with an empty frame if nothing is queued.
@@ -130,8 +145,19 @@ impl Outbox {
         });
     }
 
-    pub fn stream_frames(self: Arc<Self>) -> impl Stream<Item = Vec<u8>> {
-        stream::poll_fn(move |context| self.poll_frame(context))
+    /// Sends the frames that [`Self::flush`] has left. It completes once the outbox is closed or the link has failed.
+    pub async fn send_frames(&self, writer: FrameWriter) -> io::Result<()> {
+        let writer = Arc::new(Mutex::new(writer));
+        self.0.lock().writer = Arc::downgrade(&writer);
+        poll_fn(|context| self.poll_send(&mut writer.lock(), context)).await
+    }
+
+    fn poll_send(&self, writer: &mut FrameWriter, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            ready!(writer.poll_flush(context))?;
+            let Some(frame) = ready!(self.poll_frame(context)) else { return Poll::Ready(Ok(())) };
+            writer.queue_frame(&frame)?;
+        }
     }
 
     fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
@@ -200,6 +226,12 @@ mod tests {
     use futures::{FutureExt, StreamExt};
 
     use super::*;
+
+    impl Outbox {
+        fn stream_frames(self: Arc<Self>) -> impl futures::Stream<Item = Vec<u8>> {
+            futures::stream::poll_fn(move |context| self.poll_frame(context))
+        }
+    }
 
     fn build_message(incarnation: u32) -> Message {
         Message::Recover { bucket: BucketId([0; 32]), incarnation }
