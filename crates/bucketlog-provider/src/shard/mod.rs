@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bucketlog_protocol::{Now, Shard};
+use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 
 use self::dispatch::Dispatcher;
@@ -71,7 +72,10 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             timer.as_mut().reset(deadline);
             is_timer_set = true;
         }
-        wait_for_next_step(next_step_time).await;
+        // Without input, the wait below lets the other tasks run, and a yield would only add a poll of the sockets.
+        if next_step_time.is_some() || mailbox.wait_for_delivery().now_or_never().is_some() {
+            wait_for_next_step(next_step_time).await;
+        }
         tokio::select! {
             biased;
             () = &mut timer, if is_timer_set => is_timer_set = false,
