@@ -25,7 +25,13 @@ impl ClientCore {
         bucket.lock().ledger_lookup_at = self.now + LEDGER_LOOKUP_INTERVAL;
         let Some(lookup) = lookup else { return };
         match lookup.verify(&bucket.id(), &self.genesis, &*self.signature_cache) {
-            Ok(_) => self.adopt_lookup(bucket, lookup),
+            Ok((record, _)) => {
+                // The primaries are then slow or down, and all of their devices would keep asking the ledger.
+                if record.epoch == bucket.get_record().epoch {
+                    bucket.lock().ledger_lookup_at = self.now + MAX_ATTEMPT_TIMEOUT;
+                }
+                self.adopt_lookup(bucket, lookup);
+            }
             Err(error) => tracing::warn!(bucket = ?bucket.id(), %error, "the ledger's lookup is invalid"),
         }
     }

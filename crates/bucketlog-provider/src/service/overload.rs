@@ -199,6 +199,16 @@ mod tests {
     }
 
     #[test]
+    fn only_the_refusal_of_a_light_stream_restricts_new_devices() {
+        let (limiter, now) = (AppendLimiter::default(), Instant::now());
+        let fill_slots = |count| Vec::from_iter(std::iter::from_fn(|| limiter.admit_append(1, count, now)));
+        let _bulk_slots = fill_slots(LIGHT_STREAM_APPEND_COUNT);
+        assert!(!limiter.is_refusing_devices(now));
+        let _light_slots = fill_slots(0);
+        assert!(limiter.is_refusing_devices(now) && !limiter.is_refusing_devices(now + TARGET_LATENCY));
+    }
+
+    #[test]
     fn queue_follows_the_rate_at_which_appends_are_saved() {
         let (limiter, mut now) = (AppendLimiter::default(), Instant::now());
         for rate in [1_000, 40_000, 2_000] {
