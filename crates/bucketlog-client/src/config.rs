@@ -70,7 +70,7 @@ impl Default for ClientConfig {
             signature_cache_capacity: 32_768,
             uncached_verification_fraction: 0.0,
             verifier_task_count: tokio::runtime::Handle::try_current()
-                .map_or(1, |runtime| runtime.metrics().num_workers().min(8)),
+                .map_or(1, |runtime| runtime.metrics().num_workers().min(({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TASKS").map_or(8, |v| v.parse().unwrap())); *V }))),
             connector: Arc::new(DirectConnector),
         }
     }

@@ -39,7 +39,7 @@ static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = aws_lc_rs::default_provider();
     // This suite is as strong as the identity keys, and common processors have instructions for its hash.
 
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.sort_by_key(|suite| ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("AES").map_or(1, |v| v.parse().unwrap())); *V }) > 0 && suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });
 

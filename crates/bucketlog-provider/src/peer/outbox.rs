@@ -107,7 +107,7 @@ impl Outbox {
         (state.schedule, state.flush_count) = (Schedule::Sending, state.flush_count + 1);
         // Without a waker, another thread is sending or the socket is full, and the frames follow the earlier ones.
         let Some(waker) = state.waker.take() else { return };
-        let writer = state.writer.upgrade().filter(|_| state.byte_count <= MAX_DIRECT_BYTES);
+        let writer = state.writer.upgrade().filter(|_| state.byte_count < MAX_DIRECT_BYTES * ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("DIRECT").map_or(1, |v| v.parse().unwrap())); *V }));
         drop(state);
         let is_handled = writer
             .as_ref()

@@ -73,7 +73,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
             is_timer_set = true;
         }
         // Without input, the wait below lets the other tasks run, and a yield would only add a poll of the sockets.
-        if next_step_time.is_some() || mailbox.wait_for_delivery().now_or_never().is_some() {
+        if ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("YIELD").map_or(1, |v| v.parse().unwrap())); *V }) == 0 || next_step_time.is_some() || mailbox.wait_for_delivery().now_or_never().is_some() {
             wait_for_next_step(next_step_time).await;
         }
         tokio::select! {
