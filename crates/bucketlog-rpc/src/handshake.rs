@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustls::{ServerConfig, ServerConnection};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
@@ -19,18 +19,17 @@ use crate::admission::{Pacer, Resource};
 use crate::connection::{HANDSHAKE_TIMEOUT, Socket, buffer_socket};
 use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
+use crate::saturation::{SAMPLE_INTERVAL, Saturation};
 use crate::server::get_node_source;
 use crate::tls::parse_binding;
 use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket};
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
-/// The share of the threads for the handshakes of all devices, so that rounds continue when all reconnect at once.
-const DEVICE_HANDSHAKE_SHARE: f64 = 0.3;
-/// The share while the node is overloaded. A device that is not admitted costs less than refusing its requests.
-const OVERLOADED_HANDSHAKE_SHARE: f64 = 0.05;
 /// A device that would wait longer is refused, well before it gives up by itself.
 const MAX_DEVICE_DELAY: Duration = Duration::from_secs(2);
+/// How long a device that gets no turn waits before its connection closes.
+const REFUSAL_DELAY: Duration = Duration::from_secs(4);
 /// How much of a refused device's input is read, so that closing the socket does not discard the refusal.
 const MAX_DISCARDED_BYTES: u64 = 64 << 10;
 
@@ -56,6 +55,7 @@ pub(crate) struct Acceptor<H> {
     device_config: Arc<ServerConfig>,
     default_config: Arc<ServerConfig>,
     device_pacer: Mutex<Pacer>,
+    saturation: Mutex<Saturation>,
     handler: Arc<H>,
 }
 
@@ -66,7 +66,16 @@ impl<H: ConnectionHandler> Acceptor<H> {
             device_config: Arc::new(identity.build_device_server_config()),
             default_config: Arc::new(identity.build_server_config()),
             device_pacer: Mutex::default(),
+            saturation: Mutex::default(),
             handler,
+        }
+    }
+
+    pub async fn measure_saturation(self: Arc<Self>) {
+        loop {
+            let due_time = Instant::now() + SAMPLE_INTERVAL;
+            sleep_until(due_time).await;
+            self.saturation.lock().record_sample(due_time.elapsed(), self.handler.is_overloaded(), Instant::now());
         }
     }
 
@@ -145,7 +154,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         let Some(delay) = self.schedule_device(share, MAX_DEVICE_DELAY) else {
             let overload = budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
             // Without a handshake the device cannot be told to wait, and it reconnects as soon as the socket closes.
-            sleep(MAX_DEVICE_DELAY).await;
+            sleep(REFUSAL_DELAY).await;
             return Err(overload.into());
         };
         wait_unless_zero(delay).await;
@@ -169,7 +178,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
     }
 
     fn get_device_share(&self, budget: &ConnectionBudget) -> f64 {
-        let share = if self.handler.is_overloaded() { OVERLOADED_HANDSHAKE_SHARE } else { DEVICE_HANDSHAKE_SHARE };
+        let share = self.saturation.lock().get_handshake_share(Instant::now());
         share * budget.admission().thread_count() as f64
     }
 }

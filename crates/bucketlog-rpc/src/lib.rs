@@ -15,6 +15,7 @@ mod monitoring;
 mod paced_stream;
 pub mod provider;
 mod raft;
+mod saturation;
 mod server;
 mod socket;
 mod tls;

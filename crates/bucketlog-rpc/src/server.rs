@@ -89,6 +89,7 @@ pub async fn serve_callers(
     let routes = routes.prepare();
     let mut handshakes = RecentTasks::new(admission.get_client_limit(Resource::Handshakes));
     let mut connections = JoinSet::new();
+    connections.spawn(acceptor.clone().measure_saturation());
     loop {
         tokio::select! {
                     (stream, address) = accept_stream(listener) => {
