@@ -154,7 +154,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         let Some(delay) = self.schedule_device(share, MAX_DEVICE_DELAY) else {
             let overload = budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
             // Without a handshake the device cannot be told to wait, and it reconnects as soon as the socket closes.
-            sleep(REFUSAL_DELAY).await;
+            sleep(REFUSAL_DELAY / 4 * ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("HOLD").map_or(4, |v| v.parse().unwrap())); *V }) as u32).await;
             return Err(overload.into());
         };
         wait_unless_zero(delay).await;
@@ -179,7 +179,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
 
     fn get_device_share(&self, budget: &ConnectionBudget) -> f64 {
         let share = self.saturation.lock().get_handshake_share(Instant::now());
-        share * budget.admission().thread_count() as f64
+        share * budget.admission().thread_count() as f64 / ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("DIV").map_or(1, |v| v.parse().unwrap())); *V }) as f64
     }
 }
 

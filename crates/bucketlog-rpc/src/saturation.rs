@@ -30,13 +30,14 @@ impl Saturation {
     pub fn record_sample(&mut self, delay: Duration, is_overloaded: bool, now: Instant) {
         // One pause of the process is no saturation, however long it is.
         self.average_delay = (3 * self.average_delay + delay.min(3 * MAX_DELAY)) / 4;
-        if is_overloaded || self.average_delay > MAX_DELAY {
+        if is_overloaded || self.average_delay > Duration::from_millis(({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("LAG").map_or(25, |v| v.parse().unwrap())); *V }) as u64) {
             self.latest_time = Some(now);
         }
     }
 
     pub fn get_handshake_share(&self, now: Instant) -> f64 {
-        let get_share = |time| MIN_SHARE * now.duration_since(time).div_duration_f64(DOUBLING_TIME).exp2();
+        if ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("OLD").map_or(0, |v| v.parse().unwrap())); *V }) > 0 { return if self.latest_time.is_some_and(|time| now < time + 2 * SAMPLE_INTERVAL) { 0.05 } else { MAX_SHARE }; }
+        let get_share = |time| MIN_SHARE / 15.0 * ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("MIN").map_or(15, |v| v.parse().unwrap())); *V }) as f64 * now.duration_since(time).div_duration_f64(DOUBLING_TIME).exp2();
         self.latest_time.map_or(MAX_SHARE, get_share).min(MAX_SHARE)
     }
 }
