@@ -98,3 +98,17 @@ went on using the old bucket in silence.
 
 An import also replayed old policies, which gave revoked keys access in the meantime, and for good if the old bucket was lost. Leaving them out would
 change which file records were privileged. So their keys are inverted, which the primaries need not know, and the vault reverses it.
+
+## The data key after an import to another network
+
+An archive without a policy entry was imported without one, so later writes still used the data key. A key that was granted on the first network after
+the export could decrypt them if a provider handed them over.
+
+| Option | Outcome |
+|---|---|
+| Tell the owner to run `revoke` after the import | Rejected: the default still leaks. |
+| Let the vault replace the key in every imported bucket | Not built. It adds a second trigger for replacing keys. |
+| **End every such import with a policy entry** | Chosen (`f66b968`). The next blob's sequence number rises by two, and a repeated import must recognize that entry. |
+
+The data key depends on the phrase and the bucket ID, and not on the network. Two buckets that one phrase creates on two networks without an import
+therefore share it. That case was not tested or changed.
