@@ -1,16 +1,14 @@
-//! `export` and `import`, and opening an archive without a network.
+//! `export`, and opening an archive without a network.
 
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Archive, Error, ExportOptions, ImportOptions, Source, VerificationCause};
+use bucketlog_client::{Archive, Error, ExportOptions, Source, VerificationCause};
 use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
-use serde_json::json;
 
-use super::init::{describe_bucket, read_phrase};
-use super::market::{RequestOptions, print_import_request};
-use super::switch::{replace_other_buckets, warn_if_replaced};
+use super::init::read_phrase;
+use super::switch::warn_if_replaced;
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -47,57 +45,6 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
     context.print_result(json, &format!("Exported to {}.\n{summary}", path.display()))
 }
 
-/// The profile switches to the new bucket only once it is complete.
-pub async fn import_archive(
-    context: &Context,
-    path: &Path,
-    options: ImportOptions,
-    request: RequestOptions,
-) -> Result<()> {
-    let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
-    let ArchiveSession { archive, phrase, .. } = open_archive(context, path)?;
-    let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
-    let owner = keys.signing_key().public_key();
-    ensure!(summary.owner == owner, "only the bucket's owner, key {:.12}, can import its archive", summary.owner);
-    if let Some(access) = profile.load_access(client.network_id())? {
-        ensure!(access.owner == owner, "this profile has joined bucket {}; use another --profile", access.bucket());
-    }
-    profile.save_phrase(&phrase)?;
-    if request.request {
-        return print_import_request(context, keys.signing_key(), &summary, options.primaries, &request).await;
-    }
-    let bar = create_byte_bar("importing", None);
-    let result = client
-        .import_archive(&archive, keys.signing_key(), options, |progress| set_copy_progress(&bar, progress))
-        .await;
-    drop(bar);
-    let is_rejected = matches!(result, Err(Error::LedgerRejected(_)));
-    let advice = if is_rejected { " (if another account pays for your bucket, see --request)" } else { "" };
-    let imported = result.with_context(|| format!("the import of {} is not complete{advice}", path.display()))?;
-    let access = BucketAccess { bucket_index: imported.bucket_index, ..keys.derive_owner_access() };
-    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
-    let checkpoint = bucket.head().await?.checkpoint;
-    profile.save_access(client.network_id(), &access)?;
-    profile.set_pinned(client.network_id(), false)?;
-    replace_other_buckets(&client, keys.signing_key(), imported.bucket_index, imported.bucket_index).await?;
-    for key in &imported.ungranted_keys {
-        print_diagnostic(&format!(
-            "warning: key {key} has no access, because it may have been revoked after the export; if it was not, \
-             repeat its `bucketlog grant`"
-        ));
-    }
-
-    warn_unless_fresh(context, &summary);
-    let (mut json, text) = describe_bucket(&bucket);
-    json["bucket_index"] = imported.bucket_index.into();
-    (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
-    (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
-    (json["cost"], json["ungranted_keys"]) = (json!(imported.cost), json!(imported.ungranted_keys));
-    let text = format!("{text}\nPaid for a larger plan: {} credits", imported.cost);
-    let advice = "This profile now uses the new bucket. The old one is read-only, and other devices follow at their next command.";
-    context.print_result(json, &format!("{summary}\nImported {} entries.\n{text}\n{advice}", summary.checkpoint.size))
-}
-
 /// Opens `path` with the profile's phrase, or else with one from stdin. It opens no connection.
 ///
 /// The archive is trusted if the phrase's own key exported it, or if it is of the selected network.
@@ -128,7 +75,7 @@ pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
 }
 
 /// The text result says the same on stdout.
-fn warn_unless_fresh(context: &Context, summary: &ArchiveSummary) {
+pub fn warn_unless_fresh(context: &Context, summary: &ArchiveSummary) {
     if context.json && !summary.is_fresh {
         let size = summary.checkpoint.size;
         print_diagnostic(&format!("warning: freshness is not confirmed: entries from {size} on may be missing"));

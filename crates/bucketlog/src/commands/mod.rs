@@ -9,6 +9,7 @@ mod dispute;
 mod entries;
 mod evidence;
 pub mod files;
+mod import;
 mod init;
 pub mod market;
 mod migrate;
@@ -75,7 +76,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             };
             block_on_threads(archive::export_bucket(context, &file, options))
         }
-        Command::Import { file, providers, max_cost, request } => block_on_threads(archive::import_archive(
+        Command::Import { file, providers, max_cost, request } => block_on_threads(import::import_archive(
             context,
             &file,
             ImportOptions { primaries: providers, max_cost },
