@@ -1,7 +1,8 @@
-//! Replays commands that the first release applied, and requires the results that it had.
+//! Replays commands that earlier releases applied, and requires the results that they had.
 //!
-//! `data/rules-1.zst` holds the commands of that release's state machine tests: registrations, purchases, billing,
-//! exits, migrations, repairs, challenges, disputes and each kind of verdict. It must never be regenerated.
+//! `data/rules-1.zst` (commit 678d78e) and `data/rules-2.zst` (d96856e) hold the commands of those releases' state machine
+//! tests: registrations, purchases, billing, exits, migrations, repairs, challenges, disputes and each kind of verdict.
+//! They must never be regenerated.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
@@ -32,8 +33,8 @@ struct Step {
     record_count: u32,
 }
 
-fn load_logs() -> Vec<Log> {
-    decode(&zstd::decode_all(&include_bytes!("data/rules-1.zst")[..]).unwrap()).unwrap()
+fn load_logs(fixture: &[u8]) -> Vec<Log> {
+    decode(&zstd::decode_all(fixture).unwrap()).unwrap()
 }
 
 fn hash_balances(store: &MemoryStore) -> [u8; 32] {
@@ -48,9 +49,19 @@ fn hash_balances(store: &MemoryStore) -> [u8; 32] {
 
 #[test]
 fn released_logs_give_their_released_histories_and_continue_under_the_latest_rules() {
+    assert_eq!(replay_logs(include_bytes!("data/rules-1.zst")), (11, 10));
+}
+
+#[test]
+fn logs_of_version_2_give_their_released_histories_and_continue_under_the_latest_rules() {
+    assert_eq!(replay_logs(include_bytes!("data/rules-2.zst")), (14, 10));
+}
+
+/// Returns the number of kinds of commands, and of records, in `fixture`.
+fn replay_logs(fixture: &[u8]) -> (usize, usize) {
     let (mut command_kinds, mut record_kinds) = (HashSet::new(), HashSet::new());
     let mut pruned_count = 0;
-    for Log { name, steps, root, balances_hash } in load_logs() {
+    for Log { name, steps, root, balances_hash } in load_logs(fixture) {
         let mut ledger = Ledger::open_replicated(MemoryStore::default()).unwrap();
         for (index, step) in steps.iter().enumerate() {
             let Some(step) = step else {
@@ -81,8 +92,8 @@ fn released_logs_give_their_released_histories_and_continue_under_the_latest_rul
         pruned_count += check_pruning(&ledger, &Ledger::open_replicated(pruned.view().store.clone()).unwrap());
         assert_eq!(ledger.view().count_credits().unwrap(), ledger.view().get_supply().unwrap().issued, "{name}");
     }
-    assert_eq!((command_kinds.len(), record_kinds.len()), (11, 10));
     assert!(pruned_count > 1000, "{pruned_count}");
+    (command_kinds.len(), record_kinds.len())
 }
 
 /// Checks what `pruned` has kept of the history of `complete`, and returns the number of pruned records.

@@ -18,10 +18,11 @@ pub enum RulesVersion {
     #[default]
     V1 = 1,
     V2 = 2,
+    V3 = 3,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     pub(super) fn load(store: &impl Store) -> Result<Self, StoreError> {
         Ok(RULES.get(store, &())?.unwrap_or_default())
