@@ -62,9 +62,10 @@ impl Bucket {
         let is_owner = self.key.public_key() == self.record().owner;
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             let (mut policy, version) = self.fetch_policy().await?;
-            let members = [&policy.writers[..], &policy.readers].concat();
+            let (owner, mut members) = (self.record().owner, [&policy.writers[..], &policy.readers].concat());
+            members.retain(|key| policy.may_decrypt(&owner, key));
             update(&mut policy);
-            let is_revocation = members.iter().any(|key| !policy.may_read(&self.record().owner, key));
+            let is_revocation = members.iter().any(|key| !policy.may_decrypt(&owner, key));
             let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
             Policy::from_blob(&blob).map_err(Error::from_input)?;
             match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {

@@ -23,7 +23,8 @@ pub struct Policy {
     pub writers: Vec<PublicKey>,
     /// Keys that may read blobs.
     pub readers: Vec<PublicKey>,
-    /// Those of `writers` that may also delete blobs.
+    /// Those of `writers` that may also delete blobs. One of `readers` in this list is an [auditor](KeyAccess::Audit),
+    /// so that providers, which treat it like any reader, need no other encoding.
     pub deleters: Vec<PublicKey>,
     /// Set once an import has replaced the bucket, which then accepts no blobs.
     pub successor: Option<Box<Successor>>,
@@ -45,6 +46,8 @@ pub enum KeyAccess {
     Read,
     /// Append, read and permanently delete.
     Delete,
+    /// Read ciphertext, and receive no key for it.
+    Audit,
 }
 
 impl Policy {
@@ -62,8 +65,18 @@ impl Policy {
             keys.retain(|listed| *listed != key);
         }
         self.writers.extend(matches!(access, Some(KeyAccess::Write | KeyAccess::Delete)).then_some(key));
-        self.readers.extend((access == Some(KeyAccess::Read)).then_some(key));
-        self.deleters.extend((access == Some(KeyAccess::Delete)).then_some(key));
+        self.readers.extend(matches!(access, Some(KeyAccess::Read | KeyAccess::Audit)).then_some(key));
+        self.deleters.extend(matches!(access, Some(KeyAccess::Delete | KeyAccess::Audit)).then_some(key));
+    }
+
+    /// Returns true if `key` has [`KeyAccess::Audit`].
+    pub fn is_auditor(&self, owner: &PublicKey, key: &PublicKey) -> bool {
+        self.readers.contains(key) && self.deleters.contains(key) && !self.may_write(owner, key)
+    }
+
+    /// Returns true if writers give `key` the keys of their ciphertext.
+    pub fn may_decrypt(&self, owner: &PublicKey, key: &PublicKey) -> bool {
+        self.may_read(owner, key) && !self.is_auditor(owner, key)
     }
 
     /// Returns the form in which an import copies an outdated policy. It grants nothing, because each key is inverted.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry};
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
-use bucketlog_proof::{BucketId, Digest, EntryKind, Policy, PublicKey, encode};
+use bucketlog_proof::{BucketId, Digest, EntryKind, NetworkId, Policy, PublicKey, encode};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
@@ -56,6 +56,11 @@ pub trait EntryLog: Send + Sync + 'static {
 
     /// Returns the bucket's ID if an import can replace it, which is not so for an archive.
     fn get_bucket_id(&self) -> Option<BucketId> {
+        None
+    }
+
+    /// Returns the network of [`Self::get_bucket_id`]. Equal IDs on two networks belong to different logs.
+    fn get_network_id(&self) -> Option<NetworkId> {
         None
     }
 
@@ -123,6 +128,10 @@ impl EntryLog for Bucket {
 
     fn get_bucket_id(&self) -> Option<BucketId> {
         Some(self.id())
+    }
+
+    fn get_network_id(&self) -> Option<NetworkId> {
+        Some(*self.client().network_id())
     }
 
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
