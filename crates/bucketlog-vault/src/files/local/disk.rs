@@ -1,20 +1,22 @@
-//! Changes of the user's files. Nothing here follows a symbolic link at the path that it is given.
+//! Changes of the user's files. Every path must be canonical, and a change fails if an ancestor has become a symbolic
+//! link, so that none leaves the transferred tree.
 
 use std::collections::{BTreeSet, HashSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, OFlags, RenameFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 
 use super::{Fingerprint, LocalItem, SkipReason};
+use crate::atomic_file::PRIVATE_MODE;
 use crate::files::envelope::PACK_BYTES;
 use crate::files::packs::hash_chunk;
 use crate::files::record::MODE_MASK;
-use crate::files::{Content, Node, Timestamp};
+use crate::files::{Content, Node, Timestamp, VaultPath};
 
 /// The permission bits with which a directory's owner can change its children.
 pub(in crate::files) const OWNER_ACCESS: u32 = 0o700;
@@ -31,8 +33,23 @@ pub(in crate::files) fn check_fault() -> io::Result<()> {
 impl LocalItem {
     /// Opens a scanned path, which may have become a link or a pipe since.
     pub fn open(path: &Path) -> io::Result<File> {
-        File::options().read(true).custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32).open(path)
+        open_path(path, OFlags::RDONLY | OFlags::NONBLOCK)
     }
+}
+
+/// Fails if any component of `path` is a symbolic link. A new file is private.
+pub(super) fn open_path(path: &Path, flags: OFlags) -> io::Result<File> {
+    let mode = if flags.contains(OFlags::CREATE) { Mode::from_raw_mode(PRIVATE_MODE) } else { Mode::empty() };
+    match rustix::fs::openat2(CWD, path, flags | OFlags::CLOEXEC, mode, ResolveFlags::NO_SYMLINKS) {
+        Err(Errno::LOOP) => Err(io::Error::new(ErrorKind::NotADirectory, "it or an ancestor became a symbolic link")),
+        result => Ok(result?.into()),
+    }
+}
+
+/// Returns the parent directory and the name of `path`.
+pub(super) fn open_parent(path: &Path) -> io::Result<(File, &OsStr)> {
+    let (parent, name) = path.parent().zip(path.file_name()).unwrap_or((path, OsStr::new(".")));
+    Ok((open_path(parent, OFlags::PATH | OFlags::DIRECTORY)?, name))
 }
 
 /// Files and directories whose changes must become durable.
@@ -82,7 +99,7 @@ fn flush_paths(paths: HashSet<PathBuf>, uses_syncfs: bool) -> io::Result<()> {
         // A read-only file system has no `fsync`, and a path that is gone or unreadable is never compared.
         result.or_else(|error| match error.kind() {
             ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem | ErrorKind::Unsupported => Ok(()),
-            ErrorKind::NotFound | ErrorKind::PermissionDenied => Ok(()),
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied => Ok(()),
             _ => Err(error),
         })?;
     }
@@ -95,13 +112,14 @@ pub(in crate::files) fn flush_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Returns true if `path` has the contents and mode of `expected`, or is absent as expected. It reads the whole file.
-fn is_unchanged(path: &Path, expected: Option<&Node>) -> io::Result<bool> {
+/// Reads the whole item at `path`, if it exists. Fails with [`ErrorKind::InvalidData`] if it is a special file or changes.
+pub(in crate::files) fn read_node(path: &Path) -> io::Result<Option<Node>> {
+    let create_error = || io::Error::new(ErrorKind::InvalidData, SkipReason::Changing.to_string());
     let metadata = match path.symlink_metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(expected.is_none()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let Some(LocalItem { mut node, fingerprint, .. }) = LocalItem::read(path, &metadata)? else { return Ok(false) };
+    let LocalItem { mut node, fingerprint, .. } = LocalItem::read(path, &metadata)?.ok_or_else(create_error)?;
     if let Content::File { size, chunks } = &mut node.content {
         let (file, mut chunk) = (LocalItem::open(path)?, Vec::with_capacity(PACK_BYTES.min(*size as usize)));
         for _ in 0..size.div_ceil(PACK_BYTES as u64) {
@@ -110,47 +128,92 @@ fn is_unchanged(path: &Path, expected: Option<&Node>) -> io::Result<bool> {
             chunks.push(hash_chunk(&chunk));
         }
     }
-    let is_equal = expected.is_some_and(|expected| (&expected.content, expected.mode) == (&node.content, node.mode));
-    Ok(is_equal && Fingerprint::new(&path.symlink_metadata()?) == fingerprint)
+    if Fingerprint::new(&path.symlink_metadata()?) == fingerprint { Ok(Some(node)) } else { Err(create_error()) }
 }
 
-/// Removes a directory if it is empty, or anything else if it still has the contents of `node`. Returns true if it did.
-pub(in crate::files) fn remove_item(path: &Path, node: &Node) -> io::Result<bool> {
-    check_fault()?;
-    if node.is_directory() {
-        return match fs::remove_dir(path) {
-            Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotFound) => Ok(false),
-            result => result.map(|()| true),
-        };
-    }
-    if is_unchanged(path, Some(node))? { fs::remove_file(path).map(|()| true) } else { Ok(false) }
-}
-
-/// Renames `source` if `destination` has the contents and mode of `expected`, or is absent as expected. Returns true if it did.
-pub(in crate::files) fn rename_path(source: &Path, destination: &Path, expected: Option<&Node>) -> io::Result<bool> {
-    check_fault()?;
-    #[cfg(test)]
-    crate::files::tree::simulation::check_same_mount(source, destination)?;
-    if expected.is_none() {
-        match rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => return Ok(false),
-            // NFS and some FUSE file systems lack the flag.
-            Err(Errno::INVAL) => {}
-            result => return Ok(result.map(|()| true)?),
+/// Returns true if `path` has the contents and mode of `expected`, or is absent as expected. It reads the whole file.
+pub(in crate::files) fn is_unchanged(path: &Path, expected: Option<&Node>) -> io::Result<bool> {
+    match read_node(path) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(false),
+        node => {
+            Ok(node?.as_ref().map(|node| (&node.content, node.mode)) == expected.map(|node| (&node.content, node.mode)))
         }
     }
-    if is_unchanged(destination, expected)? { fs::rename(source, destination).map(|()| true) } else { Ok(false) }
 }
 
-/// Renames `source` if it has the contents and mode of `expected` and `destination` is absent. Returns true if it did.
-pub(in crate::files) fn rename_unchanged(
-    source: &Path,
-    destination: &Path,
-    expected: Option<&Node>,
-) -> io::Result<bool> {
+/// Returns false if the directory is not empty or is absent.
+pub(in crate::files) fn remove_directory(path: &Path) -> io::Result<bool> {
+    match unlink_path(path, true) {
+        Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotFound) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+pub(super) fn unlink_path(path: &Path, is_directory: bool) -> io::Result<()> {
     check_fault()?;
-    let is_allowed = is_unchanged(source, expected)? && is_unchanged(destination, None)?;
-    if is_allowed { fs::rename(source, destination).map(|()| true) } else { Ok(false) }
+    let (parent, name) = open_parent(path)?;
+    Ok(rustix::fs::unlinkat(parent, name, if is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() })?)
+}
+
+pub(super) fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
+    let (parent, name) = open_parent(path)?;
+    Ok(rustix::fs::mkdirat(parent, name, Mode::from_raw_mode(mode))?)
+}
+
+pub(super) fn rename_with(source: &Path, destination: &Path, flags: RenameFlags) -> io::Result<()> {
+    check_fault()?;
+    #[cfg(test)]
+    crate::files::tree::simulation::check_rename(source, destination, flags)?;
+    let (source, destination) = (open_parent(source)?, open_parent(destination)?);
+    Ok(rustix::fs::renameat_with(source.0, source.1, destination.0, destination.1, flags)?)
+}
+
+/// Renames `source` if `destination` is absent. Returns true if it did.
+pub(super) fn rename_to_unused(source: &Path, destination: &Path) -> io::Result<bool> {
+    match rename_with(source, destination, RenameFlags::NOREPLACE) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        // NFS and some FUSE file systems lack the flag.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => match is_unchanged(destination, None)? {
+            true => rename_with(source, destination, RenameFlags::empty()).map(|()| true),
+            false => Ok(false),
+        },
+        result => result.map(|()| true),
+    }
+}
+
+/// Like [`rename_to_unused`], for a `source` that no editor saves to. Without `RENAME_NOREPLACE`, it prefers a hard
+/// link, which also cannot replace a file that is saved at the same moment.
+pub(in crate::files) fn install_item(source: &Path, destination: &Path) -> io::Result<bool> {
+    let create_link = || {
+        check_fault()?;
+        let (source, destination) = (open_parent(source)?, open_parent(destination)?);
+        io::Result::Ok(rustix::fs::linkat(source.0, source.1, destination.0, destination.1, AtFlags::empty()))
+    };
+    match rename_with(source, destination, RenameFlags::NOREPLACE) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        Err(error) if error.kind() == ErrorKind::InvalidInput => match create_link()? {
+            Ok(()) => {
+                unlink_path(source, false).ok();
+                Ok(true)
+            }
+            Err(_) => rename_to_unused(source, destination),
+        },
+        result => result.map(|()| true),
+    }
+}
+
+/// Renames `source` to an unused conflict copy of `path`, and returns that.
+pub(in crate::files) fn rename_to_copy(source: &Path, path: &Path) -> io::Result<PathBuf> {
+    let name = VaultPath::parse(path.file_name().unwrap_or_default()).map_err(io::Error::other)?;
+    let (mut label, mut number) = ("local".to_owned(), 1_u64);
+    loop {
+        let copy = path.with_file_name(name.to_conflict_path(&label).name());
+        if rename_to_unused(source, &copy)? {
+            return Ok(copy);
+        }
+        number += 1;
+        label = format!("local-{number}");
+    }
 }
 
 /// Sets the nine permission bits of a file or directory, and keeps its other mode bits.
@@ -184,7 +247,8 @@ pub(in crate::files) fn restore_mode(path: &Path, mode: u32) -> io::Result<()> {
 }
 
 pub(in crate::files) fn set_modified(path: &Path, time: Timestamp) -> io::Result<()> {
-    Ok(rustix::fs::utimensat(CWD, path, &to_timestamps(time), AtFlags::SYMLINK_NOFOLLOW)?)
+    let (parent, name) = open_parent(path)?;
+    Ok(rustix::fs::utimensat(parent, name, &to_timestamps(time), AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
 pub(super) fn to_timestamps(time: Timestamp) -> Timestamps {

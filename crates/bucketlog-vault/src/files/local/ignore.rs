@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
+use super::displace::KEPT_DIRECTORY_NAME;
+use super::is_temporary_name;
 use crate::files::VaultPath;
 
 /// Its rules apply to its directory and all below, and override those of outer directories.
@@ -29,6 +31,9 @@ pub(super) struct IgnoreRules {
 impl IgnoreRules {
     /// Returns true if a rule matches `path` itself. The caller checks its ancestors.
     pub fn is_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
+        if path.name() == KEPT_DIRECTORY_NAME || is_temporary_name(path.name()) {
+            return true;
+        }
         for directory in (!self.files.is_empty()).then(|| path.list_ancestors().skip(1)).into_iter().flatten() {
             let Some(rules) = self.files.get(&directory) else { continue };
             let result = rules.matched(path.strip_ancestor(&directory), is_directory);

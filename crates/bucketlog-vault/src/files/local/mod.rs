@@ -1,6 +1,7 @@
 //! The local side of a transfer. Everything here blocks.
 
 mod disk;
+mod displace;
 mod identity;
 mod ignore;
 mod scan;
@@ -11,12 +12,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 pub(super) use self::disk::{
-    OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, remove_item, rename_path, rename_unchanged, restore_mode,
-    set_mode, set_modified,
+    OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, install_item, is_unchanged, remove_directory,
+    rename_to_copy, restore_mode, set_mode, set_modified,
 };
+pub use self::displace::LocalCopy;
+pub(super) use self::displace::{Displacer, Replacement, begin_replacements, is_installed, replace_file};
 pub(super) use self::identity::{DirectoryId, Fingerprint, is_within_resolution, read_clock};
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
-pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item};
+pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
 use super::VaultPath;
 use super::error::{FileError, IoContext, Result};
 

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::identity::{Mount, is_within_resolution, read_clock};
 use super::ignore::{IGNORE_FILE_NAME, IgnoreRules, load_ignore_file};
-use super::staging::is_staging_name;
+use super::staging::is_temporary_name;
 use super::{DirectoryId, Fingerprint, PathMapping, SkipReason, Skipped};
 use crate::files::error::{IoContext, Result};
 use crate::files::record::MODE_MASK;
@@ -57,6 +57,7 @@ impl LocalItem {
 }
 
 /// The paths that a scan lists.
+#[derive(Clone)]
 pub(in crate::files) enum Selection {
     /// All that no ignore rule matches.
     Unignored {
@@ -68,7 +69,7 @@ pub(in crate::files) enum Selection {
 pub(in crate::files) struct LocalTree {
     pub mapping: PathMapping,
     pub items: BTreeMap<VaultPath, LocalItem>,
-    /// The staging directories of running or killed downloads.
+    /// The staging directories and displaced files of running or killed passes.
     pub staging_paths: Vec<PathBuf>,
     /// The roots of the subtrees whose state is unknown. An ignored path has no reason.
     skipped: BTreeMap<VaultPath, Option<SkipReason>>,
@@ -89,6 +90,12 @@ impl LocalTree {
         let (mut items, mut directories) = (Vec::new(), Vec::new());
         let root_entry = reader.read_entry(mapping.remote.clone(), root, root.symlink_metadata(), mount);
         tree.add_entries(root_entry.into_iter().collect(), mount, &mut items, &mut directories);
+        // A single file is staged beside its destination.
+        if directories.is_empty() && matches!(tree.selection, Selection::Paths(_)) {
+            let siblings = root.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
+            tree.staging_paths
+                .extend(siblings.filter(|entry| is_temporary_name(&entry.file_name())).map(|entry| entry.path()));
+        }
         while !directories.is_empty() {
             let level = std::mem::take(&mut directories);
             let list_directory = |(path, _, mount): &UnlistedDirectory| reader.list_directory(&tree, path, *mount);
@@ -225,7 +232,7 @@ impl DirectoryReader {
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let child = path.join(entry.file_name().as_bytes()).map_err(io::Error::other)?;
-            if is_staging_name(child.name()) {
+            if is_temporary_name(child.name()) {
                 staging_paths.push(entry.path());
                 continue;
             }

@@ -2,20 +2,20 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::num::NonZero;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, OFlags};
 
-use super::disk::{set_file_mode, to_timestamps};
+use super::disk::{create_directory, open_parent, open_path, set_file_mode, to_timestamps};
+use super::displace::{MANIFEST_NAME, parse_removal_name};
 use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
-use crate::atomic_file::PRIVATE_MODE;
 use crate::files::{Content, Node};
 
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
@@ -28,17 +28,19 @@ const CACHED_BYTES: u64 = 48 << 20;
 /// An aligned block of this many zeros becomes a hole.
 const BLOCK_BYTES: usize = 4096;
 
-/// Returns true for the name of a staging directory, or of a partial file of sync state version 1.
-pub(super) fn is_staging_name(name: &OsStr) -> bool {
+/// Returns true for the name of a staging directory, of a file that is being removed, or of a partial file of sync
+/// state version 1.
+pub(in crate::files) fn is_temporary_name(name: &OsStr) -> bool {
     let suffix = name.as_bytes().strip_prefix(STAGING_PREFIX.as_bytes());
     suffix.is_some_and(|suffix| suffix.len() == 16 && suffix.iter().all(u8::is_ascii_hexdigit))
+        || parse_removal_name(name).is_some()
 }
 
 fn generate_staging_name() -> String {
     format!("{STAGING_PREFIX}{:016x}", rand::random::<u64>())
 }
 
-/// A locked staging directory. Dropping it removes everything but the `pending_paths`.
+/// A locked staging directory. Dropping it removes everything but the `pending_paths`, unless it has a manifest.
 pub(in crate::files) struct StagingDirectory {
     pub path: PathBuf,
     /// The staged paths that the stored sync state names. One that is missing counts as renamed.
@@ -51,12 +53,15 @@ impl StagingDirectory {
     pub fn create(parent: &Path) -> io::Result<Self> {
         let path = parent.join(generate_staging_name());
         check_fault()?;
-        DirBuilder::new().mode(OWNER_ACCESS).create(&path)?;
+        create_directory(&path, OWNER_ACCESS)?;
         Self::open(path)
     }
 
-    /// Fails if a running download uses `path`.
+    /// Fails if a running download uses `path`, or if it is a file that is being removed.
     pub fn open(path: PathBuf) -> io::Result<Self> {
+        if path.file_name().and_then(parse_removal_name).is_some() {
+            return Err(io::ErrorKind::NotADirectory.into());
+        }
         let lock = LocalItem::open(&path)?;
         match lock.try_lock() {
             Err(error @ fs::TryLockError::WouldBlock) => Err(error.into()),
@@ -70,7 +75,7 @@ impl StagingDirectory {
         let index = self.item_count / ITEMS_PER_SUBDIRECTORY;
         let subdirectory = self.path.join((index % SUBDIRECTORY_COUNT).to_string());
         if index < SUBDIRECTORY_COUNT && self.item_count.is_multiple_of(ITEMS_PER_SUBDIRECTORY) {
-            fs::create_dir(&subdirectory)?;
+            create_directory(&subdirectory, OWNER_ACCESS)?;
         }
         self.item_count += 1;
         Ok(subdirectory.join(self.item_count.to_string()))
@@ -79,12 +84,19 @@ impl StagingDirectory {
     fn remove_files(&self) -> io::Result<()> {
         let remove_path = |path: &Path| fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
         check_fault()?;
+        match self.path.join(MANIFEST_NAME).symlink_metadata() {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {}
+            // It may hold the user's files, which the next pass moves out.
+            result => return result.map(drop),
+        }
         if self.pending_paths.is_empty() {
             // Another profile's state may name a staged path. A partly removed directory would show it as renamed.
             let unused_path = self.path.with_file_name(generate_staging_name());
             return fs::rename(&self.path, &unused_path).and_then(|()| remove_path(&unused_path));
         }
-        let subdirectories = self.path.read_dir()?.flatten().flat_map(|entry| entry.path().read_dir());
+        let is_directory = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|file_type| file_type.is_dir());
+        let subdirectories =
+            self.path.read_dir()?.flatten().filter(is_directory).flat_map(|entry| entry.path().read_dir());
         let paths = subdirectories.flatten().flatten().map(|entry| entry.path());
         let pending_paths: HashSet<&PathBuf> = self.pending_paths.iter().collect();
         paths.filter(|path| !pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
@@ -119,7 +131,8 @@ impl StagedFile {
         let mut guard = self.written_bytes.lock();
         let Some(written_bytes) = &mut *guard else { return Ok(false) };
         check_fault()?;
-        let file = File::options().write(true).create_new(*written_bytes == 0).mode(PRIVATE_MODE).open(&self.path)?;
+        let creation_flags = if *written_bytes == 0 { OFlags::CREATE | OFlags::EXCL } else { OFlags::empty() };
+        let file = open_path(&self.path, OFlags::WRONLY | creation_flags)?;
         self.is_created.store(true, Ordering::Relaxed);
         write_sparse(&file, offset, bytes, node.size())?;
         *written_bytes += bytes.len() as u64;
@@ -182,9 +195,14 @@ pub(in crate::files) fn create_chunkless_item(path: &Path, node: &Node) -> io::R
     check_fault()?;
     let result = match &node.content {
         Content::File { .. } => StagedFile::new(path.into()).write_chunk(node, 0, &[]).map(drop),
-        Content::Directory => fs::create_dir(path).and_then(|()| set_mode(path, true, node.mode | OWNER_ACCESS)),
+        Content::Directory => {
+            create_directory(path, OWNER_ACCESS).and_then(|()| set_mode(path, true, node.mode | OWNER_ACCESS))
+        }
         Content::Symlink { target } => {
-            std::os::unix::fs::symlink(OsStr::from_bytes(target), path).and_then(|()| set_modified(path, node.modified))
+            let (parent, name) = open_parent(path)?;
+            rustix::fs::symlinkat(OsStr::from_bytes(target), parent, name)
+                .map_err(io::Error::from)
+                .and_then(|()| set_modified(path, node.modified))
         }
     };
     // The rename of an ancestor must not install an incomplete item.

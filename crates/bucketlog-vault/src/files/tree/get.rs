@@ -1,12 +1,12 @@
 //! Restores files and trees.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{PathMapping, Selection};
+use crate::files::local::{LocalCopy, PathMapping, Selection};
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// What [`Vault::get_tree`] restored.
@@ -16,19 +16,12 @@ pub struct GetReport {
     pub file_count: usize,
     /// Their total length.
     pub byte_count: u64,
-    /// The replaced local files whose contents the vault lacks.
+    /// The local edits that were renamed to conflict copies.
     pub copies: Vec<LocalCopy>,
+    /// The replaced files that were moved to `.bucketlog-kept`, because their versions were deleted from the vault.
+    pub kept: Vec<LocalCopy>,
     /// Paths that were not restored.
     pub skipped: Vec<Skipped>,
-}
-
-/// A local file that a restore has renamed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LocalCopy {
-    /// The path of the restored file.
-    pub path: PathBuf,
-    /// The new path of the file that was there.
-    pub copy: PathBuf,
 }
 
 impl Vault {
@@ -44,23 +37,23 @@ impl Vault {
 
     /// Runs [`Self::get_tree`], and also returns the report if some paths failed.
     pub async fn run_get(&self, remote: &VaultPath, local: &Path, version: Option<u64>) -> Result<Transfer<GetReport>> {
-        let mut copies = Vec::new();
+        let mut earlier = GetReport::default();
         for _ in 1..MAX_PASS_COUNT {
-            match self.run_get_pass(remote, local, version, copies).await? {
-                (transfer, true) => copies = transfer.report.copies,
+            match self.run_get_pass(remote, local, version, earlier).await? {
+                (transfer, true) => earlier = transfer.report,
                 (transfer, false) => return Ok(transfer),
             }
         }
-        Ok(self.run_get_pass(remote, local, version, copies).await?.0)
+        Ok(self.run_get_pass(remote, local, version, earlier).await?.0)
     }
 
-    /// `copies` is from earlier passes. Also returns [`Trees::needs_next_pass`].
+    /// `earlier` is the previous pass's report. Also returns [`Trees::needs_next_pass`].
     async fn run_get_pass(
         &self,
         remote: &VaultPath,
         local: &Path,
         version: Option<u64>,
-        copies: Vec<LocalCopy>,
+        earlier: GetReport,
     ) -> Result<(Transfer<GetReport>, bool)> {
         if version.is_some() {
             self.refresh_history().await?
@@ -93,7 +86,7 @@ impl Vault {
             *mode = item.node.mode;
         }
         pass.pull_changes(plan).await?;
-        pass.run_step(|trees, _| Ok((trees.finish_get(copies)?, trees.needs_next_pass))).await
+        pass.run_step(|trees, _| Ok((trees.finish_get(earlier)?, trees.needs_next_pass))).await
     }
 }
 
@@ -109,7 +102,7 @@ fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
 }
 
 impl Trees {
-    fn finish_get(&mut self, copies: Vec<LocalCopy>) -> Result<Transfer<GetReport>> {
+    fn finish_get(&mut self, earlier: GetReport) -> Result<Transfer<GetReport>> {
         let (report, error) = self.finish(Vec::new())?;
         let nodes = report.downloaded.iter().filter_map(|path| Some(&self.local.items.get(path)?.node));
         let to_copy = |Conflict { path, copy }: &Conflict| {
@@ -119,7 +112,8 @@ impl Trees {
         let report = GetReport {
             file_count: nodes.clone().filter(|node| !node.is_directory()).count(),
             byte_count: nodes.map(|node| node.size()).sum(),
-            copies: copies.into_iter().chain(report.conflicts.iter().map(to_copy)).collect(),
+            kept: [earlier.kept, report.kept].concat(),
+            copies: earlier.copies.into_iter().chain(report.conflicts.iter().map(to_copy)).collect(),
             skipped: report.skipped,
         };
         Ok(Transfer { report, error })

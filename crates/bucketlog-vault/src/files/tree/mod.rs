@@ -15,6 +15,7 @@ mod pull;
 mod push;
 mod put;
 mod read;
+mod removal;
 #[cfg(test)]
 pub(super) mod simulation;
 mod state;
@@ -23,13 +24,14 @@ mod subtree;
 mod sync;
 mod synced;
 
-pub use self::get::{GetReport, LocalCopy};
+pub use self::get::GetReport;
 #[cfg(feature = "fuzzing")]
 pub use self::migration::decode_sync_state;
 pub use self::put::PutReport;
 pub(super) use self::store::StateStore;
 pub use self::sync::{SyncReport, SyncSession};
 use super::error::{FileError, Result};
+pub use super::local::LocalCopy;
 
 /// How often a command starts over while either side keeps changing.
 const MAX_PASS_COUNT: usize = 3;

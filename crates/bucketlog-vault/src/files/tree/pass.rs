@@ -1,6 +1,6 @@
 //! Builds the local and synced trees of one pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +19,9 @@ use super::synced::{PathState, Update};
 use super::{Command, SyncReport};
 use crate::files::discovery::ReplayDepth;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths, read_clock};
+use crate::files::local::{
+    Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths, read_clock,
+};
 use crate::files::vault::Shared;
 use crate::files::{SkipReason, Skipped, Vault, VaultPath};
 
@@ -36,6 +38,11 @@ pub(super) struct Trees {
     /// By the root of their mount.
     pub staging_directories: BTreeMap<PathBuf, StagingDirectory>,
     pub subtrees: Subtrees,
+    pub displacer: Displacer,
+    /// The files that the pass replaces or removes, and whose contents the vault cannot restore.
+    pub unrestorable_paths: BTreeSet<VaultPath>,
+    /// By the path of a download of another type, the removals that wait until it is staged. Children come first.
+    pub deferred_removals: BTreeMap<VaultPath, Vec<VaultPath>>,
     pub state: SyncState,
     pub report: SyncReport,
     /// The first error of an upload or download.
@@ -70,14 +77,19 @@ impl Pass {
                 std::fs::remove_file(&path).ok();
             }
             let pending_paths = state.recover_downloads()?;
-            let local = LocalTree::scan(&mapping, selection, shared.options.excluded_directory.as_deref())?;
+            let scan_directory =
+                || LocalTree::scan(&mapping, selection.clone(), shared.options.excluded_directory.as_deref());
+            let local = scan_directory()?;
             state.root.check_identity()?;
-            let (staging_directories, subtrees, report) = Default::default();
+            let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {
                 command,
                 local,
                 staging_directories,
                 subtrees,
+                displacer: Displacer::new(),
+                unrestorable_paths,
+                deferred_removals,
                 state,
                 report,
                 error: None,
@@ -85,6 +97,10 @@ impl Pass {
             };
             if command != Command::Put {
                 trees.remove_abandoned_staging(pending_paths)?;
+            }
+            if std::mem::take(&mut trees.displacer.has_returned_file) {
+                trees.local = scan_directory()?;
+                trees.state.root.check_identity()?;
             }
             Ok::<_, FileError>(trees)
         };
@@ -134,7 +150,7 @@ impl Trees {
         self.report.skipped.push(Skipped { path: self.local.mapping.to_local(path), reason });
     }
 
-    fn record_error(&mut self, error: FileError) -> SkipReason {
+    pub fn record_error(&mut self, error: FileError) -> SkipReason {
         let message = match (&error, error.source()) {
             (FileError::Io { source, .. }, _) => source.to_string(),
             (_, Some(source)) => format!("{error}: {source}"),
@@ -149,6 +165,8 @@ impl Trees {
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.save()?;
+        self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
+        self.report.kept.append(&mut self.displacer.kept_files);
         self.report.skipped.extend(self.local.list_skipped());
         let to_skipped = |(path, reason)| Skipped { path: self.local.mapping.to_local(&path), reason };
         self.report.skipped.extend(skipped.into_iter().rev().map(to_skipped));

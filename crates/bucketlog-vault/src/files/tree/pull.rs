@@ -1,7 +1,7 @@
 //! Executes the local part of a plan.
 //!
 //! Downloads are installed in batches: flush the staged items, store their intents, rename them, flush the directories,
-//! and store the bases. After a kill or a power loss, an intent whose staged item is missing was therefore executed.
+//! and store the bases. After a kill or a power loss, an intent whose staged item is missing or exchanged was therefore executed.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,10 +23,12 @@ use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
     Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, UnflushedPaths, create_chunkless_item,
-    is_within_resolution, read_clock, remove_item, rename_path, rename_unchanged, restore_mode, set_mode, set_modified,
+    install_item, is_installed, is_temporary_name, is_unchanged, is_within_resolution, read_clock, rename_to_copy,
+    replace_file, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
-use crate::files::{Conflict, Content, Item, SkipReason, VaultPath};
+use crate::files::vault::Shared;
+use crate::files::{Conflict, Content, Item, SkipReason, Skipped, VaultPath};
 
 /// Fewer staged items than this are read without other threads.
 const ITEMS_PER_TASK: usize = 512;
@@ -36,8 +38,10 @@ impl Pass {
         let Plan { downloads, local_removals, mut local_attributes, .. } = plan;
         let new_directories = downloads.iter().map(|download| &download.item).filter(|item| item.node.is_directory());
         local_attributes.extend(new_directories.map(|item| (item.clone(), item.node.mode)));
-        let prepare_files = move |trees: &mut Trees, _: &_| {
+        let prepare_files = move |trees: &mut Trees, shared: &Shared| {
+            trees.find_unrestorable_paths(&shared.state.read().catalog, &downloads, &local_removals);
             trees.widen_directories(&downloads, &local_removals)?;
+            let local_removals = trees.defer_removals(&downloads, local_removals);
             trees.remove_local_items(local_removals)?;
             trees.stage_downloads(downloads)
         };
@@ -70,8 +74,8 @@ impl SyncState {
         for (path, state) in self.tree.walk_tree(&VaultPath::default()) {
             let Some(Intent::Download { base, staged_path }) = state.intent.as_deref() else { continue };
             let staged_path = self.root.directory.join(OsStr::from_bytes(staged_path));
-            let is_renamed = staged_path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
             if staged_path.parent().is_some_and(Path::is_dir) {
+                let is_renamed = is_installed(&staged_path, base.content_id).with_path(&staged_path)?;
                 bases.push((path.clone(), if is_renamed { Some(base.clone()) } else { state.base.clone() }));
                 pending_paths.push(staged_path);
             }
@@ -109,9 +113,17 @@ impl Trees {
     /// Removes the staging directories of killed passes. The stored state still names `pending_paths`.
     pub fn remove_abandoned_staging(&mut self, pending_paths: Vec<PathBuf>) -> Result<()> {
         let paths = std::mem::take(&mut self.local.staging_paths);
-        let mut directories: Vec<_> = paths.into_iter().flat_map(StagingDirectory::open).collect();
+        let mut directories: Vec<_> = paths.iter().cloned().flat_map(StagingDirectory::open).collect();
         directories.iter_mut().for_each(|directory| directory.pending_paths.clone_from(&pending_paths));
         self.state.save()?;
+        let mut results: Vec<_> = paths.iter().map(|path| (path, self.displacer.finish_removal(path))).collect();
+        results.extend(directories.iter().map(|item| (&item.path, self.displacer.finish_replacements(&item.path))));
+        for (path, result) in results {
+            if let Err(error) = result.with_path(path) {
+                let reason = self.record_error(error);
+                self.report.skipped.push(Skipped { path: path.clone(), reason });
+            }
+        }
         directories.iter_mut().for_each(|directory| directory.pending_paths.clear());
         Ok(())
     }
@@ -144,7 +156,7 @@ impl Trees {
     }
 
     /// Fails if a file system has been unmounted since the scan. A download would then get a base without being on it.
-    fn check_disks(&self) -> Result<()> {
+    pub fn check_disks(&self) -> Result<()> {
         self.state.root.check_identity().and_then(|()| self.local.check_mounts())
     }
 
@@ -152,34 +164,6 @@ impl Trees {
     fn find_mount_root(&self, directory: &VaultPath) -> Option<VaultPath> {
         let is_mount_point = |path: &VaultPath| self.local.items.get(path).is_some_and(|item| item.mount.is_some());
         directory.list_ancestors().find(|path| *path == self.local.mapping.remote || is_mount_point(path))
-    }
-
-    /// `paths` lists children first.
-    fn remove_local_items(&mut self, paths: Vec<VaultPath>) -> Result<()> {
-        self.check_disks()?;
-        for path in &paths {
-            let inode = self.local.items[path].fingerprint.inode;
-            self.state.tree.set_intent(path, Some(Intent::RemoveLocal { inode }));
-        }
-        self.state.save()?;
-        self.check_disks()?;
-        for path in paths {
-            let local_path = self.local.mapping.to_local(&path);
-            self.state.tree.set_cache(&path, None);
-            self.state.tree.set_intent(&path, None);
-            let Some(item) = self.local.items.get(&path) else { continue };
-            match remove_item(&local_path, &item.node).with_path(&local_path) {
-                Ok(true) => {
-                    self.state.flush_before_save(local_path);
-                    self.local.items.remove(&path);
-                    self.state.tree.set_base(&path, None);
-                    self.report.removed_locally.push(path);
-                }
-                Ok(false) => self.needs_next_pass |= !item.node.is_directory(),
-                Err(error) => self.fail_path(&path, error),
-            }
-        }
-        Ok(())
     }
 
     /// Installs the directories, links and empty files among `downloads`, and returns the other files.
@@ -221,6 +205,10 @@ impl Trees {
     fn check_destination(&self, item: &Item) -> io::Result<()> {
         let message = match (self.local.get_skip_reason(&item.path), self.local.items.get(&item.path)) {
             (Some(reason), _) => reason.to_string(),
+            _ if is_temporary_name(item.path.name()) && item.path != self.local.mapping.remote => {
+                "its name is reserved for temporary files".to_owned()
+            }
+            _ if self.deferred_removals.contains_key(&item.path) => return Ok(()),
             (_, Some(local)) if local.node.is_directory() => "a directory has the name of a file to restore".to_owned(),
             (_, Some(_)) if item.node.is_directory() && self.command != Command::Sync => {
                 "a file or link has the name of a directory to restore".to_owned()
@@ -230,13 +218,18 @@ impl Trees {
         Err(io::Error::other(message + "; move it or choose another target"))
     }
 
-    /// Returns an unused path in the staging directory on the mount of the parent of `path`.
-    fn allocate_staged_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
+    /// Returns the directory that holds the staging directory and the kept files for `path`, on its parent's mount.
+    pub fn get_staging_root(&self, path: &VaultPath) -> PathBuf {
         let mapping = &self.local.mapping;
-        let parent = match path.parent().and_then(|parent| self.find_mount_root(&parent)) {
+        match path.parent().and_then(|parent| self.find_mount_root(&parent)) {
             Some(mount_root) => mapping.to_local(&mount_root),
             None => mapping.local.parent().unwrap_or(&mapping.local).to_owned(),
-        };
+        }
+    }
+
+    /// Returns an unused path in the staging directory for `path`.
+    fn allocate_staged_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
+        let parent = self.get_staging_root(path);
         match self.staging_directories.entry(parent.clone()) {
             Entry::Occupied(entry) => entry.into_mut().allocate_path(),
             Entry::Vacant(entry) => entry.insert(StagingDirectory::create(&parent)?).allocate_path(),
@@ -262,7 +255,17 @@ impl Trees {
         for (download, result) in batch.into_par_iter().with_min_len(ITEMS_PER_TASK).map(read_item).collect::<Vec<_>>()
         {
             match result {
-                Ok((local, base)) => staged.push((download, local, base)),
+                Ok((local, base)) => {
+                    let item = &download.plan.item;
+                    if let Some(paths) = self.deferred_removals.remove(&item.path) {
+                        self.remove_local_items(paths)?;
+                        if let Err(error) = self.check_destination(item) {
+                            self.fail_local_path(&item.path, error);
+                            continue;
+                        }
+                    }
+                    staged.push((download, local, base));
+                }
                 Err(error) => self.fail_path(&download.plan.item.path, error),
             }
         }
@@ -280,6 +283,7 @@ impl Trees {
         unflushed_paths.flush().with_path(&self.local.mapping.local)?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clone_from(&renamed_paths));
         self.state.save()?;
+        let manifest_directories = self.begin_replacements(staged.iter().map(|(download, ..)| &**download))?;
         for (download, local, base) in staged {
             let path = &download.plan.item.path;
             let local_path = self.local.mapping.to_local(path);
@@ -298,7 +302,7 @@ impl Trees {
         }
         self.state.save()?;
         self.staging_directories.values_mut().for_each(|directory| directory.pending_paths.clear());
-        Ok(())
+        manifest_directories.iter().try_for_each(|path| self.displacer.finish_replacements(path).with_path(path))
     }
 
     /// Also caches a file's contents, so that the next pass does not read it. Its change time is recent, but any write
@@ -355,20 +359,27 @@ impl Trees {
             return Ok(true);
         }
         let (Download { plan, file, .. }, path) = (download, &download.plan.item.path);
-        let expected = self.local.items.get(path).map(|item| &item.node);
-        if !plan.keeps_copy {
-            return rename_path(&file.path, local_path, expected);
+        match self.local.items.get(path).map(|item| &item.node) {
+            None => {}
+            Some(expected) if plan.keeps_copy => {
+                if !is_unchanged(local_path, Some(expected))? {
+                    return Ok(false);
+                }
+                let copy = rename_to_copy(local_path, local_path)?;
+                if copy.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
+                    return install_item(&copy, local_path).map(|_| false);
+                }
+                let copy = path.parent().unwrap_or_default().join(copy.file_name().unwrap_or_default().as_bytes());
+                self.report.conflicts.push(Conflict { path: path.clone(), copy: copy.map_err(io::Error::other)? });
+                self.needs_next_pass |= self.command == Command::Sync;
+            }
+            // The file has changed, and so was not removed.
+            Some(_) if plan.item.node.is_directory() => return Ok(false),
+            Some(expected) => {
+                return replace_file(&file.path, local_path, expected, !self.unrestorable_paths.contains(path));
+            }
         }
-        let list_labels = std::iter::once("local".to_owned()).chain((2_u64..).map(|number| format!("local-{number}")));
-        let mut copies = list_labels.map(|label| path.to_conflict_path(&label));
-        let is_unused = |copy: &VaultPath| local_path.with_file_name(copy.name()).symlink_metadata().is_err();
-        let copy = copies.find(is_unused).expect("the labels do not end");
-        if !rename_unchanged(local_path, &local_path.with_file_name(copy.name()), expected)? {
-            return Ok(false);
-        }
-        self.report.conflicts.push(Conflict { path: path.clone(), copy });
-        self.needs_next_pass |= self.command == Command::Sync;
-        rename_path(&file.path, local_path, None)
+        install_item(&file.path, local_path)
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.

@@ -9,7 +9,7 @@ use super::push::SpaceCheck;
 use super::synced::Update;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{PathMapping, Selection, read_clock};
+use crate::files::local::{LocalCopy, PathMapping, Selection, read_clock};
 use crate::files::vault::Shared;
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
@@ -29,6 +29,8 @@ pub struct SyncReport {
     pub removed_locally: Vec<VaultPath>,
     /// Paths that both sides had changed.
     pub conflicts: Vec<Conflict>,
+    /// The replaced and removed files that were moved to `.bucketlog-kept`, because the vault cannot restore them.
+    pub kept: Vec<LocalCopy>,
     /// Local paths that were left as they are on both sides.
     pub skipped: Vec<Skipped>,
 }
@@ -94,7 +96,7 @@ impl SyncSession {
         let selection = Selection::Unignored { includes_editor_rules: true };
         let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
         pass.run_step(move |trees, shared| {
-            trees.report = SyncReport { skipped: Vec::new(), ..report };
+            trees.report = SyncReport { skipped: std::mem::take(&mut trees.report.skipped), ..report };
             trees.check_root().and_then(|()| trees.check_directory(shared, is_new))
         })
         .await?;

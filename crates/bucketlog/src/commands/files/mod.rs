@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bucketlog_client::{Source, UnavailableCause};
 use bucketlog_vault::Keys;
-use bucketlog_vault::files::{Conflict, FileError, Skipped, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{Conflict, FileError, LocalCopy, Skipped, Vault, VaultOptions, VaultPath};
 use clap::Subcommand;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use serde_json::{Value, json};
@@ -221,6 +221,17 @@ fn describe_conflicts(conflicts: &[Conflict]) -> (Value, String) {
         )
     };
     (conflicts.iter().map(to_json).collect(), conflicts.iter().map(to_line).collect())
+}
+
+/// Prints a warning for each file in `.bucketlog-kept`, and returns them as JSON.
+fn report_kept(kept: &[LocalCopy]) -> Value {
+    let report = |LocalCopy { path, copy }: &LocalCopy| {
+        print_diagnostic(&format!(
+            "warning: the bucket cannot restore the local version of {path:?}; it is kept as {copy:?}"
+        ));
+        json!({ "path": path.to_string_lossy(), "copy": copy.to_string_lossy() })
+    };
+    kept.iter().map(report).collect()
 }
 
 /// Prints a warning for each path, and returns them as JSON.

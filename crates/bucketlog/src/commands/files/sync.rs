@@ -9,7 +9,7 @@ use bucketlog_vault::files::{FileError, SyncReport, SyncSession, Transfer, Vault
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{check_skipped, describe_conflicts, format_path, report_skipped, show_progress};
+use super::{check_skipped, describe_conflicts, format_path, report_kept, report_skipped, show_progress};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
@@ -69,7 +69,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
 
 fn print_report(context: &Context, report: &SyncReport) -> Result<()> {
     let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
-    let mut json = json!({ "conflicts": conflicts, "skipped": report_skipped(&report.skipped) });
+    let mut json = json!({ "conflicts": conflicts, "kept": report_kept(&report.kept), "skipped": report_skipped(&report.skipped) });
     let (mut lines, mut totals) = (Vec::new(), Vec::new());
     let groups = [
         ("uploaded", &report.uploaded),

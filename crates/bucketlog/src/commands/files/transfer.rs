@@ -10,7 +10,9 @@ use bucketlog_vault::files::{
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::{check_skipped, convert_error, describe_conflicts, format_path, report_skipped, show_progress};
+use super::{
+    check_skipped, convert_error, describe_conflicts, format_path, report_kept, report_skipped, show_progress,
+};
 use crate::context::Context;
 use crate::output::{format_count, write_data};
 
@@ -102,6 +104,7 @@ pub async fn get_tree(
         "file_count": report.file_count,
         "byte_count": report.byte_count,
         "conflicts": copies,
+        "kept": report_kept(&report.kept),
         "skipped": report_skipped(&report.skipped),
     });
     if error.is_none() || report.file_count > 0 {

@@ -69,6 +69,23 @@ fn get_keeps_a_copy_of_each_local_edit_and_of_nothing_else() {
 }
 
 #[test]
+fn sync_keeps_and_reports_only_the_removed_files_that_the_bucket_cannot_restore() {
+    let (_cluster, first, second) = start_devices();
+    first.run_script(
+        "mkdir notes; for name in deleted renamed; do echo $name > notes/$name; done; bucketlog sync notes tree",
+    );
+    second.sync_without_upload("notes");
+    first.run_script(
+        "mv notes/renamed notes/new; bucketlog sync notes tree; bucketlog rm tree/deleted; bucketlog gc --keep 0",
+    );
+    let kept = second.get_json(&["sync", "notes", "tree"])["kept"].take();
+    assert_eq!(kept.as_array().unwrap().len(), 1);
+    assert_eq!(std::fs::read_to_string(kept[0]["copy"].as_str().unwrap()).unwrap(), "deleted\n");
+    second.sync_without_upload("notes");
+    assert_eq!(second.read_files("notes"), ["new=renamed"]);
+}
+
+#[test]
 fn sync_of_a_backup_neither_removes_nor_restores_the_last_copy_of_a_deleted_file() {
     let (_cluster, device, _) = start_devices();
     device.run_script(

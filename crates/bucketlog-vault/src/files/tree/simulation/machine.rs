@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::fs::RenameFlags;
+
 use super::power::WriteCache;
 use crate::files::Timestamp;
 use crate::files::local::Fingerprint;
@@ -26,6 +28,8 @@ pub(in crate::files) struct Machine {
     pub time: Rc<Cell<Duration>>,
     /// True if the file system stores even seconds only, as FAT does.
     pub has_coarse_times: bool,
+    /// True if the file system has neither `RENAME_EXCHANGE` nor `RENAME_NOREPLACE`, like NFS.
+    pub lacks_rename_flags: bool,
     /// The directory in the synchronized one at which another file system is mounted now.
     pub mount_point: RefCell<Option<PathBuf>>,
     /// The process changes nothing any more, and its destructors fail.
@@ -61,12 +65,13 @@ pub(in crate::files) fn run_disk_step() -> io::Result<()> {
     }
 }
 
-/// Fails as a rename from `source` to `destination` does if they are on different mounts.
-pub(in crate::files) fn check_same_mount(source: &Path, destination: &Path) -> io::Result<()> {
+/// Fails as a rename from `source` to `destination` does if they are on different mounts, or lack support for `flags`.
+pub(in crate::files) fn check_rename(source: &Path, destination: &Path, flags: RenameFlags) -> io::Result<()> {
     match get_machine() {
         Some(machine) if machine.get_mount_id(source) != machine.get_mount_id(destination) => {
             Err(io::ErrorKind::CrossesDevices.into())
         }
+        Some(machine) if machine.lacks_rename_flags && !flags.is_empty() => Err(io::ErrorKind::InvalidInput.into()),
         _ => Ok(()),
     }
 }

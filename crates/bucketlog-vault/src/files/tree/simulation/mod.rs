@@ -27,7 +27,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::Mutex;
 
-pub(in crate::files) use self::machine::{check_same_mount, get_machine, record_flush, run_disk_step};
+pub(in crate::files) use self::machine::{check_rename, get_machine, record_flush, run_disk_step};
 use self::world::World;
 
 /// The events of one seed.

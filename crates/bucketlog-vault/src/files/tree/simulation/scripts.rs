@@ -1,60 +1,15 @@
 //! Schedules that need the simulated clock or an exact order of messages.
 
-use std::fs::{self, File, Permissions};
+mod displacement;
+mod harness;
+
+use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
-use std::rc::Rc;
-use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use tempfile::TempDir;
-
-use super::machine::Machine;
-use super::network::{Bucket, Connection};
+use self::harness::Devices;
 use super::oracle::list_tree;
-use super::process::{ALL_MESSAGES, DIRECTORY_NAME, Process, Program};
-use crate::files::VaultPath;
-
-struct Devices {
-    directory: TempDir,
-    machine: Rc<Machine>,
-    bucket: Arc<Mutex<Bucket>>,
-}
-
-impl Devices {
-    fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), machine: Rc::default(), bucket: Arc::default() }
-    }
-
-    fn get_path(&self, device: usize, name: &str) -> PathBuf {
-        self.directory.path().join(device.to_string()).join(DIRECTORY_NAME).join(name)
-    }
-
-    /// It takes one second.
-    fn write_file(&self, device: usize, name: &str, text: &str) {
-        let path = self.get_path(device, name);
-        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, text)).unwrap();
-        self.machine.time.update(|time| time + Duration::from_secs(1));
-        File::open(path).unwrap().set_modified(UNIX_EPOCH + self.machine.time.get()).unwrap();
-    }
-
-    fn start_pass(&self, device: usize) -> Process {
-        let (home, connection) = (self.directory.path().join(device.to_string()), Connection::new(self.bucket.clone()));
-        Process::start(
-            Program::Sync { is_continuous: true },
-            &self.machine,
-            connection,
-            &home,
-            &VaultPath::default(),
-            0,
-        )
-    }
-
-    fn run_passes(&self, devices: &[usize]) {
-        devices.iter().for_each(|device| drop(self.start_pass(*device).run_steps(ALL_MESSAGES).unwrap().unwrap()));
-    }
-}
+use super::process::ALL_MESSAGES;
 
 /// Each device sees the other's version before its own next save.
 #[test]

@@ -1,0 +1,131 @@
+//! A save, a kill or a new link before each disk step of a pass that replaces or removes a file.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::rc::Rc;
+use std::time::Duration;
+
+use itertools::iproduct;
+
+use super::super::machine::Machine;
+use super::super::oracle::list_tree;
+use super::super::process::{ALL_MESSAGES, Program};
+use super::harness::Devices;
+
+/// Returns devices of which device 1 has the outdated file `directory/note`.
+fn create_devices(is_removal: bool, lacks_rename_flags: bool) -> Devices {
+    let devices = Devices { machine: Rc::new(Machine { lacks_rename_flags, ..Machine::default() }), ..Devices::new() };
+    devices.write_file(0, "directory/note", "old");
+    devices.run_passes(&[0, 1]);
+    match is_removal {
+        true => fs::remove_file(devices.get_path(0, "directory/note")).unwrap(),
+        false => devices.write_file(0, "directory/note", "new"),
+    }
+    devices.run_passes(&[0]);
+    devices.machine.time.update(|time| time + Duration::from_secs(10));
+    devices
+}
+
+/// Runs a pass of device 1 with `action` after `step_count` disk steps. Returns false if the pass has no further step.
+fn run_with_action(devices: &Devices, step_count: usize, action: impl FnOnce(&Machine) + 'static) -> bool {
+    let mut pass = devices.start_pass(1);
+    devices.machine.scheduled_action.replace(Some((step_count, Box::new(action))));
+    drop(pass.run_steps(ALL_MESSAGES).unwrap());
+    devices.machine.scheduled_action.take().is_none()
+}
+
+#[test]
+fn save_before_any_disk_step_survives_also_a_later_kill() {
+    for (is_removal, lacks_rename_flags, kill_delay) in iproduct!([false, true], [false, true], [0, 1, usize::MAX]) {
+        for step_count in 0.. {
+            let devices = create_devices(is_removal, lacks_rename_flags);
+            let (source, path) = (devices.directory.path().join("save"), devices.get_path(1, "directory/note"));
+            fs::write(&source, "save").unwrap();
+            run_with_action(&devices, step_count, move |machine| {
+                fs::rename(source, path).unwrap();
+                machine.scheduled_action.replace(Some((kill_delay, Box::new(|machine| machine.is_killed.set(true)))));
+            });
+            if devices.directory.path().join("save").exists() {
+                break;
+            }
+            devices.run_passes(&[1, 0]);
+            let texts = devices.list_texts(0, "");
+            assert!(texts == ["save"] || texts == ["new", "save"], "{texts:?} at step_count {step_count}");
+        }
+    }
+}
+
+#[test]
+fn file_is_kept_after_a_kill_at_any_disk_step_exactly_if_its_version_is_discarded() {
+    for (is_removal, lacks_rename_flags, is_discarded) in iproduct!([false, true], [false, true], [false, true]) {
+        for step_count in 0.. {
+            let devices = create_devices(is_removal, lacks_rename_flags);
+            if is_discarded {
+                devices.start_pass(0).continue_with(Program::CollectGarbage).run_steps(ALL_MESSAGES).unwrap().unwrap();
+            }
+            let is_killed = run_with_action(&devices, step_count, |machine| machine.is_killed.set(true));
+            devices.run_passes(&[1]);
+            let kept_texts = devices.list_texts(1, ".bucketlog-kept");
+            assert_eq!(kept_texts, ["old"][..is_discarded.into()], "step_count {step_count}");
+            assert_eq!(devices.list_texts(1, ""), ["new"][is_removal.into()..]);
+            let entry_counts = ["", "directory"].map(|name| devices.get_path(1, name).read_dir().unwrap().count());
+            assert_eq!(entry_counts, [1 + usize::from(is_discarded), usize::from(!is_removal)]);
+            if !is_killed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn directory_that_becomes_a_link_before_any_disk_step_is_not_followed() {
+    for is_removal in [false, true] {
+        for step_count in 0.. {
+            let devices = create_devices(is_removal, false);
+            devices.write_file(0, "directory/added", "added");
+            devices.run_passes(&[0]);
+            devices.write_file(2, "note", "old");
+            let (outside, directory) = (devices.get_path(2, ""), devices.get_path(1, "directory"));
+            let (expected, target) = (list_tree(&outside), outside.clone());
+            let has_link = run_with_action(&devices, step_count, move |_| {
+                fs::rename(&directory, directory.with_extension("old")).unwrap();
+                symlink(target, directory).unwrap();
+            });
+            assert_eq!(list_tree(&outside), expected, "step_count {step_count}");
+            if !has_link {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn get_of_one_file_removes_the_staging_directory_of_a_killed_one() {
+    for step_count in 0..12 {
+        let devices = create_devices(false, false);
+        for kill_step in [step_count, usize::MAX] {
+            let mut process = devices.start_pass(2).continue_with(Program::GetPath("directory/note".into()));
+            devices
+                .machine
+                .scheduled_action
+                .replace(Some((kill_step, Box::new(|machine| machine.is_killed.set(true)))));
+            drop(process.run_steps(ALL_MESSAGES).unwrap());
+        }
+        assert_eq!(devices.get_path(2, "directory").read_dir().unwrap().count(), 1, "step_count {step_count}");
+    }
+}
+
+#[test]
+fn directory_stays_until_the_file_that_replaces_it_is_downloaded() {
+    let devices = create_devices(false, false);
+    fs::remove_dir_all(devices.get_path(0, "directory")).unwrap();
+    // It is too large for its record, so its download needs a message.
+    let text = "x".repeat(100_000);
+    devices.write_file(0, "directory", &text);
+    devices.run_passes(&[0]);
+    let mut pass = devices.start_pass(1);
+    while pass.run_steps(1).is_none() {
+        assert_eq!(devices.list_texts(1, ""), ["old"]);
+    }
+    assert!(devices.list_texts(1, "") == [text]);
+}
