@@ -1,7 +1,8 @@
 //! One gRPC call on a server: its request messages, and its share of the connection's budget.
 //!
 //! tonic allocates a message's declared length as soon as it has the prefix, and keeps that buffer until the call ends.
-//! So messages are read here, against the budget, and an append stream never passes through tonic's decoder.
+//! So messages are read here, against the budget, and an append stream never passes through tonic's decoder. Its encoder
+//! likewise keeps the buffer of its largest message, so a response stream never passes through that.
 
 use std::io;
 use std::sync::Arc;
@@ -12,11 +13,12 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use parking_lot::Mutex;
+use prost::Message;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 use tonic::body::Body;
 use tonic::service::Routes;
-use tonic::{Request, Status};
+use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
 use crate::codec::decode_bounded;
@@ -33,18 +35,46 @@ const CALL_COST: Duration = Duration::from_micros(30);
 const PREFIX_BYTES: usize = 5;
 
 /// A batch counts toward its connection's budget until the next one is requested.
-pub type AppendBatches = BoxStream<'static, Result<proto::AppendBatch, Status>>;
+pub type AppendBatches = MessageStream<proto::AppendBatch>;
+
+type MessageStream<M> = BoxStream<'static, Result<M, Status>>;
 
 /// Returns the request messages of an `Append` call, whose own stream is empty.
 pub fn take_append_batches<T>(request: &Request<T>) -> Result<AppendBatches, Status> {
     let reader = request.extensions().get::<AppendReader>().and_then(|reader| reader.0.lock().take());
     let reader = reader.ok_or_else(|| Status::internal("the call has no append stream"))?;
-    let read_batch = async |(mut reader, previous_permit): (MessageReader, Option<Permit>)| {
-        drop(previous_permit);
+    let read_batch = async |(mut reader, previous_permits): (MessageReader, [Option<Permit>; 2])| {
+        drop(previous_permits);
         let Some((message, permit)) = reader.read_message(MAX_APPEND_BATCH_BYTES).await? else { return Ok(None) };
-        Ok(Some((decode_bounded(message)?, (reader, permit))))
+        let batch: proto::AppendBatch = decode_bounded(message)?;
+        let list_permit =
+            reserve_excess(&reader.budget, batch.requests.capacity() * size_of::<proto::AppendRequest>())?;
+        Ok(Some((batch, (reader, [permit, list_permit]))))
     };
-    Ok(stream::try_unfold((reader, None), read_batch).boxed())
+    Ok(stream::try_unfold((reader, [None, None]), read_batch).boxed())
+}
+
+/// Moves the messages of `response` into a body that gives each its own buffer, which is freed once it is sent.
+pub fn encode_stream<M: Message + 'static>(response: Response<MessageStream<M>>) -> Response<MessageStream<M>> {
+    let (metadata, messages, mut extensions) = response.into_parts();
+    let encode_next = async |messages: Option<MessageStream<M>>| {
+        let mut messages = messages?;
+        let status = match messages.try_next().await {
+            Ok(Some(message)) => {
+                let mut data = encode_prefix(message.encoded_len());
+                data.reserve_exact(message.encoded_len());
+                message.encode(&mut data).expect("a Vec has space for any message");
+                return Some((Ok(Frame::data(Bytes::from(data))), Some(messages)));
+            }
+            Ok(None) => Status::ok(""),
+            Err(status) => status,
+        };
+        let mut trailers = hyper::HeaderMap::new();
+        Some((status.add_header(&mut trailers).map(|()| Frame::trailers(trailers)), None))
+    };
+    let body = Body::new(http_body_util::StreamBody::new(stream::unfold(Some(messages), encode_next)));
+    extensions.insert(EncodedStream(Arc::new(Mutex::new(body))));
+    Response::from_parts(metadata, stream::empty().boxed(), extensions)
 }
 
 /// Passes `request` to its service, and keeps the call's permits until the response has left the send buffer.
@@ -66,9 +96,15 @@ pub(crate) async fn serve_call(
         let (message, permit) = reader.read_only_message().await?;
         (encode_body(message), permit)
     };
-    let Ok(response) = routes.oneshot(hyper::Request::from_parts(parts, body)).await;
+    let Ok(mut response) = routes.oneshot(hyper::Request::from_parts(parts, body)).await;
+    if let Some(EncodedStream(body)) = response.extensions_mut().remove() {
+        *response.body_mut() = std::mem::take(&mut *body.lock());
+    }
     Ok(attach_permits(response, budget, Arc::new((call_permit, request_permit))))
 }
+
+#[derive(Clone)]
+struct EncodedStream(Arc<Mutex<Body>>);
 
 #[derive(Clone)]
 struct AppendReader(Arc<Mutex<Option<MessageReader>>>);
@@ -114,9 +150,12 @@ impl MessageReader {
     }
 }
 
+fn encode_prefix(message_length: usize) -> Vec<u8> {
+    [&[0][..], &(message_length as u32).to_be_bytes()].concat()
+}
+
 fn encode_body(message: Bytes) -> Body {
-    let prefix = [&[0][..], &(message.len() as u32).to_be_bytes()].concat();
-    let frames = [prefix.into(), message].map(|data| Ok::<_, Status>(Frame::data(data)));
+    let frames = [encode_prefix(message.len()).into(), message].map(|data| Ok::<_, Status>(Frame::data(data)));
     Body::new(http_body_util::StreamBody::new(stream::iter(frames)))
 }
 
@@ -177,4 +216,43 @@ async fn read_bytes(reader: impl AsyncRead + Unpin, length: usize) -> io::Result
         }
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Admission, AdmissionConfig, Source};
+
+    #[tokio::test]
+    async fn held_batches_of_empty_appends_count_with_their_decoded_size() {
+        let admission = Admission::new(&AdmissionConfig::default(), 1);
+        let budget = admission.create_budget(Source::from_address([127, 0, 0, 1].into()));
+        let message = proto::AppendBatch { requests: vec![Default::default(); 8000] }.encode_to_vec();
+        let data = Bytes::from([encode_prefix(message.len()), message].concat());
+        let (mut streams, mut decoded_bytes) = (Vec::new(), 0);
+        let status = loop {
+            let body = StreamReader::new(stream::iter([Ok(data.clone())]).boxed());
+            let (reader, mut request) = (MessageReader { body, budget: budget.clone() }, Request::new(()));
+            request.extensions_mut().insert(AppendReader(Arc::new(Mutex::new(Some(reader)))));
+            let mut batches = take_append_batches(&request).unwrap();
+            match batches.next().await.unwrap() {
+                Ok(batch) => decoded_bytes += size_of_val(&*batch.requests),
+                Err(status) => break status,
+            }
+            assert!(decoded_bytes <= 128 << 20, "one connection holds {decoded_bytes} bytes");
+            streams.push(batches);
+        };
+        assert_eq!(status.code(), tonic::Code::ResourceExhausted);
+    }
+
+    #[tokio::test]
+    async fn idle_response_stream_keeps_no_buffer_of_a_sent_message() {
+        let message = proto::Payload { data: vec![7; 1 << 20].into() };
+        let messages = stream::iter([Ok(message.clone())]).chain(stream::pending()).boxed();
+        let EncodedStream(body) = encode_stream(Response::new(messages)).extensions_mut().remove().unwrap();
+        let mut body = std::mem::take(&mut *body.lock());
+        let data = body.frame().await.unwrap().unwrap().into_data().unwrap();
+        assert!(data.is_unique());
+        assert_eq!(proto::Payload::decode(&data[PREFIX_BYTES..]), Ok(message));
+    }
 }

@@ -29,7 +29,7 @@ pub use admission::{
     Admission, AdmissionConfig, CallerClass, ConnectionBudget, Pacer, Permit, ResponsePermits, Source,
 };
 pub use bucketlog_protocol::device::OverloadCause;
-pub use call::{AppendBatches, take_append_batches};
+pub use call::{AppendBatches, encode_stream, take_append_batches};
 pub use connection::{MAX_MESSAGE_BYTES, connect, connect_through, describe_status};
 pub use connector::{Connector, DirectConnector};
 pub use device::{DeviceConnector, accept_device};

@@ -13,8 +13,8 @@ use bucketlog_rpc::provider::{
     APPEND_OVERHEAD_BYTES, AppendRequest, AppendResponse, MAX_APPEND_BATCH_BYTES, encode_refusal,
 };
 use bucketlog_rpc::{
-    AppendBatches, ConnectionBudget, ResponsePermits, Wire, encode_bytes, encode_overload, get_caller, proto,
-    take_append_batches,
+    AppendBatches, ConnectionBudget, ResponsePermits, Wire, encode_bytes, encode_overload, encode_stream, get_caller,
+    proto, take_append_batches,
 };
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -55,7 +55,7 @@ impl Provider for ClientService {
         });
         let send_batch =
             async |mut stream: Box<AppendStream>| Ok(stream.wait_for_replies().await?.map(|batch| (batch, stream)));
-        Ok(Response::new(stream::try_unfold(stream, send_batch).boxed()))
+        Ok(encode_stream(Response::new(stream::try_unfold(stream, send_batch).boxed())))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
@@ -90,7 +90,7 @@ impl Provider for ClientService {
             Ok(Some((response.into_proto(), (subscriber, permits))))
         };
         let responses = stream::try_unfold((Subscriber::new(call, request, usize::MAX), permits.clone()), send_next);
-        Ok(permits.build_response(responses.boxed()))
+        Ok(encode_stream(permits.build_response(responses.boxed())))
     }
 }
 

@@ -237,7 +237,7 @@ impl<S: LedgerService> Ledger for Adapter<S> {
             let _permit = &permit;
             Ok(batch?.into_proto())
         };
-        Ok(Response::new(batches.map(encode_batch).boxed()))
+        Ok(crate::encode_stream(Response::new(batches.map(encode_batch).boxed())))
     }
 
     async fn get_status(&self, _: Request<proto::Empty>) -> Reply<LedgerStatus> {
