@@ -268,9 +268,15 @@ impl ReadCall {
         let Some(mut permit) = self.budget.start_response().filter(|_| !self.is_above_rate(access)) else {
             return Ok(None);
         };
-        let state = self.session.store.load_bucket(&access.bucket)?.ok_or(Refusal::UnknownBucket)?;
+        let load_state =
+            || self.session.store.load_bucket(&access.bucket)?.ok_or(ReadError::from(Refusal::UnknownBucket));
+        let state = load_state()?;
         access.check_state(&self.session, &state, verifier)?;
         let response = read(&self.session, &state)?;
+        // `read` sees later rounds than `state`, and one of them may revoke the reader.
+        if access.reader.is_some_and(|reader| reader != state.info.record.owner) && !access.is_allowed(&load_state()?) {
+            return Err(Refusal::Unauthorized.into());
+        }
         let byte_count = borsh::object_length(&response).expect("counting bytes cannot fail");
         self.budget.charge_response(costs::get_response_cost(byte_count));
         self.session.counters.reads.add(1);
@@ -317,6 +323,10 @@ fn build_range_read(
 }
 
 impl Access {
+    fn is_allowed(&self, state: &BucketState) -> bool {
+        self.reader.is_none_or(|reader| state.info.policy.may_read(&state.info.record.owner, &reader))
+    }
+
     fn check_state(&self, session: &Session, state: &BucketState, verifier: &CachingVerifier) -> Result<(), Refusal> {
         // The shard decides whether a provider that is not an active primary refuses the read or holds it.
         let is_active = matches!(state.info.role, Role::Active { .. });
@@ -327,8 +337,7 @@ impl Access {
             return Err(Refusal::CatchingUp);
         }
         let is_authorized =
-            self.reader.is_none_or(|reader| state.info.policy.may_read(&state.info.record.owner, &reader))
-                && self.grant.is_none_or(|signed| verifier.verify_signature(&signed).is_ok());
+            self.is_allowed(state) && self.grant.is_none_or(|signed| verifier.verify_signature(&signed).is_ok());
         if is_authorized { Ok(()) } else { Err(Refusal::Unauthorized) }
     }
 }
