@@ -64,6 +64,7 @@ pub(crate) struct Context<S> {
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
+    pub is_feed_behind: bool,
     /// Like [`crate::peers::Peer::has_confirmed_disk`].
     pub has_ledger_confirmed_disk: bool,
     /// When the link to the ledger last came up.
@@ -101,6 +102,7 @@ impl<S: Storage> Context<S> {
             peers: PeerTable::default(),
             is_ledger_connected: false,
             is_ledger_late: false,
+            is_feed_behind: false,
             has_ledger_confirmed_disk: false,
             ledger_connected_us: 0,
             now: Now { monotonic_us: 0, unix_ms: 0 },
@@ -158,6 +160,11 @@ impl<S: Storage> Context<S> {
     /// Returns true if the ledger can be expected to decide a contested round.
     pub fn is_ledger_live(&self) -> bool {
         self.is_ledger_connected && !self.is_ledger_late
+    }
+
+    /// Returns true if the active buckets' limits are the ledger's current ones.
+    pub fn has_current_limits(&self) -> bool {
+        self.is_ledger_live() && !self.is_feed_behind
     }
 
     pub fn get_vote_timeout_us(&self) -> u64 {

@@ -1,6 +1,6 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Digest, ProviderId, SignedEntry};
+use bucketlog_proof::{Digest, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
@@ -57,6 +57,7 @@ impl Bucket {
                     context.statistics.invalid_message_count += 1;
                     break;
                 }
+                Admission::Refused(Refusal::Limit(_)) if !context.has_current_limits() => {}
                 Admission::Duplicate { .. }
                 | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }) => {
                     resolved_ids.push(check.id());
@@ -103,9 +104,17 @@ impl Bucket {
             return Ok(Admission::Refused(refusal));
         }
         let id = check.id();
-        if !self.is_queued(&id) {
+        // The ID covers only the header, so a repeated entry may have another blob or signature.
+        let find_forgery = || self.verify_entry(context, &entry, check).err().map(to_refusal).map(Admission::Refused);
+        if let Some(queued) = self.queue.get(&id) {
+            if queued.entry != entry
+                && let Some(refusal) = find_forgery()
+            {
+                return Ok(refusal);
+            }
+        } else {
             if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
-                return Ok(Admission::Duplicate { sequence });
+                return Ok(find_forgery().unwrap_or(Admission::Duplicate { sequence }));
             }
             if let Err(refusal) = self.check_admission(context, &entry, check, is_delegated) {
                 return Ok(Admission::Refused(refusal));
@@ -164,7 +173,7 @@ impl Bucket {
         {
             return Err(Refusal::Overloaded);
         }
-        self.verify_entry(context, entry, check).map_err(|error| Refusal::Invalid(error.to_string()))
+        self.verify_entry(context, entry, check).map_err(to_refusal)
     }
 
     fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {
@@ -174,4 +183,8 @@ impl Bucket {
         }
         queued.tokens.push(token);
     }
+}
+
+fn to_refusal(error: VerifyError) -> Refusal {
+    Refusal::Invalid(error.to_string())
 }

@@ -151,6 +151,8 @@ impl Bucket {
     fn enter_epoch(&mut self, context: &mut Context<impl Storage>, record: BucketRecord, role: Role) {
         self.own_index = record.primaries.get_index(&context.identity.key.public_key()).expect("the caller checked");
         self.peer_keys = record.primaries.0.map(|primary| context.peers.get_key(primary));
+        // A provider that is not a primary misses the bucket's agreements. The current one follows its activation.
+        self.info.limits = self.info.limits.filter(|_| self.is_active());
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
         (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);

@@ -121,9 +121,6 @@ impl Bucket {
         let mut budget = RoundBudget::default();
         let is_seal = self.get_seal_request().is_some();
         self.refuse_entries_over_limits(context);
-        if self.queue.is_empty() && !is_seal {
-            return Ok(());
-        }
         let mut allowance = self.get_round_allowance(context.get_ledger_time_ms());
         let mut is_admitted =
             |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
@@ -134,6 +131,9 @@ impl Bucket {
             if queued.entry.entry.header.kind.ends_round() {
                 break;
             }
+        }
+        if entries.is_empty() && !is_seal {
+            return Ok(());
         }
         let ids = self.queue.iter().take(entries.len()).map(|(id, _)| *id).collect();
         let list = EntryList::with_ids(entries.into(), ids);

@@ -53,7 +53,9 @@ impl Bucket {
     /// Returns the allowance for entries that arrive at `time_ms`.
     pub(super) fn get_allowance(&self, time_ms: u64) -> Allowance {
         let (live_bytes, written_bytes) = (self.checkpoint.live_byte_count, self.checkpoint.byte_count);
-        Allowance { limits: self.info.limits, live_bytes, written_bytes, entry_count: self.checkpoint.size, time_ms }
+        // The ledger sends a bucket's agreements only to its current primaries.
+        let limits = self.info.limits.filter(|_| self.is_active());
+        Allowance { limits, live_bytes, written_bytes, entry_count: self.checkpoint.size, time_ms }
     }
 
     /// Returns the allowance for the entries of a proposal that is dated `time_ms`.
@@ -63,6 +65,8 @@ impl Bucket {
 
     /// Refuses the queued entries that a round could not contain even alone, such as the loser of a race for the last
     /// of the quota. The latest checkpoint proves this to the holder of a receipt.
+    ///
+    /// An entry with a receipt stays while the feed may lack a purchase that admits it.
     pub(super) fn refuse_entries_over_limits(&mut self, context: &mut Context<impl Storage>) {
         let allowance = self.get_round_allowance(context.get_ledger_time_ms());
         if { allowance }.add_entries(EntryKind::Blob, self.queue.len() as u64, self.queue.byte_count() as u64).is_ok()
@@ -72,6 +76,9 @@ impl Bucket {
         }
         self.queue.retain(|_, queued| {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
+            if queued.is_promised && !context.has_current_limits() {
+                return true;
+            }
             queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
             false
         });

@@ -32,7 +32,8 @@ const MAX_MERGED_RECORD_COUNT: usize = 2048;
 pub(crate) struct FeedState {
     /// Holds true while the feed is live and has no backlog. Receivers are notified after each batch of records.
     is_current: watch::Sender<bool>,
-    last_batch_time: Mutex<Option<Instant>>,
+    /// The times of the first and the last batch since the latest silence of [`LEDGER_TIMEOUT`].
+    batch_times: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl FeedState {
@@ -41,7 +42,17 @@ impl FeedState {
     }
 
     pub fn is_late(&self, now: Instant) -> bool {
-        self.last_batch_time.lock().is_none_or(|time| now >= time + LATE_TIMEOUT)
+        self.batch_times.lock().is_none_or(|(_, last)| now >= last + LATE_TIMEOUT)
+    }
+
+    /// Returns true if the feed has a backlog, or may still be reading batches that were sent before this process paused.
+    pub fn is_behind(&self) -> bool {
+        !self.is_current() || self.batch_times.lock().is_none_or(|(first, last)| last < first + LATE_TIMEOUT)
+    }
+
+    fn record_batch(&self, now: Instant) {
+        let mut times = self.batch_times.lock();
+        *times = Some((times.filter(|(_, last)| now < *last + LEDGER_TIMEOUT).map_or(now, |(first, _)| first), now));
     }
 
     pub fn subscribe_progress(&self) -> watch::Receiver<bool> {
@@ -60,7 +71,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
         let batch = timeout(LEDGER_TIMEOUT, receive_merged_batch(&mut batches)).await.ok().flatten();
         if let Some(batch) = &batch {
             scan.observe_batch(&session, batch)?;
-            *session.feed.last_batch_time.lock() = Some(Instant::now());
+            session.feed.record_batch(Instant::now());
         }
         if is_connected != batch.is_some() {
             is_connected = batch.is_some();

@@ -45,6 +45,7 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         session.counters.step_inputs.add(delivery.inputs.len());
         session.counters.steps.add(1);
         shard.set_ledger_late(session.feed.is_late(step_time));
+        shard.set_feed_behind(session.feed.is_behind());
         let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
         if next_step_time.is_some() {
             // All of a paced step's statements share one signature, and one packet per peer, after its sync.

@@ -1,5 +1,8 @@
 //! The client service of healthy providers.
 
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Barrier};
+
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{Canonical, DirectVerifier, EntryKind, Policy, ReadGrant, Record, SigningKey, encode};
@@ -8,8 +11,10 @@ use bucketlog_rpc::ProviderError;
 use bucketlog_rpc::provider::{EntryKey, ProveRequest, ReadRequest};
 use futures::{StreamExt, TryStreamExt};
 
+use crate::audits::start_without_audits;
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
+use crate::collusion::PausedRead;
 
 #[tokio::test]
 async fn every_primary_saves_and_serves_blobs_of_all_sizes() {
@@ -153,4 +158,49 @@ async fn provider_without_the_feed_does_not_call_a_bucket_unknown() {
     cluster.wait_for_metric(0, "ledger_feed_current", 0).await;
     assert_eq!(bucket.try_append(&client, &entry).await, Err(Refusal::CatchingUp.into()));
     assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
+}
+
+#[tokio::test]
+async fn read_that_starts_before_a_revocation_returns_no_later_blob() {
+    let hook = Arc::new(PausedRead { is_first: false.into(), barrier: Barrier::new(2) });
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(hook.clone())).await;
+    let (bucket, client, reader) =
+        (Bucket::create(&cluster).await, cluster.connect_provider(0), SigningKey::generate());
+    let set_readers = async |readers| {
+        let policy = encode(&Policy { readers, ..Policy::default() });
+        bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, policy)).await
+    };
+    let wait_at_barrier = async || {
+        let hook = hook.clone();
+        tokio::task::spawn_blocking(move || _ = hook.barrier.wait()).await.unwrap();
+    };
+    set_readers(vec![reader.public_key()]).await;
+    // No peer's fetch may take the barrier.
+    for index in 1..3 {
+        bucket.read_blobs(&cluster.connect_provider(index), 1).await;
+    }
+    hook.is_first.store(true, Ordering::Relaxed);
+    let revoke_during_read = async {
+        wait_at_barrier().await;
+        set_readers(Vec::new()).await;
+        bucket.append_blob(&client, "secret").await;
+        wait_at_barrier().await;
+    };
+    let request = ReadRequest { grant: Some(bucket.sign_grant(&reader)), ..bucket.build_read(0) };
+    assert_eq!(tokio::join!(client.read(request), revoke_during_read).0.err(), Some(Refusal::Unauthorized.into()));
+}
+
+#[tokio::test]
+async fn copy_of_a_saved_header_with_another_blob_or_signature_is_invalid() {
+    let cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    let [saved, other] = ["blob", "bolb"].map(|blob| bucket.sign_blob(blob));
+    bucket.append_entry(&client, &saved).await;
+    let mut forgeries = [saved.clone(), other.clone()];
+    (forgeries[0].entry.blob, forgeries[1].entry) = (other.entry.blob, saved.entry.clone());
+    for forgery in &forgeries {
+        let result = bucket.try_append(&client, forgery).await;
+        assert!(matches!(result, Err(ProviderError::Refused(Refusal::Invalid(_)))), "{result:?}");
+    }
+    assert_eq!(bucket.try_append(&client, &saved).await, Ok(0));
 }

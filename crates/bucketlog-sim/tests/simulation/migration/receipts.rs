@@ -1,5 +1,6 @@
 //! Receipts of a provider that leaves the bucket before their entries are saved.
 
+use bucketlog_proof::market::Limits;
 use bucketlog_protocol::Message;
 use bucketlog_sim::packet::Node;
 use bucketlog_sim::transcript::Candidate;
@@ -82,4 +83,70 @@ fn former_primary_stops_forwarding_an_entry_that_the_horizon_covers() {
     script.check_quiescence();
     assert_eq!(script.count_stored_entries(A, &bucket), 0);
     assert_eq!(script.get_history().find_entry(&signed.entry), None);
+}
+
+const UNLIMITED: Limits = Limits { quota_bytes: 1 << 40, write_limit_bytes: 1 << 40, paid_until_ms: u64::MAX };
+/// Limits that a later purchase has replaced.
+const OUTDATED_LIMITS: Limits = Limits { quota_bytes: 0, ..UNLIMITED };
+
+#[test]
+fn former_primary_keeps_its_receipt_whatever_its_last_limits_were() {
+    let (mut script, candidate) = retire_with_receipt();
+    let bucket = script.bucket;
+    script.set_limits(A, bucket, OUTDATED_LIMITS);
+    script.run_for(2 * SECOND_US);
+    script.restart_provider(A);
+    script.check_final_state();
+    assert!(script.find_candidate(&candidate).is_some());
+}
+
+#[test]
+fn rejoining_providers_do_not_apply_the_limits_of_their_earlier_membership() {
+    let mut script = Script::start_for_migration();
+    let bucket = script.bucket;
+    script.save_entry_at(A);
+    [X, A, B].into_iter().for_each(|provider| script.set_limits(provider, bucket, OUTDATED_LIMITS));
+    for members in [[C, D, E], [X, A, B]] {
+        script.start_migration(members);
+        script.wait_for_members(members);
+        script.run_for(5 * SECOND_US);
+    }
+    let request_index = script.start_write_at(A, false);
+    let outcome = script.wait_for_outcome(request_index);
+    assert!(matches!(outcome, Outcome::Saved { .. }), "{outcome:?}");
+}
+
+#[test]
+fn primaries_whose_feed_is_behind_do_not_cancel_the_receipt_of_a_former_primary() {
+    let (mut script, candidate) = retire_with_receipt();
+    script.set_feed_state(&[C, D, E], OUTDATED_LIMITS, true);
+    script.heal_network();
+    script.run_for(10 * SECOND_US);
+    script.set_feed_state(&[C, D, E], UNLIMITED, false);
+    script.check_final_state();
+    assert!(script.find_candidate(&candidate).is_some());
+}
+
+#[test]
+fn primary_whose_feed_is_behind_keeps_the_entries_of_its_lost_proposal() {
+    let mut script = Script::start_for_migration();
+    script.run_for(2 * SECOND_US);
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    let candidate = script.propose_at(A);
+    script.set_feed_state(&[A], OUTDATED_LIMITS, true);
+    script.save_entry_at(B);
+    script.run_for(5 * SECOND_US);
+    script.set_feed_state(&[A], UNLIMITED, false);
+    script.check_final_state();
+    assert!(script.find_candidate(&candidate).is_some());
+}
+
+impl Script {
+    fn set_feed_state(&mut self, providers: &[usize], limits: Limits, is_behind: bool) {
+        let bucket = self.bucket;
+        for &provider in providers {
+            self.providers[provider].process.as_mut().unwrap().shard.set_feed_behind(is_behind);
+            self.set_limits(provider, bucket, limits);
+        }
+    }
 }
