@@ -83,9 +83,7 @@ pub fn replay_entries(items: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
             1 => (BodyKind::Page, compress_bytes(&body)),
             _ => (BodyKind::Record { parts: Vec::new() }, compress_bytes(&body)),
         };
-        let blob = keyring
-            .encrypt_entry(decode(&link).unwrap_or_default(), body_kind, &body)
-            .expect("the first key is shared");
+        let blob = keyring.encrypt_with_first_key(decode(&link).unwrap_or_default(), body_kind, &body);
         let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob, author: Author::Owner };
         decode_outline_page(&keyring, &entry);
         decode_pack(&keyring, &entry).ok();

@@ -1,16 +1,16 @@
 //! The keys of entry bodies, and their rotation.
 //!
-//! The first key derives from the data key, which every invitation carries. After each policy entry, the next device
-//! that writes creates a new key for the policy's members. It does so after a grant too, because an imported log can
-//! lack the policy entries that would show a revocation.
+//! The first key derives from the data key, which every invitation carries and which is equal in all of an owner's
+//! buckets. It encrypts only key shares, and the contents that earlier releases wrote. Before the first file and after
+//! each policy entry, the next device that writes shares a key with the policy's members. It does so after a grant too,
+//! because an imported log can lack the policy entries that would show a revocation.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
+use bucketlog_proof::{BucketId, EntryKind, NetworkId, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
 use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
@@ -24,11 +24,14 @@ pub type KeyId = [u8; 8];
 
 /// A share with this many earlier keys takes half of an entry.
 const MAX_KEY_COUNT: usize = 16_384;
+/// The most earlier buckets whose owner keys are derived. The log has those of any others.
+const MAX_EARLIER_BUCKET_COUNT: u32 = 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Recipient {
     public_key: PublicKey,
-    /// A policy may name a key that is not a valid curve point, and to which nothing can be encrypted.
+    /// `None` for an auditor, and for a key that is not a valid curve point. A program of version 2 would replace a key
+    /// whose share does not list every auditor.
     sealed_key: Option<SealedKey>,
 }
 
@@ -47,6 +50,9 @@ pub struct Keyring {
     secret: Arc<SealingSecret>,
     header_cipher: BlobCipher,
     keys: Arc<HashMap<KeyId, DataKey>>,
+    /// On the owner's devices, the keys that the phrase gives for earlier buckets and, last, for this one. They encrypt
+    /// a bucket until its first policy entry, so the loss of another entry makes nothing undecryptable.
+    owner_keys: Arc<[(KeyId, DataKey)]>,
     first_key: KeyId,
     current_key: KeyId,
     /// True if exactly the policy's members hold the current key, and they have every key of this keyring.
@@ -55,8 +61,6 @@ pub struct Keyring {
     member_keys: Arc<BTreeSet<KeyId>>,
     policy: Arc<Policy>,
     policy_entry: Option<u64>,
-    /// The number of applied policy entries, or `None` if one of them has removed a key.
-    grant_count: Option<u64>,
     /// The key shares since the last one that carried every key.
     share_entries: Vec<u64>,
 }
@@ -72,15 +76,27 @@ impl Keyring {
             secret: Arc::new(SealingSecret::new(keys)),
             header_cipher: BlobCipher::new(&BucketAccess { data_key, ..access.clone() }),
             keys: Arc::new(HashMap::from([(id, key)])),
+            owner_keys: Arc::default(),
             first_key: id,
             current_key: id,
-            is_shared: true,
+            is_shared: false,
             member_keys: Arc::default(),
             policy: Arc::default(),
             policy_entry: None,
-            grant_count: Some(0),
             share_entries: Vec::new(),
         }
+    }
+
+    /// Like [`Self::new`], for the log `bucket` on `network`. If `keys` are the owner's, it derives the owner keys.
+    pub fn for_bucket(keys: &Keys, access: &BucketAccess, network: &NetworkId, bucket: BucketId) -> Self {
+        let mut keyring = Self::new(keys, access);
+        if keyring.is_owner(&keyring.secret.public_key()) {
+            let indexes = access.bucket_index.saturating_sub(MAX_EARLIER_BUCKET_COUNT)..access.bucket_index;
+            let buckets = indexes.map(|index| BucketId::derive(&access.owner, index)).chain([bucket]);
+            let owner_keys = buckets.map(|bucket| keys.derive_owner_key(network, &bucket));
+            keyring.owner_keys = owner_keys.map(|key| (derive_key_id(&key), key)).collect();
+        }
+        keyring
     }
 
     pub fn policy(&self) -> &Policy {
@@ -89,13 +105,6 @@ impl Keyring {
 
     pub fn is_shared(&self) -> bool {
         self.is_shared
-    }
-
-    /// Returns true if no key was ever revoked, given a fresh `policy_hash` and a keyring that started at entry 0.
-    ///
-    /// Policy versions count from 1, so the hash also shows that no link has hidden a policy entry.
-    pub fn excludes_revocation(&self, policy_hash: Option<Digest>) -> bool {
-        self.grant_count.is_some_and(|version| policy_hash == Some(hash_policy(&self.policy, version)))
     }
 
     pub fn has_rotated(&self) -> bool {
@@ -160,7 +169,8 @@ impl Keyring {
         let to_error = |reason| VaultError::Malformed { sequence, reason };
         let opened = open_header(&self.header_cipher, blob);
         let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
-        let key = self.keys.get(&header.key).cloned().or_else(|| match &header.body_kind {
+        let find_owner_key = || self.owner_keys.iter().find(|(id, _)| *id == header.key).map(|(_, key)| key);
+        let key = self.keys.get(&header.key).or_else(find_owner_key).cloned().or_else(|| match &header.body_kind {
             BodyKind::Blob { recipients, .. } => self.unseal_key(recipients),
             _ => None,
         });
@@ -174,13 +184,24 @@ impl Keyring {
     }
 
     /// Encrypts `plaintext` under a new key that only the owner and this device get, so the policy need not be known.
-    pub fn encrypt_private_blob(&self, link: Link, plaintext: &[u8]) -> Bytes {
-        self.seal_blob(&DataKey(generate_bytes()), link, true, plaintext)
+    pub fn encrypt_private_blob(&self, plaintext: &[u8]) -> Bytes {
+        self.seal_blob(&DataKey(generate_bytes()), true, plaintext)
     }
 
     /// Like [`Self::encrypt_entry`]. The owner can decrypt the blob even if an application deletes all other entries.
-    pub fn encrypt_blob(&self, link: Link, plaintext: &[u8]) -> Option<Bytes> {
-        Some(self.seal_blob(self.get_shared_key()?, link, false, plaintext))
+    pub fn encrypt_blob(&self, plaintext: &[u8]) -> Option<Bytes> {
+        Some(self.seal_blob(self.get_shared_key()?, false, plaintext))
+    }
+
+    /// Returns the ID of this bucket's owner key, if this device has it.
+    pub fn get_owner_key_id(&self) -> Option<KeyId> {
+        self.owner_keys.last().map(|(id, _)| *id)
+    }
+
+    /// Encrypts `plaintext` under the owner key, for a bucket without a policy entry. With `is_private`, replay adds
+    /// that key to the keyring.
+    pub fn encrypt_owner_blob(&self, plaintext: &[u8], is_private: bool) -> Option<Bytes> {
+        self.owner_keys.last().map(|(_, key)| self.seal_blob(key, is_private, plaintext))
     }
 
     /// Returns an entry with a new key for the policy's members, unless exactly they hold the current one.
@@ -194,23 +215,27 @@ impl Keyring {
             let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
             return Err(VaultError::InvalidInput(message));
         }
-        let key = DataKey(generate_bytes());
-        let earlier_keys = encode(&self.keys.values().map(|key| key.0).collect::<Vec<_>>());
+        let owner_key = self.owner_keys.last().filter(|_| self.policy_entry.is_none());
+        let key = owner_key.map_or_else(|| DataKey(generate_bytes()), |(_, key)| key.clone());
+        let earlier_keys = self.keys.values().chain(self.owner_keys.iter().map(|(_, key)| key));
+        let earlier_keys = encode(&earlier_keys.map(|key| key.0).collect::<BTreeSet<_>>());
         let share = KeyShare {
             key: derive_key_id(&key),
-            recipients: seal_key(&key, self.list_members()),
+            recipients: self.seal_key(&key, self.list_members()),
             earlier_keys: self.create_cipher(key).encrypt_blob(&earlier_keys).expect("the keys fit in one blob"),
         };
-        Ok(self.encrypt_with_key(&self.keys[&self.first_key], link, BodyKind::Keys, &encode(&share)))
+        Ok(self.encrypt_with_first_key(link, BodyKind::Keys, &encode(&share)))
+    }
+
+    /// Encrypts `body` for everyone who has ever had the data key, including revoked keys.
+    pub fn encrypt_with_first_key(&self, link: Link, body_kind: BodyKind, body: &[u8]) -> Bytes {
+        self.encrypt_with_key(&self.keys[&self.first_key], link, body_kind, body)
     }
 
     /// Applies a policy, a key share or a private blob, and ignores any other entry.
     pub fn apply_entry(&mut self, entry: &StoredEntry) {
         if entry.kind == EntryKind::Policy {
-            let members = self.list_members();
             self.policy = Arc::new(Policy::from_blob(&entry.blob).unwrap_or_default());
-            self.grant_count =
-                self.grant_count.filter(|_| members.is_subset(&self.list_members())).map(|count| count + 1);
             (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
             self.member_keys = Arc::default();
             return;
@@ -242,7 +267,10 @@ impl Keyring {
         if let Some(key) = self.unseal_key(&share.recipients).filter(|key| derive_key_id(key) == share.key) {
             // A member with an invalid sealed key could not decrypt the records that the others write under `key`.
             let is_valid = |item: &Recipient| SealedKey::is_valid_for(item.sealed_key.as_ref(), &key, &item.public_key);
-            has_valid_recipients = entry.author == Author::Owner || share.recipients.iter().all(is_valid);
+            has_valid_recipients = share.recipients.iter().all(|item| match self.is_auditor(&item.public_key) {
+                true => item.sealed_key.is_none(),
+                false => entry.author == Author::Owner || is_valid(item),
+            });
             let earlier_keys = self.create_cipher(key.clone()).decrypt_blob(&share.earlier_keys).ok();
             let earlier_keys = earlier_keys.and_then(|bytes| decode::<Vec<[u8; 32]>>(&bytes).ok()).unwrap_or_default();
             shared_keys
@@ -266,9 +294,10 @@ impl Keyring {
         self.keys.get(&self.current_key).filter(|_| self.is_shared)
     }
 
-    fn seal_blob(&self, key: &DataKey, link: Link, is_private: bool, plaintext: &[u8]) -> Bytes {
-        let recipients = seal_key(key, [self.access.owner, self.secret.public_key()].into());
-        self.encrypt_with_key(key, link, BodyKind::Blob { recipients, is_private }, plaintext)
+    /// The blob has no link, because the application may append it to another log, as after an import.
+    fn seal_blob(&self, key: &DataKey, is_private: bool, plaintext: &[u8]) -> Bytes {
+        let recipients = self.seal_key(key, [self.access.owner, self.secret.public_key()].into());
+        self.encrypt_with_key(key, Link::default(), BodyKind::Blob { recipients, is_private }, plaintext)
     }
 
     fn unseal_key(&self, recipients: &[Recipient]) -> Option<DataKey> {
@@ -281,6 +310,18 @@ impl Keyring {
         seal_entry(&self.header_cipher, header, &self.create_cipher(key.clone()), body)
     }
 
+    fn seal_key(&self, key: &DataKey, recipients: BTreeSet<PublicKey>) -> Vec<Recipient> {
+        let seal_to = |public_key| {
+            let sealed_key = SealedKey::seal_verifiably(key, &public_key).filter(|_| !self.is_auditor(&public_key));
+            Recipient { public_key, sealed_key }
+        };
+        recipients.into_iter().map(seal_to).collect()
+    }
+
+    fn is_auditor(&self, key: &PublicKey) -> bool {
+        self.policy.is_auditor(&self.access.owner, key)
+    }
+
     fn list_members(&self) -> BTreeSet<PublicKey> {
         self.policy.writers.iter().chain(&self.policy.readers).chain([&self.access.owner]).copied().collect()
     }
@@ -288,11 +329,6 @@ impl Keyring {
     fn create_cipher(&self, data_key: DataKey) -> BlobCipher {
         BlobCipher::new(&BucketAccess { data_key, ..self.access.clone() })
     }
-}
-
-fn seal_key(key: &DataKey, recipients: BTreeSet<PublicKey>) -> Vec<Recipient> {
-    let seal_to = |public_key| Recipient { public_key, sealed_key: SealedKey::seal_verifiably(key, &public_key) };
-    recipients.into_iter().map(seal_to).collect()
 }
 
 fn derive_key_id(key: &DataKey) -> KeyId {

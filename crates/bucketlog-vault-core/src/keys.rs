@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use bucketlog_proof::{BucketId, NetworkId, PublicKey, SigningKey};
 use hkdf::Hkdf;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -47,6 +47,11 @@ impl Keys {
         let bucket = derive_first_bucket(&owner);
         let data_key = DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/data-key/1", &bucket.0]));
         BucketAccess { owner, bucket_index: FIRST_BUCKET_INDEX, data_key }
+    }
+
+    /// Returns the key of `bucket` on `network` until it is shared. No invitation carries it.
+    pub(crate) fn derive_owner_key(&self, network: &NetworkId, bucket: &BucketId) -> DataKey {
+        DataKey(derive_key(&self.entropy, &[], &[b"bucketlog/owner-key/3", &network.0, &bucket.0]))
     }
 
     /// Returns a cipher for data that stays on the device. No granted key can derive it.

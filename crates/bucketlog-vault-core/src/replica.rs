@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::deletion::Deletion;
-use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
+use bucketlog_proof::{EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
 
@@ -251,11 +251,6 @@ impl Replica {
     /// Returns false if no record points to the latest compaction yet.
     pub fn is_compaction_linked(&self) -> bool {
         self.compaction.as_ref().map(|pointer| pointer.record) == self.linked_compaction_record
-    }
-
-    /// Returns true if the replayed entries and a fresh `policy_hash` show that no key was ever revoked.
-    pub fn excludes_revocation(&self, policy_hash: Option<Digest>) -> bool {
-        self.metadata_start == 0 && self.keyring.excludes_revocation(policy_hash)
     }
 
     pub fn policy(&self) -> &Policy {

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{Digest, NetworkId, WriteId, decode, encode};
+use bucketlog_proof::{BucketId, Digest, NetworkId, WriteId, decode, encode};
 
 use crate::atomic_file::{
     PRIVATE_MODE, commit_file, create_file, create_private_directory, replace_file, sync_directory,
@@ -26,11 +26,13 @@ pub struct Profile {
     directory: PathBuf,
 }
 
-/// A write that may or may not be saved. Submitting it again appends it at most once.
+/// A write that may or may not be saved. Submitting it again to the same bucket appends it at most once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UnconfirmedWrite {
     pub write_id: WriteId,
     pub blob: Vec<u8>,
+    /// The bucket in which `write_id` identifies it, and a log size that preceded it. Earlier releases stored none.
+    pub origin: Option<(BucketId, u64)>,
 }
 
 /// An [`UnconfirmedWrite`] that is durable in the profile. No other process uses it while this value exists.
@@ -147,7 +149,7 @@ impl Profile {
             create_private_directory(&directory)?;
             let (mut file, temporary_path) = tempfile::NamedTempFile::new_in(&directory)?.into_parts();
             file.lock()?;
-            file.write_all(&encode(&(blake3::hash(&write.blob).as_bytes(), &write)))?;
+            file.write_all(&encode(&(blake3::hash(&encode(&write)).as_bytes(), &write)))?;
             commit_file(&file, &temporary_path, &path).map(|()| file)
         };
         match store_file() {
@@ -207,10 +209,20 @@ fn lock_write(path: PathBuf) -> io::Result<Option<LockedWrite>> {
         result => result?,
     }
     // Reading by path fails if the previous holder of the lock has removed the file.
-    match decode::<([u8; 32], UnconfirmedWrite)>(&fs::read(&path)?) {
-        Ok((hash, write)) if blake3::hash(&write.blob) == hash => Ok(Some(LockedWrite { write, path, _lock: file })),
-        _ => fs::remove_file(path).map(|()| None),
+    match decode_write(&fs::read(&path)?) {
+        Some(write) => Ok(Some(LockedWrite { write, path, _lock: file })),
+        None => fs::remove_file(path).map(|()| None),
     }
+}
+
+fn decode_write(bytes: &[u8]) -> Option<UnconfirmedWrite> {
+    let (hash, payload) = bytes.split_first_chunk::<32>()?;
+    if blake3::hash(payload) == *hash {
+        return decode(payload).ok();
+    }
+    // Versions 1 and 2 have no origin, and hash the blob alone.
+    let (write_id, blob): (WriteId, Vec<u8>) = decode(payload).ok()?;
+    (blake3::hash(&blob) == *hash).then_some(UnconfirmedWrite { write_id, blob, origin: None })
 }
 
 type Parser<T> = fn(&str) -> Result<T, String>;
@@ -291,7 +303,10 @@ mod tests {
     fn unconfirmed_write_has_one_holder_and_is_returned_only_if_intact() {
         let directory = tempfile::tempdir().unwrap();
         let profile = Profile::new(directory.path().into());
-        let (fingerprint, write) = (Digest([3; 32]), UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5; 9] });
+        let (fingerprint, write) = (
+            Digest([3; 32]),
+            UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5; 9], origin: Some((BucketId([6; 32]), 7)) },
+        );
         let store_write = || profile.store_unconfirmed_write(&NETWORK, &fingerprint, write.clone()).unwrap();
         let lock_write = || profile.lock_unconfirmed_write(&NETWORK, &fingerprint).unwrap();
         let stored = store_write();
@@ -309,6 +324,13 @@ mod tests {
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&path, bytes).unwrap();
         assert!(lock_write().is_none());
+    }
+
+    #[test]
+    fn unconfirmed_write_of_version_2_has_no_origin() {
+        let bytes = [&blake3::hash(b"blob").as_bytes()[..], &[4; 16], &[4, 0, 0, 0], b"blob"].concat();
+        let expected = UnconfirmedWrite { write_id: WriteId([4; 16]), blob: b"blob".into(), origin: None };
+        assert_eq!(decode_write(&bytes), Some(expected));
     }
 
     #[test]

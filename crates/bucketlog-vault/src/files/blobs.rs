@@ -1,5 +1,6 @@
 //! Encrypts an application's own blobs so that a revoked key cannot decrypt the later ones.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_client::ErrorKind;
@@ -7,6 +8,7 @@ use bytes::Bytes;
 
 use super::envelope::{BodyKind, is_file_entry};
 use super::error::{FileError, Result};
+use super::log::read_entry;
 use super::writer::KeyConfirmation;
 use super::{LogHead, Vault};
 use crate::{CipherError, MAX_PLAINTEXT_BYTES, VaultError};
@@ -27,8 +29,6 @@ pub struct EncryptedBlob {
 
 impl Vault {
     /// Encrypts `plaintext` for the members of the current policy. The caller appends the blob.
-    ///
-    /// In a bucket that is known to have had no revocation, the blob is that of [`crate::BlobCipher`].
     pub async fn encrypt_blob(&self, plaintext: &[u8]) -> Result<EncryptedBlob> {
         if plaintext.len() > MAX_PLAINTEXT_BYTES {
             return Err(CipherError::PlaintextTooLarge.into());
@@ -38,7 +38,7 @@ impl Vault {
             Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
-                let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_private_blob(link, plaintext));
+                let blob = self.0.initial_keyring.encrypt_private_blob(plaintext);
                 return Ok(EncryptedBlob { blob, is_private: true });
             }
         };
@@ -78,15 +78,32 @@ impl Vault {
         plaintext: &[u8],
     ) -> Result<Bytes> {
         // A bucket that was never shared needs no replay.
-        if !(head.has_initial_policy() && self.0.state.read().keyring.list_key_entries().is_empty()) {
-            self.confirm_head(confirmation, head).await?;
-            while !self.0.state.read().excludes_revocation(head.policy_hash) {
-                self.confirm_key().await?;
-                if let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_blob(link, plaintext)) {
-                    return Ok(blob);
-                }
+        if head.has_initial_policy()
+            && let Some(blob) = self.0.initial_keyring.encrypt_owner_blob(plaintext, !self.has_owner_key(head).await)
+        {
+            return Ok(blob);
+        }
+        self.confirm_head(confirmation, head).await?;
+        loop {
+            self.confirm_key().await?;
+            if let Some(blob) = self.0.state.read().keyring.encrypt_blob(plaintext) {
+                return Ok(blob);
             }
         }
-        Ok(self.0.data_cipher.encrypt_blob(plaintext)?.into())
+    }
+
+    /// Returns true if a metadata entry is known to have the owner key, which another network cannot derive after an
+    /// import. The first entry under that key is or follows such an entry, so any entry under it shows this.
+    async fn has_owner_key(&self, head: LogHead) -> bool {
+        let keyring = &self.0.initial_keyring;
+        if let Some((key, sequence)) = keyring.get_owner_key_id().zip(head.size.checked_sub(1))
+            && !self.0.has_owner_key.load(Ordering::Relaxed)
+            && let Ok(Ok(entry)) = tokio::time::timeout(HEAD_TIMEOUT, read_entry(&*self.0.log, sequence)).await
+            && keyring.open_header(&entry.blob).is_some_and(|header| header.key == key)
+        {
+            self.0.has_owner_key.store(true, Ordering::Relaxed);
+            self.run_blocking(|shared| shared.cache.mark_owner_key()).await;
+        }
+        self.0.has_owner_key.load(Ordering::Relaxed)
     }
 }

@@ -17,6 +17,7 @@ use super::envelope::Link;
 /// The size to which an eviction reduces the entries that are not needed for a start.
 const MAX_CACHE_BYTES: u64 = 256 << 20;
 const INDEX_NAME: &str = "index";
+const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
 /// Without a directory, it stores nothing.
 #[derive(Clone, Default)]
@@ -47,6 +48,15 @@ impl Cache {
 
     pub fn store_index(&self, index: &CacheIndex) {
         self.store_value(INDEX_NAME, index);
+    }
+
+    /// Records that a metadata entry of the log has the owner key.
+    pub fn mark_owner_key(&self) {
+        self.store_value(OWNER_KEY_MARKER_NAME, &true);
+    }
+
+    pub fn has_owner_key(&self) -> bool {
+        self.load_value(OWNER_KEY_MARKER_NAME) == Some(true)
     }
 
     pub fn load_entry(&self, sequence: u64) -> Option<StoredEntry> {

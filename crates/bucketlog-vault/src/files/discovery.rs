@@ -238,7 +238,9 @@ impl Search<'_> {
     }
 
     fn inspect_entry(&mut self, source: &EntrySource<'_>, entry: &StoredEntry) {
-        let link = source.keyring.open_header(&entry.blob).map(|header| header.link);
+        // An application appends its blobs itself, so their links may describe another log, as before an import.
+        let header = source.keyring.open_header(&entry.blob);
+        let link = header.filter(|header| !matches!(header.body_kind, BodyKind::Blob { .. })).map(|header| header.link);
         self.links
             .unchecked
             .extend(link.filter(|link| link.range.end <= entry.sequence).map(|link| (entry.author, link)));

@@ -59,7 +59,7 @@ pub trait EntryLog: Send + Sync + 'static {
         None
     }
 
-    /// Returns the network of [`Self::get_bucket_id`]. Equal IDs on two networks belong to different logs.
+    /// Returns the network that the entries are from. Equal bucket IDs on two networks belong to different logs.
     fn get_network_id(&self) -> Option<NetworkId> {
         None
     }
@@ -173,6 +173,10 @@ impl EntryLog for Bucket {
 }
 
 impl EntryLog for Archive {
+    fn get_network_id(&self) -> Option<NetworkId> {
+        Some(self.summary().network)
+    }
+
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
         future::ok(self.checkpoint().size).boxed()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::SigningKey;
@@ -72,6 +72,8 @@ pub(super) struct Shared {
     pub local_cipher: BlobCipher,
     /// The keyring of an empty log.
     pub initial_keyring: Keyring,
+    /// True if a metadata entry of the log is known to have the owner key.
+    pub has_owner_key: AtomicBool,
     pub cache: Cache,
     pub state: RwLock<Replica>,
     pub depth: Mutex<ReplayDepth>,
@@ -97,7 +99,12 @@ pub(super) struct Shared {
 impl Vault {
     /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
     pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
-        let (keyring, mut cache, mut device) = (Keyring::new(keys, access), Cache::default(), generate_u64().max(1));
+        let bucket = log.get_bucket_id().unwrap_or(access.bucket());
+        let keyring = match log.get_network_id() {
+            Some(network) => Keyring::for_bucket(keys, access, &network, bucket),
+            None => Keyring::new(keys, access),
+        };
+        let (mut cache, mut device) = (Cache::default(), generate_u64().max(1));
         if let Some(directory) = options.state_directory.clone() {
             let cache_directory =
                 directory.join(format!("cache-{:.16}", log.get_bucket_id().unwrap_or(access.bucket())));
@@ -115,6 +122,7 @@ impl Vault {
             data_cipher: BlobCipher::new(access),
             state: RwLock::new(Replica::new(keyring.clone())),
             initial_keyring: keyring,
+            has_owner_key: cache.has_owner_key().into(),
             cache,
             depth: Mutex::new(ReplayDepth::Current),
             key_confirmation: Mutex::default(),

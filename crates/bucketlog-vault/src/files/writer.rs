@@ -67,11 +67,12 @@ impl Vault {
 
     /// Lets newly granted keys decrypt the files. Call it after a grant; otherwise the next write does it.
     ///
-    /// It appends no key until the file key has been replaced, because an invitation carries the first one. It also
+    /// It appends no key while the log has none but the first, which an invitation carries. It also
     /// stores a snapshot if one is due, because the new device does not rely on those of other granted keys.
     pub async fn share_file_key(&self) -> Result<()> {
         self.refresh().await?;
-        if self.0.state.read().keyring.has_rotated() {
+        // A deletion may have removed the only metadata entry with the owner key.
+        if self.0.encrypt_with(|state, _| state.keyring.has_rotated() || state.last_deletion.is_some()) {
             self.confirm_key().await?;
         }
         self.store_snapshot_if_due().await;

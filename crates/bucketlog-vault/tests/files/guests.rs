@@ -207,7 +207,8 @@ async fn key_that_a_guest_withholds_from_the_owner_is_not_used() {
     // The owner's sealed key follows its public key.
     let offset = share.windows(32).position(|window| window == owner.0).unwrap();
     share[offset + 100] ^= 1;
-    guest.append_entry(&first_keyring, Link::default(), BodyKind::Keys, &share).await;
+    let blob = first_keyring.encrypt_with_first_key(Link::default(), BodyKind::Keys, &share);
+    guest.device.log.append_blob(blob).await.unwrap();
 
     let versions = save_two_versions(&writer.device).await;
     assert_versions(&bucket.open_device().await, &versions, "owner").await;

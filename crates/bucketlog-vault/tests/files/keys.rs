@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use bucketlog_proof::{EntryKind, Policy, PublicKey};
+use bucketlog_proof::policy::KeyAccess;
+use bucketlog_proof::{EntryKind, NetworkId, Policy, PublicKey};
 use bucketlog_vault::files::{EntryLog, FileError, VaultPath};
-use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault::{BlobCipher, Keys, RecoveryPhrase};
 use bucketlog_vault_core::envelope::{BodyKind, Link};
 use bucketlog_vault_core::keyring::Keyring;
 
-use crate::support::{MIB, TestBucket, generate_bytes, parse_path};
+use crate::support::{Device, MIB, TestBucket, generate_bytes, parse_path};
 
 fn get_public_key(phrase: &RecoveryPhrase) -> PublicKey {
     Keys::derive(phrase).signing_key().public_key()
@@ -136,4 +137,108 @@ async fn devices_that_replace_the_key_concurrently_each_do_so_once() {
     for index in 0..10 {
         assert!(device.read_remote(&index.to_string()).await == vec![index; 100_000]);
     }
+}
+
+/// Appends `plaintext` as `bucketlog append` does, and returns its sequence number.
+async fn append_plaintext(device: &Device, plaintext: &[u8]) -> u64 {
+    device.log.control.send_modify(|control| control.reports_policy_hash = true);
+    device.log.append_blob(device.vault.encrypt_blob(plaintext).await.unwrap().blob).await.unwrap()
+}
+
+async fn read_plaintext(bucket: &TestBucket, phrase: &RecoveryPhrase, sequence: u64) -> Vec<u8> {
+    let device = bucket.open_device_with(phrase, tempfile::tempdir().unwrap()).await;
+    let blob = bucket.entries.lock()[sequence as usize].blob.clone();
+    device.vault.decrypt_blob(sequence, &blob).await.unwrap()
+}
+
+/// Counts the entries from `start` on, other than key shares, that `phrase` decrypts with the data key and the log.
+fn count_decryptable_entries(bucket: &TestBucket, phrase: &RecoveryPhrase, start: usize) -> usize {
+    let (mut keyring, entries) = (Keyring::new(&Keys::derive(phrase), &bucket.get_access()), bucket.entries.lock());
+    entries.iter().for_each(|entry| keyring.apply_entry(entry));
+    let is_decryptable = |blob: &[u8]| {
+        BlobCipher::new(&bucket.get_access()).decrypt_blob(blob).is_ok()
+            || keyring.decrypt_entry(0, blob).is_ok_and(|(header, _)| !matches!(header.body_kind, BodyKind::Keys))
+    };
+    entries[start..].iter().filter(|entry| is_decryptable(&entry.blob)).count()
+}
+
+#[tokio::test]
+async fn data_key_decrypts_nothing_in_a_bucket_that_never_granted_its_holder() {
+    // After the import of an old archive, the log may have only grants although the holder was revoked.
+    for has_grant in [false, true] {
+        let (bucket, holder) = (TestBucket::new(), RecoveryPhrase::generate());
+        if has_grant {
+            bucket.set_policy(&Policy {
+                readers: vec![get_public_key(&RecoveryPhrase::generate())],
+                ..Policy::default()
+            });
+        }
+        let owner = bucket.open_device().await;
+        let sequence = append_plaintext(&owner, b"blob").await;
+        owner.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+        assert_eq!(count_decryptable_entries(&bucket, &holder, 0), 0, "has_grant {has_grant}");
+        assert_eq!(read_plaintext(&bucket, &bucket.phrase, sequence).await, b"blob");
+    }
+}
+
+#[tokio::test]
+async fn auditor_with_the_data_key_decrypts_nothing_later() {
+    let (bucket, phrase, mut policy) = (TestBucket::new(), RecoveryPhrase::generate(), Policy::default());
+    for access in [KeyAccess::Read, KeyAccess::Audit] {
+        policy.set_access(get_public_key(&phrase), Some(access));
+        bucket.set_policy(&policy);
+        let (owner, start) = (bucket.open_device().await, bucket.entries.lock().len());
+        append_plaintext(&owner, b"blob").await;
+        owner.vault.write_file(&parse_path("note"), format!("{access:?}"), None).await.unwrap();
+        assert_eq!(count_decryptable_entries(&bucket, &phrase, start) > 0, access == KeyAccess::Read);
+    }
+}
+
+#[tokio::test]
+async fn guest_decrypts_the_blobs_from_before_an_import_to_another_network() {
+    let (source, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
+    for index in 0..3 {
+        assert_eq!(append_plaintext(&source.open_device().await, &[index]).await, u64::from(index));
+    }
+    let bucket = TestBucket { network: NetworkId([2; 32]), ..source.copy_bucket() };
+    bucket.set_policy(&Policy { readers: vec![get_public_key(&phrase)], ..Policy::default() });
+    bucket.open_device().await.vault.share_file_key().await.unwrap();
+    for index in 0..3 {
+        assert_eq!(read_plaintext(&bucket, &phrase, index.into()).await, [index]);
+    }
+}
+
+#[tokio::test]
+async fn owner_reads_an_unshared_bucket_whose_key_entry_is_lost() {
+    let bucket = TestBucket::new();
+    bucket.open_device().await.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    bucket.entries.lock()[0].blob.clear();
+    assert_eq!(bucket.copy_bucket().open_device().await.read_remote("note").await, b"text");
+}
+
+#[tokio::test]
+async fn next_blob_shares_the_key_of_a_private_one() {
+    let (bucket, phrase) = (TestBucket::new(), RecoveryPhrase::generate());
+    bucket.set_policy(&Policy { readers: vec![get_public_key(&phrase)], ..Policy::default() });
+    let owner = bucket.open_device().await;
+    owner.log.set_offline(true);
+    let blob = owner.vault.encrypt_blob(b"private").await.unwrap().blob;
+    owner.log.set_offline(false);
+    let sequence = owner.log.append_blob(blob).await.unwrap();
+    append_plaintext(&owner, b"next").await;
+    assert_eq!(read_plaintext(&bucket, &phrase, sequence).await, b"private");
+}
+
+#[tokio::test]
+async fn link_of_a_blob_from_another_log_hides_no_file() {
+    let bucket = TestBucket::new();
+    let owner = bucket.open_device().await;
+    owner.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    let mut keyring = Keyring::new(&Keys::derive(&bucket.phrase), &bucket.get_access());
+    keyring.apply_entry(&bucket.entries.lock()[0]);
+    // Version 2 gave blobs a link. This one says that the log has no metadata.
+    let link = Link { range: 0..bucket.entries.lock().len() as u64, ..Link::default() };
+    let blob = keyring.encrypt_entry(link, BodyKind::Blob { recipients: Vec::new(), is_private: true }, b"blob");
+    owner.log.append_blob(blob.unwrap()).await.unwrap();
+    assert_eq!(bucket.open_device().await.list_remote().await, ["note"]);
 }

@@ -11,7 +11,7 @@ use bucketlog_client::{Error, Refusal, Source, UnavailableCause};
 use bucketlog_proof::deletion::Deletion;
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::market::LimitError;
-use bucketlog_proof::{BucketId, EntryKind, Policy, encode};
+use bucketlog_proof::{BucketId, EntryKind, NetworkId, Policy, encode};
 use bucketlog_vault::files::{
     Author, EntryLog, LogHead, PutReport, StoredEntry, SyncReport, Vault, VaultOptions, VaultPath,
 };
@@ -25,13 +25,15 @@ use tokio::sync::watch;
 
 pub const MIB: usize = 1 << 20;
 pub const RESERVE_BYTES: usize = 64 << 10;
-/// The reserve and its record come first.
-pub const FIRST_PACK: u64 = 2;
+/// The key entry, the reserve and its record come first.
+pub const FIRST_PACK: u64 = 3;
 
 /// One bucket and its owner's keys.
 pub struct TestBucket {
     pub entries: Arc<Mutex<Vec<StoredEntry>>>,
     pub phrase: RecoveryPhrase,
+    pub network: NetworkId,
+    pub bucket_index: u32,
 }
 
 /// One device's connection to a [`TestBucket`].
@@ -39,6 +41,9 @@ pub struct TestBucket {
 pub struct MemoryLog {
     entries: Arc<Mutex<Vec<StoredEntry>>>,
     author: Author,
+    network: NetworkId,
+    /// `None` for an archive.
+    pub bucket: Option<BucketId>,
     pub control: watch::Sender<Control>,
 }
 
@@ -64,11 +69,22 @@ pub struct Device {
 
 impl TestBucket {
     pub fn new() -> Self {
-        Self { entries: Arc::default(), phrase: RecoveryPhrase::generate() }
+        Self {
+            entries: Arc::default(),
+            phrase: RecoveryPhrase::generate(),
+            network: NetworkId([1; 32]),
+            bucket_index: 0,
+        }
+    }
+
+    /// Returns the owner's next bucket with a copy of the entries, as an import creates it.
+    pub fn copy_bucket(&self) -> Self {
+        let entries = Arc::new(Mutex::new(self.entries.lock().clone()));
+        Self { entries, phrase: self.phrase.clone(), network: self.network, bucket_index: self.bucket_index + 1 }
     }
 
     pub fn get_access(&self) -> BucketAccess {
-        Keys::derive(&self.phrase).derive_owner_access()
+        BucketAccess { bucket_index: self.bucket_index, ..Keys::derive(&self.phrase).derive_owner_access() }
     }
 
     pub async fn open_device(&self) -> Device {
@@ -78,7 +94,9 @@ impl TestBucket {
     pub async fn open_device_with(&self, phrase: &RecoveryPhrase, home: TempDir) -> Device {
         let key = Keys::derive(phrase).signing_key().public_key();
         let author = if *phrase == self.phrase { Author::Owner } else { Author::Granted(key) };
-        let log = MemoryLog { entries: self.entries.clone(), author, control: watch::Sender::default() };
+        let (network, bucket) = (self.network, Some(self.get_access().bucket()));
+        let log =
+            MemoryLog { entries: self.entries.clone(), author, network, bucket, control: watch::Sender::default() };
         let profile = home.path().join("profile");
         let options = VaultOptions {
             state_directory: Some(profile.clone()),
@@ -161,6 +179,14 @@ impl MemoryLog {
 }
 
 impl EntryLog for MemoryLog {
+    fn get_bucket_id(&self) -> Option<BucketId> {
+        self.bucket
+    }
+
+    fn get_network_id(&self) -> Option<NetworkId> {
+        Some(self.network)
+    }
+
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
         future::ready(self.admit_request().map(|()| self.entries.lock().len() as u64)).boxed()
     }

@@ -30,10 +30,10 @@ pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> 
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
 
-/// An auditor is a reader without the data key.
+/// An auditor is a reader that gets neither an invitation nor a file key.
 pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let (sequence, bucket) = (grant_access(&session, key, KeyAccess::Read).await?, session.bucket.id());
+    let (sequence, bucket) = (grant_access(&session, key, KeyAccess::Audit).await?, session.bucket.id());
     let text =
         format!("Granted in entry {sequence}. On the auditor's profile, run:\n  bucketlog audit --bucket {bucket}");
     context.print_result(json!({ "sequence": sequence, "bucket": bucket }), &text)
@@ -59,12 +59,22 @@ pub async fn list_grants(context: &Context) -> Result<()> {
     let owner = session.access.owner;
     let (deleters, writers): (Vec<_>, Vec<_>) =
         policy.writers.iter().copied().partition(|key| policy.may_delete(&owner, key));
-    let roles =
-        [("owner", &[owner][..]), ("writer, deleter", &deleters), ("writer", &writers), ("reader", &policy.readers)];
+    let (auditors, readers): (Vec<_>, Vec<_>) =
+        policy.readers.iter().copied().partition(|key| policy.is_auditor(&owner, key));
+    let roles = [
+        ("owner", &[owner][..]),
+        ("writer, deleter", &deleters),
+        ("writer", &writers),
+        ("reader", &readers),
+        ("auditor", &auditors),
+    ];
     let rows = roles.iter().flat_map(|(role, keys)| keys.iter().map(|key| [key.to_string(), role.to_string()]));
     let mut json = json!({ "owner": owner, "writers": policy.writers, "readers": policy.readers });
     if !deleters.is_empty() {
         json["deleters"] = json!(deleters);
+    }
+    if !auditors.is_empty() {
+        json["auditors"] = json!(auditors);
     }
     context.print_result(json, &format_table(["KEY", "ACCESS"], rows))
 }
@@ -86,7 +96,9 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
 /// Returns the policy entry's sequence number.
 async fn grant_access(session: &Session, key: PublicKey, access: KeyAccess) -> Result<u64> {
     let sequence = session.bucket.set_access(key, Some(access)).await?.sequence;
-    open_vault(session).await?.share_file_key().await.map_err(convert_error)?;
+    if access != KeyAccess::Audit {
+        open_vault(session).await?.share_file_key().await.map_err(convert_error)?;
+    }
     Ok(sequence)
 }
 

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use bucketlog_client::{Error, KeptReceipt, generate_write_id};
+use bucketlog_client::{Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::{EntryKind, Policy, ProviderId};
+use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId};
 use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, VaultOptions, is_file_entry};
-use bucketlog_vault::{BlobCipher, CipherError, Keys, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use bucketlog_vault::{BlobCipher, CipherError, Keys, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use futures::stream::{self, StreamExt};
 use serde_json::json;
 
 use super::archive::open_archive;
@@ -17,10 +18,13 @@ use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
 use super::switch::{check_not_replaced, run_on_current_bucket};
 use super::{SignalGuard, read_input};
-use crate::context::Context;
+use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_data};
 
 const MIN_POLICY_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time, an `append` of an unconfirmed write's bytes is as likely to be a new write as a retry.
+const MAX_RETRY_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+const HEADER_READ_CONCURRENCY: usize = 64;
 
 /// After a timeout or a crash the entry may still be saved. The profile keeps it until the result is printed, and the
 /// next append of the same plaintext submits that entry again, so a retry does not duplicate it.
@@ -35,13 +39,29 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     let vault = open_vault(&session).await?;
     let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(plaintext);
     let mut signals = SignalGuard::install()?;
-    let (locked, is_retry, is_private) = match session.profile.lock_unconfirmed_write(&session.network, &fingerprint)? {
+    let known_size = session.bucket.get_known_checkpoint().size;
+    let mut earlier = session.profile.lock_unconfirmed_write(&session.network, &fingerprint)?;
+    // An import gives its copies new write IDs, so the primaries of another bucket do not recognize a retry.
+    let may_be_imported = |locked: &mut LockedWrite| match locked.write.origin {
+        Some((bucket, _)) => bucket != session.bucket.id(),
+        None => session.access.bucket_index > 0,
+    };
+    if let Some(locked) = earlier.take_if(may_be_imported) {
+        let found = signals.run_until_signal(find_write(&session, &locked.write)).await;
+        match found.context("the write is not confirmed")? {
+            Some(position) => return report_append(context, &locked, position, Some(known_size), None),
+            None if locked.write.origin.is_some() => locked.remove_file()?,
+            None => earlier = Some(locked),
+        }
+    }
+    let (locked, is_retry, is_private) = match earlier {
         Some(locked) => (locked, true, true),
         None => {
             let encrypt = async { vault.encrypt_blob(plaintext).await.map_err(convert_error) };
             let EncryptedBlob { blob, is_private } =
                 signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
-            let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into() };
+            let origin = Some((session.bucket.id(), session.bucket.get_known_checkpoint().size));
+            let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin };
             (session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?, false, is_private)
         }
     };
@@ -59,11 +79,25 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     if !is_retry && result.as_ref().is_err_and(is_refused) {
         locked.remove_file()?;
     }
-    if result.as_ref().is_err_and(is_refused)
+    // A replaced bucket still confirms a retry, although its successor may lack the entry.
+    if result.as_ref().map_or_else(is_refused, |_| is_retry)
         && let Err(error) = check_not_replaced(&session).await
         && error.is::<FileError>()
     {
         return Err(error);
+    }
+    let is_expired = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(Error::Refused { refusal: Refusal::Expired { .. }, .. }))
+    };
+    // No primary saves the write ID any more, so the bytes need a new one unless the log has them.
+    if is_retry && result.as_ref().is_err_and(is_expired) {
+        let found = signals.run_until_signal(find_write(&session, &locked.write)).await;
+        if let Some(position) = found.context("the write is not confirmed")? {
+            return report_append(context, &locked, position, Some(known_size), None);
+        }
+        locked.remove_file()?;
+        drop(signals);
+        return Box::pin(append_plaintext(context, plaintext, receipt_file)).await;
     }
 
     // The exit code reports the append alone: a failure here must not cause a retry of a saved write.
@@ -83,10 +117,56 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     if is_private && let Err(error) = signals.run_until_signal(async { Ok(vault.share_blob_keys().await?) }).await {
         print_diagnostic(&format!("warning: other keys can decrypt this entry only after the next write: {error:#}"));
     }
-    let (sequence, checkpoint) = (saved.sequence, saved.checkpoint.checkpoint());
+    let position = (saved.sequence, *saved.checkpoint.checkpoint());
+    report_append(context, &locked, position, is_retry.then_some(known_size), receipt_path)
+}
+
+/// Returns the sequence number of the entry with the blob of `write`, and a checkpoint that includes it.
+async fn find_write(session: &Session, write: &UnconfirmedWrite) -> Result<Option<(u64, Checkpoint)>> {
+    check_not_replaced(session).await?;
+    let bucket = &session.bucket;
+    let checkpoint = bucket.head().await?.checkpoint;
+    let blob_hash = bucket.sign_blob(write.write_id, write.blob.clone().into())?.entry.header.blob_hash;
+    let match_entry = async |sequence| {
+        bucket.read_header(sequence).await.map(|header| (header.blob_hash == blob_hash).then_some(sequence))
+    };
+    let sequences = write.origin.map_or(0, |(_, size)| size)..checkpoint.size;
+    let mut matches = stream::iter(sequences).map(match_entry).buffered(HEADER_READ_CONCURRENCY);
+    while let Some(result) = matches.next().await {
+        match result {
+            Ok(Some(sequence)) => return Ok(Some((sequence, checkpoint))),
+            Ok(None) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
+}
+
+/// Prints the result and removes the write from the profile. For a retry, `retry_size` is the log size that the profile
+/// knew before the command.
+fn report_append(
+    context: &Context,
+    locked: &LockedWrite,
+    (sequence, checkpoint): (u64, Checkpoint),
+    retry_size: Option<u64>,
+    receipt_path: Option<String>,
+) -> Result<()> {
+    let age_us = generate_write_id().get_time_us().saturating_sub(locked.write.write_id.get_time_us());
+    if retry_size.is_some_and(|size| size > sequence + 1) && Duration::from_micros(age_us) > MAX_RETRY_AGE {
+        locked.remove_file()?;
+        bail!(
+            "nothing was appended: an unconfirmed `append` of the same bytes, over a day ago, is already saved as entry \
+             {sequence}; if this is a new write and not its retry, run the command again"
+        );
+    }
+    let (Checkpoint { size, root, .. }, is_retry) = (checkpoint, retry_size.is_some());
     let json =
-        json!({ "sequence": sequence, "size": checkpoint.size, "root": checkpoint.root, "receipt": receipt_path });
-    let text = format!("Saved as entry {sequence}.\nCheckpoint: size {}, root {}", checkpoint.size, checkpoint.root);
+        json!({ "sequence": sequence, "size": size, "root": root, "receipt": receipt_path, "is_retry": is_retry });
+    let mut text = format!("Saved as entry {sequence}.\nCheckpoint: size {size}, root {root}");
+    if is_retry {
+        text +=
+            "\nThis is the entry of an earlier, unconfirmed `append` of the same bytes. Run it again to add another.";
+    }
     context.print_result(json, &text).with_context(|| format!("the write is saved as entry {sequence}"))?;
     locked.remove_file().with_context(|| format!("the write is saved as entry {sequence}"))
 }

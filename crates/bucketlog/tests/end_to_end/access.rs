@@ -94,8 +94,9 @@ fn grant_and_revoke_control_appends_and_reads() {
     device.assert_failure(&["append", "-"], b"denied", 1, "not authorized");
 
     owner.user.get_json(&["grant", &key]);
-    assert_eq!(device.append_blob(b"from the device"), 3);
-    assert_eq!(owner.user.read_blob(3), b"from the device");
+    // A key entry follows each grant.
+    assert_eq!(device.append_blob(b"from the device"), 5);
+    assert_eq!(owner.user.read_blob(5), b"from the device");
     device.assert_failure(&["revoke", &key], b"", 1, "only the bucket's owner");
 
     let sequence = owner.user.get_json(&["revoke", &key])["sequence"].as_u64().unwrap();

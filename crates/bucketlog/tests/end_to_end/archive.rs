@@ -60,7 +60,7 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     importer.get_stdout(&["import", file], phrase.as_bytes());
     assert_eq!(importer.get_json(&["import", file])["resumed_count"], 6);
     assert!((0..).zip(&blobs).all(|(sequence, blob)| importer.read_blob(sequence) == *blob));
-    // A policy entry and a key entry replace the data key, which a grant on the first network may have revealed.
+    // A policy entry and a key entry replace the owner key, which a grant on the first network may have revealed.
     assert_eq!(importer.append_blob(b"next"), 8);
     let keys = Keys::derive(&phrase.parse().unwrap());
     let can_decrypt = |sequence| {
@@ -71,7 +71,7 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
             cipher.decrypt_blob(&entry.blob).is_ok()
         }
     };
-    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(8).await] }), [true, false]);
+    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(8).await] }), [false, false]);
     assert_eq!(importer.read_blob(8), b"next");
 }
 

@@ -85,7 +85,8 @@ fn stored_ledger_providers_profile_and_archive_open() {
     }
     assert_eq!(user.get_stdout(&["get", "kept", "-"], b""), FILE_CONTENTS);
     user.get_stdout(&["verify", "-"], &user.get_stdout(&["continuity"], b""));
-    assert_eq!(user.append_blob(b"new blob"), expected["head"]["size"]);
+    // The bucket is shared, so a key entry precedes the blob.
+    assert_eq!(user.append_blob(b"new blob") - 1, expected["head"]["size"]);
 }
 
 #[test]

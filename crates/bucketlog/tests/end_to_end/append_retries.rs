@@ -1,0 +1,53 @@
+//! An `append` of the same bytes as an earlier one that is not confirmed.
+
+use bucketlog_client::generate_write_id;
+use bucketlog_proof::WriteId;
+use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
+
+use crate::harness::{Owner, TestCluster, block_on};
+use crate::migration_sdk::create_client;
+
+/// Leaves the profile and bucket 0 as an `append` of `plaintext` does that is killed before it prints its result.
+fn store_unconfirmed_write(cluster: &TestCluster, owner: &Owner, plaintext: &[u8], write_id: WriteId, is_saved: bool) {
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
+    let cipher = BlobCipher::new(&access);
+    let blob = cipher.encrypt_blob(plaintext).unwrap();
+    let write = UnconfirmedWrite { write_id, blob: blob.clone(), origin: Some((access.bucket(), 0)) };
+    let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
+    profile.store_unconfirmed_write(&network, &cipher.compute_fingerprint(plaintext), write).unwrap();
+    if is_saved {
+        block_on(async {
+            let bucket = create_client(cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+            bucket.submit(bucket.sign_blob(write_id, blob.into()).unwrap()).await.unwrap().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn retry_after_an_import_is_stored_exactly_once() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    store_unconfirmed_write(&cluster, &owner, b"saved", generate_write_id(), true);
+    store_unconfirmed_write(&cluster, &owner, b"unsent", generate_write_id(), false);
+    owner.user.get_json(&["export", "archive"]);
+    owner.user.get_json(&["import", "archive"]);
+    let size = owner.user.get_json(&["head"])["size"].as_u64().unwrap();
+    assert_eq!(owner.user.append_blob(b"saved"), 0);
+    assert_eq!(owner.user.get_json(&["head"])["size"], size);
+    assert_eq!(owner.user.read_blob(owner.user.append_blob(b"unsent")), b"unsent");
+}
+
+#[test]
+fn append_that_may_be_a_retry_is_never_merged_silently() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    let old_write_id = WriteId::from_time(generate_write_id().get_time_us() - 30 * 86_400_000_000, rand::random());
+    store_unconfirmed_write(&cluster, &owner, b"locked", old_write_id, true);
+    store_unconfirmed_write(&cluster, &owner, b"unlocked", generate_write_id(), true);
+    let result: serde_json::Value =
+        serde_json::from_slice(&owner.user.get_stdout(&["--json", "append", "-"], b"unlocked")).unwrap();
+    assert!(result["sequence"] == 1 && result["is_retry"] == true, "{result}");
+    owner.user.assert_failure(&["append", "-"], b"locked", 1, "already saved as entry 0");
+    assert_eq!(owner.user.append_blob(b"locked"), 2);
+}
