@@ -113,8 +113,8 @@ impl Vault {
             device = run_blocking(prepare).await?;
         }
         let vault = Self(Arc::new(Shared {
+            tree_states: StateStore::new(&options, &log),
             log: Box::new(log),
-            tree_states: StateStore::new(&options),
             local_cipher: keys.create_local_cipher(),
             options,
             signing_key: keys.signing_key().clone(),

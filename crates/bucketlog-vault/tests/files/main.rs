@@ -1,5 +1,6 @@
 //! File operations of several devices on one in-memory log, which can fail or pause any append.
 
+mod bases;
 mod collection;
 mod documents;
 mod guests;

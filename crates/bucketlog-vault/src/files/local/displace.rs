@@ -64,8 +64,12 @@ pub(in crate::files) struct Displacer {
 
 impl Displacer {
     pub fn new() -> Self {
-        let subdirectory_name = format!("{}-{:08x}", read_clock().seconds, rand::random::<u32>());
-        Self { subdirectory_name, kept_files: Vec::new(), has_returned_file: false }
+        Self { subdirectory_name: generate_subdirectory_name(), kept_files: Vec::new(), has_returned_file: false }
+    }
+
+    /// Lets the pass keep a second file of the same path.
+    pub fn start_subdirectory(&mut self) {
+        self.subdirectory_name = generate_subdirectory_name();
     }
 
     /// Removes the file or link `path` if it equals `expected`, and returns true if it did. With `kept_root`, an
@@ -218,6 +222,10 @@ pub(in crate::files) fn replace_file(
 /// Returns true if the item with `content_id` is no longer at `staged_path`. A directory is never exchanged.
 pub(in crate::files) fn is_installed(staged_path: &Path, content_id: ContentId) -> io::Result<bool> {
     Ok(read_node(staged_path)?.is_none_or(|node| !node.is_directory() && node.content.compute_id() != content_id))
+}
+
+fn generate_subdirectory_name() -> String {
+    format!("{}-{:08x}", read_clock().seconds, rand::random::<u32>())
 }
 
 fn read_content_id(path: &Path) -> io::Result<Option<ContentId>> {

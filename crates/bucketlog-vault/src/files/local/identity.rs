@@ -18,6 +18,9 @@ const TIME_RESOLUTION_SECONDS: u64 = 2;
 
 /// Values of `f_type` in statfs(2).
 const BTRFS: u32 = 0x9123_683e;
+const EXT4: u32 = 0xef53;
+/// These two, XFS, F2FS and ZFS, where every write, rename or removal sets a change time from the local clock.
+const TYPES_WITH_CHANGE_TIMES: [u32; 5] = [BTRFS, EXT4, 0x5846_5342, 0xf2f5_2010, 0x2fc1_2fc1];
 /// FAT, exFAT and FUSE, whose inode numbers may change with each mount.
 const TYPES_WITHOUT_STABLE_INODES: [u32; 3] = [0x4d44, 0x2011_bab0, 0x6573_5546];
 /// tmpfs and ramfs, where a write through a shared mapping may never update the file's times.
@@ -62,13 +65,36 @@ pub(in crate::files) fn is_within_resolution(left: Timestamp, right: Timestamp) 
     left.seconds.abs_diff(right.seconds) <= TIME_RESOLUTION_SECONDS
 }
 
+/// Returns true if `local` is `stored`, as far as the trailing zeros of `local` allow that a file system has rounded it.
+pub(in crate::files) fn is_same_time(stored: Timestamp, local: Timestamp) -> bool {
+    let to_nanoseconds = |time: Timestamp| i128::from(time.seconds) * 1_000_000_000 + i128::from(time.nanoseconds);
+    let resolution = match local.nanoseconds {
+        0 => TIME_RESOLUTION_SECONDS as u32 * 1_000_000_000,
+        fraction => {
+            (0..9).map(|exponent| 10_u32.pow(exponent)).rfind(|unit| fraction.is_multiple_of(*unit)).unwrap_or(1)
+        }
+    };
+    to_nanoseconds(stored).abs_diff(to_nanoseconds(local)) < resolution.into()
+}
+
+/// Returns [`Fingerprint::changed`], if the file system maintains it.
+pub(in crate::files) fn read_change_time(path: &Path) -> Option<Timestamp> {
+    #[cfg(test)]
+    if let Some(machine) = simulation::get_machine() {
+        return machine.image_time.get();
+    }
+    let metadata = path.symlink_metadata().ok()?;
+    let file_system = read_file_system_type(if metadata.is_dir() { path } else { path.parent()? }).ok()?;
+    TYPES_WITH_CHANGE_TIMES.contains(&file_system).then(|| Fingerprint::new(&metadata).changed)
+}
+
 /// Identifies a directory across renames and mounts. A field is `None` if the file system does not store it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(in crate::files) struct DirectoryId {
     pub inode: Option<u64>,
     pub created: Option<Timestamp>,
-    /// A btrfs snapshot copies the other two fields.
-    subvolume: Option<u64>,
+    /// The `f_fsid`. A btrfs snapshot copies the other two fields, and the roots of two ext4 disks may share them.
+    volume: Option<u64>,
 }
 
 impl DirectoryId {
@@ -77,8 +103,29 @@ impl DirectoryId {
         Ok(Self {
             inode: (!TYPES_WITHOUT_STABLE_INODES.contains(&file_system)).then(|| metadata.ino()),
             created: metadata.created().ok().map(Timestamp::from_system_time).filter(|time| time.seconds > 0),
-            subvolume: if file_system == BTRFS { Some(rustix::fs::statvfs(directory)?.f_fsid) } else { None },
+            volume: if [BTRFS, EXT4].contains(&file_system) {
+                Some(rustix::fs::statvfs(directory)?.f_fsid)
+            } else {
+                None
+            },
         })
+    }
+
+    /// Returns the ID of `path` if it is a mount point.
+    pub fn read_mount_point(path: &Path) -> io::Result<Option<Self>> {
+        let is_mount_point =
+            path.is_dir() && Mount::read(path, None)?.id != Mount::read(path.parent().unwrap_or(path), None)?.id;
+        is_mount_point.then(|| Self::read(path)).transpose()
+    }
+
+    /// Returns the ID that `directory` had in version 2 of the sync state.
+    pub fn to_version_2(self, directory: &Path) -> io::Result<Self> {
+        Ok(if read_file_system_type(directory)? == EXT4 { Self { volume: None, ..self } } else { self })
+    }
+
+    /// Compares an ID from a state, which in version 2 had no `volume` on ext4.
+    pub fn matches(&self, current: &Self) -> bool {
+        *current == Self { volume: self.volume.or(current.volume), ..*self }
     }
 
     /// Fails if `directory` no longer has this ID.

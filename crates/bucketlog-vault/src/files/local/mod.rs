@@ -17,7 +17,9 @@ pub(super) use self::disk::{
 };
 pub use self::displace::LocalCopy;
 pub(super) use self::displace::{Displacer, Replacement, begin_replacements, is_installed, replace_file};
-pub(super) use self::identity::{DirectoryId, Fingerprint, is_within_resolution, read_clock};
+pub(super) use self::identity::{
+    DirectoryId, Fingerprint, is_same_time, is_within_resolution, read_change_time, read_clock,
+};
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
 use super::VaultPath;

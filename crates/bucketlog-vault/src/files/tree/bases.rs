@@ -1,14 +1,15 @@
 //! Corrects the synced tree where it lags behind the other two trees, or describes another log or disk. It performs no
 //! I/O.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use super::Command;
 use super::synced::{Base, Intent, SyncedTree, Update};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
-use crate::files::local::{LocalItem, LocalTree, is_within_resolution};
-use crate::files::{Item, NodeSummary, VaultPath};
+use crate::files::local::{LocalItem, LocalTree, is_same_time};
+use crate::files::{NodeSummary, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved.
@@ -18,9 +19,17 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
         let base = match intent {
-            Intent::Compare | Intent::ConfirmRename { .. } | Intent::RestoreRemoteMode(_) => continue,
+            Intent::Compare
+            | Intent::ConfirmRename { .. }
+            | Intent::RestoreRemoteMode(_)
+            | Intent::ConfirmRemoval
+            | Intent::RestoredVersion(_) => continue,
             Intent::Upload { base, node } => {
-                let to_base = |version| Base { version, content_version: version, ..base.clone() };
+                let to_base = |version| Base {
+                    version,
+                    content_version: find_content_version(remote, synced, path, version),
+                    ..base.clone()
+                };
                 let uploaded = find_upload(remote, path, base, *node).map(to_base);
                 if let Some((previous, uploaded)) = state.base.as_ref().zip(uploaded.as_ref()) {
                     modes.extend(
@@ -84,8 +93,9 @@ pub(super) fn find_upload(remote: &Catalog, path: &VaultPath, base: &Base, node:
     remote.list_summaries(path).into_iter().find(is_upload).map(|summary| summary.number)
 }
 
-/// Removes the versions that are not in the log from the bases, as after the import of an older archive. The contents
-/// or modes of those versions then count as local changes.
+/// Corrects the bases that are not in the log, as after the import of an older archive. Such a base becomes the version
+/// with its contents that the archive has or another device has stored again. Without one, its contents count as a
+/// local change.
 pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &mut SyncedTree) {
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
@@ -94,24 +104,29 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &
     let unknown: Vec<_> =
         synced.walk_bases(root).filter(is_unknown).map(|(path, base)| (path.clone(), base.clone())).collect();
     for (path, base) in unknown {
-        let base = Base { version: base.content_version, ..base };
-        let to_base = |NodeSummary { mode, .. }| match mode == base.remote_mode {
-            true => base.clone(),
-            false => Base { remote_mode: mode, local_mode: mode, ..base.clone() },
+        let to_base = |summary: VersionSummary| {
+            let base = Base { version: summary.number, ..base.clone() };
+            let mode = summary.node.filter(|node| node.content_id == base.content_id)?.mode;
+            find_summary(remote, &path, &base).filter(|_| base.version >= base.content_version)?;
+            Some(if mode == base.remote_mode { base } else { Base { remote_mode: mode, local_mode: mode, ..base } })
         };
-        synced.set_base(&path, find_summary(remote, &path, &base).and_then(|summary| summary.node).map(to_base));
+        synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base));
     }
 }
 
-/// Returns the [`Base::content_version`] of `item`, as far as the history is loaded.
-pub(super) fn find_content_version(remote: &Catalog, item: &Item) -> u64 {
-    let content_id = Some(item.node.content.compute_id());
-    let summaries =
-        remote.list_summaries(&item.path).into_iter().rev().skip_while(|summary| summary.number > item.version);
-    summaries
-        .take_while(|summary| summary.node.map(|node| node.content_id) == content_id)
-        .last()
-        .map_or(item.version, |summary| summary.number)
+/// Returns the [`Base::content_version`] of the version number `version` of `path`.
+pub(super) fn find_content_version(remote: &Catalog, synced: &SyncedTree, path: &VaultPath, version: u64) -> u64 {
+    let mut summaries = remote.list_summaries(path);
+    summaries.retain(|summary| summary.number <= version);
+    let get_content_id = |summary: &VersionSummary| summary.node.map(|node| node.content_id);
+    let is_equal = |summary: &VersionSummary| get_content_id(summary) == summaries.last().and_then(get_content_id);
+    let write_index = summaries.iter().rposition(|summary| !is_equal(summary)).map_or(0, |index| index + 1);
+    let write_version = summaries.get(write_index).map_or(version, |summary| summary.number);
+    match summaries[..write_index].iter().rfind(|summary| is_equal(summary)) {
+        Some(earlier) => write_version.min(earlier.number + 1),
+        None if synced.has_history => 0,
+        None => write_version,
+    }
 }
 
 pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> Option<VersionSummary> {
@@ -121,7 +136,7 @@ pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> O
 }
 
 /// Gives a base to each local item that equals a version which the synced tree cannot know, as with a profile from a
-/// backup. Such an item is no edit.
+/// backup. Such an item is no edit. Outside a copy, it must also have the version's time, as a download does.
 ///
 /// The bases below `copies` are those of other directories. A missing or different item there is no change of its
 /// base, and may equal any version.
@@ -138,7 +153,18 @@ pub(super) fn infer_bases(
             |item: &LocalItem| Base { local_mode: item.node.mode, remote_mode: item.node.mode, ..base.clone() };
         bases.push((path.clone(), local.items.get(path).filter(|item| has_content(item, base)).map(to_base)));
     }
-    let mut inferred_parents = BTreeSet::new();
+    let list_moved_contents = || {
+        let is_gone = |(path, base): &(&VaultPath, &Base)| match local.items.get(*path) {
+            Some(item) => !has_content(item, base),
+            None => local.is_known_absent(path, false),
+        };
+        // If the vault has lost the source too, an earlier pass may have applied that rename.
+        let is_stored = |(path, base): &(&VaultPath, &Base)| find_remote_edit(remote, path, base).is_none();
+        let bases = synced.walk_bases(&local.mapping.remote).filter(is_gone).filter(is_stored);
+        bases.map(|(_, base)| base.content_id).collect::<BTreeSet<_>>()
+    };
+    let (moved_contents, mut inferred_parents, mut unconfirmed_paths) =
+        (LazyCell::new(list_moved_contents), BTreeSet::new(), Vec::new());
     for (path, item) in local.items.iter().rev() {
         let current = remote.get_current(path);
         if current.is_some_and(|(_, node)| node.content == item.node.content) {
@@ -147,29 +173,31 @@ pub(super) fn infer_bases(
         let first_unsynced_version = match synced.get_base(path) {
             Some(base) if has_content(item, base) => continue,
             // An earlier version is the user's choice, as when a conflict copy is renamed over its original.
-            Some(base) => base.version.saturating_add(1).max(synced.first_unsynced_version()),
+            Some(base) => base.version.saturating_add(1).max(synced.get_first_unsynced_version(path)),
             None if *path == local.mapping.remote => continue,
-            None => synced.first_unsynced_version(),
+            None => synced.get_first_unsynced_version(path),
         };
         let is_in_copy = !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path));
-        // Equal contents alone must not remove a new file, such as an empty one, or keep `put` from storing it.
-        let needs_time = (current.is_none() && !item.node.is_directory() || command == Command::Put)
+        // Equal contents alone must not revert an edit, remove a new file, or keep `put` from storing it.
+        let needs_time = (!is_in_copy || current.is_none() && !item.node.is_directory() || command == Command::Put)
             && !inferred_parents.contains(path);
         let to_base = |summary: VersionSummary| {
-            let is_unsynced = summary.number >= first_unsynced_version;
-            let node = summary.node.filter(|_| is_unsynced || is_in_copy)?;
+            let node = summary.node.filter(|_| summary.number >= first_unsynced_version || is_in_copy)?;
             let is_equal = node.content_id == item.node.content.compute_id()
-                && (!needs_time || is_within_resolution(node.modified, item.node.modified));
-            let is_inferred = first_unsynced_version == 0 || !is_unsynced;
-            is_equal.then(|| Base { is_inferred, ..Base::for_copy(summary.number, node, item) })
+                && (!needs_time || is_same_time(node.modified, item.node.modified))
+                && (is_in_copy || item.node.is_directory() || !moved_contents.contains(&node.content_id));
+            let content_version = is_equal.then(|| find_content_version(remote, synced, path, summary.number))?;
+            Some(Base { is_inferred: true, content_version, ..Base::for_copy(summary.number, node, item) })
         };
         let base = remote.list_summaries(path).into_iter().rev().find_map(to_base);
         inferred_parents.extend(base.as_ref().and_then(|_| path.parent()));
+        unconfirmed_paths.extend((base.is_some() && !is_in_copy).then_some(path));
         if base.is_some() || is_in_copy {
             bases.push((path.clone(), base));
         }
     }
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
+    unconfirmed_paths.into_iter().for_each(|path| synced.set_intent(path, Some(Intent::ConfirmRemoval)));
 }
 
 /// Returns the number of the first version after `base` that has other contents or is a removal.

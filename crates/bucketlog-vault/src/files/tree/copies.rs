@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Command;
-use super::bases::{find_upload, has_content};
+use super::bases::{find_content_version, find_upload, has_content};
 use super::synced::{Base, Intent, PathState, SyncedTree, Update};
 use crate::files::catalog::{Catalog, ContentId, VersionSummary};
 use crate::files::local::LocalTree;
@@ -19,6 +19,11 @@ pub(super) fn check_mounts(
     synced: &mut SyncedTree,
     command: Command,
 ) -> BTreeSet<VaultPath> {
+    for (path, id) in local.items.iter().filter_map(|(path, item)| Some((path, item.mount.as_ref()?))) {
+        if synced.get_mount(path).is_some_and(|stored| stored.matches(id)) {
+            synced.set_mount(path, id.clone());
+        }
+    }
     let root = &local.mapping.remote;
     let former = synced.walk_tree(root).filter(|(_, state)| state.mount.is_some()).map(|(path, _)| path);
     let current = local.items.iter().filter(|(_, item)| item.mount.is_some()).map(|(path, _)| path);
@@ -99,8 +104,9 @@ pub(super) fn inherit_bases(
         // An import may have dropped the base's own version.
         let to_base = |summary: VersionSummary| {
             let node = summary.node.filter(|node| node.content_id == inherited.content_id)?;
-            let base = Base { content_version, ..Base::for_copy(summary.number, node, item) };
-            (summary.number >= content_version).then_some(base)
+            let version = Some(summary.number).filter(|version| *version >= content_version)?;
+            let content_version = find_content_version(remote, synced, path, version);
+            Some(Base { content_version, ..Base::for_copy(version, node, item) })
         };
         let inferred = synced.get_base(path).map(|base| Base { is_inferred: false, ..base.clone() });
         if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base).or(inferred) {

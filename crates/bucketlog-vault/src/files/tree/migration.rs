@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use bucketlog_proof::{Digest, decode, encode};
 
 use super::state::SyncState;
-use super::synced::Base;
+use super::synced::{Base, Update};
 use crate::files::catalog::Catalog;
 use crate::files::frames::{open_locked, read_frames};
 use crate::files::local::{Fingerprint, PathMapping};
@@ -44,6 +44,9 @@ pub(super) fn find_version_1_file(state_directory: &Path, state: &SyncState) -> 
 pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalog) -> io::Result<()> {
     let versions =
         if state.is_put_state() { list_seen_versions(path, catalog)? } else { list_synced_versions(path, state)? };
+    let first_unsynced_version = versions.iter().map(|(_, version)| version.saturating_add(1)).max();
+    let root = if state.is_put_state() { VaultPath::default() } else { state.root.mapping.remote.clone() };
+    first_unsynced_version.inspect(|version| state.tree.add_update(Update::FirstUnsyncedVersion(root, *version)));
     for (path, version) in versions {
         let summary = catalog.list_summaries(&path).into_iter().rfind(|summary| summary.number == version);
         state.tree.set_base(&path, summary.and_then(|summary| Some(Base::from_version(version, summary.node?))));
@@ -83,7 +86,7 @@ fn list_seen_versions(path: &Path, catalog: &Catalog) -> io::Result<Vec<(VaultPa
     Ok(seen)
 }
 
-/// Decodes `bytes` as each format of the sync state. A tree of version 2 must survive its compaction.
+/// Decodes `bytes` as each format of the sync state. A tree of version 2 or 3 must survive its compaction.
 #[cfg(feature = "fuzzing")]
 pub fn decode_sync_state(bytes: &[u8]) {
     let compact = |updates: Vec<super::synced::Update>| {

@@ -1,11 +1,13 @@
 //! `sync`, `put` and `get`. Each compares three trees: the *remote* tree in the catalog, the *local* tree on disk, and
 //! the *synced* tree, which holds the version that each local path derives from.
 //!
-//! A pass scans the disk, corrects the synced tree (`bases`, `copies`), decides (`plan`), and executes (`push`, `pull`). It stores
+//! A pass scans the disk, corrects the synced tree (`correction`), decides (`plan`), and executes (`push`, `pull`). It stores
 //! an intent before each change, so it can stop anywhere. See `journal/sync-three-trees.md`.
 
 mod bases;
 mod copies;
+mod correction;
+mod disks;
 mod download;
 mod get;
 mod migration;

@@ -5,23 +5,20 @@ use std::error::Error as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use itertools::{EitherOrBoth, iproduct, merge_join_by};
+use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
-use super::bases::{has_content, infer_bases, remove_unknown_bases, resolve_intents};
-use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
+use super::bases::has_content;
 use super::migration::{find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
 use super::state::SyncState;
 use super::subtree::Subtrees;
-use super::synced::{PathState, Update};
+use super::synced::PathState;
 use super::{Command, SyncReport};
 use crate::files::discovery::ReplayDepth;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{
-    Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths, read_clock,
-};
+use crate::files::local::{Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths};
 use crate::files::vault::Shared;
 use crate::files::{SkipReason, Skipped, Vault, VaultPath};
 
@@ -63,12 +60,13 @@ impl Pass {
         let root = mapping.clone();
         let open_state = move |shared: &Shared| SyncState::open(&shared.tree_states, &root, is_directory, command);
         let mut state = vault.run_blocking(open_state).await?;
+        state.tree.compared_root = mapping.remote.clone();
         let version_1_file =
             vault.0.options.state_directory.as_ref().and_then(|path| find_version_1_file(path, &state));
         // Another process may have advanced the state while this one waited for its lock.
-        if version_1_file.is_some() || state.tree.first_unsynced_version() > vault.0.state.read().log_size {
-            let log_size = vault.refresh_history().await?;
-            state.tree.add_update(Update::FirstUnsyncedVersion(log_size.min(state.tree.first_unsynced_version())));
+        let log_size = vault.0.state.read().log_size;
+        if version_1_file.is_some() || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty() {
+            state.tree.lower_first_unsynced_version(&VaultPath::default(), vault.refresh_history().await?);
         }
         let scan_tree = move |shared: &Shared| {
             if let Some(path) = version_1_file {
@@ -81,6 +79,7 @@ impl Pass {
                 || LocalTree::scan(&mapping, selection.clone(), shared.options.excluded_directory.as_deref());
             let local = scan_directory()?;
             state.root.check_identity()?;
+            state.merge_nested_states(&shared.tree_states, &local)?;
             let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {
                 command,
@@ -122,8 +121,7 @@ impl Pass {
         }
         let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
         self.read_files(paths, ReadMode::Hash).await?;
-        self.run_step(|trees, shared| trees.correct_bases(shared)).await;
-        Ok(())
+        self.run_step(|trees, shared| trees.correct_bases(shared)).await
     }
 
     /// Plans `sync` or `put`, and records the paths that are equal on both sides.
@@ -225,7 +223,7 @@ impl Trees {
     }
 
     /// Makes the next save flush the user's changes. If a power loss reverted one after that, it would count as an edit.
-    fn flush_changes_before_save(&mut self) {
+    pub fn flush_changes_before_save(&mut self) {
         let (local, synced) = (&self.local, &self.state.tree);
         let get_changed_path = |pair: EitherOrBoth<(&VaultPath, &LocalItem), (&VaultPath, &PathState)>| {
             let (path, is_changed) = match pair {
@@ -241,47 +239,5 @@ impl Trees {
             merge_join_by(&local.items, synced.walk_tree(&local.mapping.remote), |left, right| left.0.cmp(right.0));
         let paths: Vec<PathBuf> = pairs.filter_map(get_changed_path).collect();
         paths.into_iter().for_each(|path| self.state.flush_before_save(path));
-    }
-
-    fn correct_bases(&mut self, shared: &Shared) {
-        self.flush_changes_before_save();
-        let (remote, local, synced) = (&shared.state.read().catalog, &mut self.local, &mut self.state.tree);
-        let root = local.mapping.remote.clone();
-        // This comes first, because an unmounted disk shows nothing about the intents below it.
-        let mut copies = check_mounts(remote, local, synced, self.command);
-        resolve_intents(remote, local, synced);
-        remove_unknown_bases(remote, &root, synced);
-        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
-        let is_first_sync = self.command == Command::Sync && synced.first_unsynced_version() == 0;
-        match self.command {
-            Command::Put | Command::Sync if has_remote_tree => {
-                copies.extend(is_first_sync.then(|| root.clone()));
-                copies.append(&mut update_uncompared_paths(local, synced, &copies));
-                infer_bases(remote, local, synced, self.command, &copies);
-                if !copies.is_empty() && local.items.len() > 1 {
-                    let others = shared.tree_states.load_synchronized_trees(&root);
-                    for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), &copies) {
-                        inherit_bases(remote, local, synced, other, copy);
-                    }
-                    for copy in &copies {
-                        mark_missing_paths(
-                            remote,
-                            local,
-                            synced,
-                            others.iter().map(|other| &other.0),
-                            copy,
-                            read_clock(),
-                        );
-                    }
-                }
-                resolve_missing_paths(remote, local, synced, self.command);
-            }
-            Command::Put => synced.clear_tree(&root),
-            // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
-            Command::Get if synced.first_unsynced_version() == 0 => {
-                update_uncompared_paths(local, synced, &[root].into());
-            }
-            _ => {}
-        }
     }
 }

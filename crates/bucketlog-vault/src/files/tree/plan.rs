@@ -12,7 +12,7 @@ use super::bases::{find_content_version, find_copy_removal, find_remote_edit, fi
 use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
-use crate::files::local::{LocalItem, LocalTree, OWNER_ACCESS};
+use crate::files::local::{LocalItem, LocalTree, OWNER_ACCESS, is_same_time};
 use crate::files::record::MODE_MASK;
 use crate::files::{Content, Item, Node, SkipReason, VaultPath};
 
@@ -108,15 +108,9 @@ pub(super) fn plan_restore(remote: &Catalog, local: &LocalTree, synced: &SyncedT
             plan.local_attributes.push((item, mode));
             continue;
         }
-        let is_stored = |node: &Node| {
-            let content_id = node.content.compute_id();
-            let has_content = |summary: &VersionSummary| summary.node.is_some_and(|node| node.content_id == content_id);
-            synced.get_base(&item.path).is_some_and(|base| base.content_id == content_id && !base.is_inferred)
-                || remote.list_summaries(&item.path).iter().any(|summary| summary.is_restorable && has_content(summary))
-        };
-        let keeps_copy = !local_node.is_none_or(is_stored);
+        let keeps_copy = local_node.is_some_and(|node| is_local_edit(remote, synced, &item.path, node));
         plan.downloads.push(PlannedDownload {
-            content_version: find_content_version(remote, &item),
+            content_version: find_content_version(remote, synced, &item.path, item.version),
             item,
             keeps_copy,
             follows_conflict: false,
@@ -124,6 +118,25 @@ pub(super) fn plan_restore(remote: &Catalog, local: &LocalTree, synced: &SyncedT
         });
     }
     plan
+}
+
+/// Returns false if `node` is the base of `path`, or a restorable version that a download or a copy has put there.
+fn is_local_edit(remote: &Catalog, synced: &SyncedTree, path: &VaultPath, node: &Node) -> bool {
+    let (content_id, base) = (node.content.compute_id(), synced.get_base(path));
+    if base.is_some_and(|base| base.content_id == content_id && !base.is_inferred) {
+        return false;
+    }
+    let first_unsynced_version =
+        base.map_or(0, |base| base.version.saturating_add(1)).max(synced.get_first_unsynced_version(path));
+    let accepts_any_version = first_unsynced_version == 0
+        || base.is_some_and(|base| base.content_id == content_id)
+        || synced.get_intent(path) == Some(&Intent::RestoredVersion(content_id));
+    !remote.list_summaries(path).iter().any(|&VersionSummary { number, node: stored, is_restorable }| {
+        let Some(stored) = stored.filter(|stored| is_restorable && stored.content_id == content_id) else {
+            return false;
+        };
+        accepts_any_version || number >= first_unsynced_version && is_same_time(stored.modified, node.modified)
+    })
 }
 
 /// Joins the three trees, with children before their parents. The vault's root has no versions, and is left out.
@@ -274,9 +287,15 @@ impl Planner<'_> {
         if is_remote_mode_changed && !is_put {
             // The contents need a base even if the pass ends before the modes are merged. No mode equals its own.
             if base.is_none() {
+                let content_version = find_content_version(self.remote, self.synced, path, version);
                 self.plan.bases.push((
                     path.clone(),
-                    Some(Base { local_mode: u32::MAX, remote_mode: u32::MAX, ..Base::new(version, summary, item) }),
+                    Some(Base {
+                        content_version,
+                        local_mode: u32::MAX,
+                        remote_mode: u32::MAX,
+                        ..Base::new(version, summary, item)
+                    }),
                 ));
             }
             let mode = if is_local_mode_changed { intersect_modes(remote_mode, local_mode) } else { remote_mode };
@@ -302,8 +321,9 @@ impl Planner<'_> {
             _ => {}
         }
         new_base.content_version = match base {
-            Some(base) => base.content_version,
-            None => find_content_version(self.remote, &Item { path: path.clone(), version, node: node.clone() }),
+            // This spares nearly all files a search of their history.
+            Some(base) if (base.version, base.content_version) == (version, 0) => 0,
+            _ => find_content_version(self.remote, self.synced, path, version),
         };
         if row.base != Some(&new_base) {
             self.plan.bases.push((path.clone(), Some(new_base)));
@@ -322,7 +342,7 @@ impl Planner<'_> {
         let is_discarded = |base| !find_summary(self.remote, row.path, base).is_some_and(|item| item.is_restorable);
         let is_last_copy = has_local_file && row.base.is_some_and(|base| base.is_inferred && is_discarded(base));
         let Some((version, node)) = row.remote else {
-            match is_last_copy {
+            match is_last_copy || has_local_file && row.intent == Some(&Intent::ConfirmRemoval) {
                 true => self.plan.skipped.push((path, SkipReason::Deleted)),
                 false if path == *self.root || row.local.is_some_and(|item| item.mount.is_some()) => {}
                 false => self.plan.local_removals.push(path),
@@ -356,7 +376,7 @@ impl Planner<'_> {
         }
         let item = Item { path, version, node: node.clone() };
         self.plan.downloads.push(PlannedDownload {
-            content_version: find_content_version(self.remote, &item),
+            content_version: find_content_version(self.remote, self.synced, row.path, version),
             item,
             keeps_copy,
             local_mode,

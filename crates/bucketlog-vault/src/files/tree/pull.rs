@@ -14,6 +14,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 
 use super::Command;
+use super::bases::find_content_version;
 use super::download::{Download, DownloadResult};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedDownload};
@@ -56,11 +57,11 @@ impl Pass {
             Ok(())
         };
         futures::try_join!(self.vault.download_files(files, sender), install_files)?;
-        self.run_step(|trees, _| {
+        self.run_step(|trees, shared| {
             trees.staging_directories.clear();
             trees.check_disks()?;
             trees.state.restore_modes()?;
-            trees.set_local_attributes(local_attributes)
+            trees.set_local_attributes(shared, local_attributes)
         })
         .await
     }
@@ -117,7 +118,10 @@ impl Trees {
         directories.iter_mut().for_each(|directory| directory.pending_paths.clone_from(&pending_paths));
         self.state.save()?;
         let mut results: Vec<_> = paths.iter().map(|path| (path, self.displacer.finish_removal(path))).collect();
-        results.extend(directories.iter().map(|item| (&item.path, self.displacer.finish_replacements(&item.path))));
+        for directory in &directories {
+            results.push((&directory.path, self.displacer.finish_replacements(&directory.path)));
+            self.displacer.start_subdirectory();
+        }
         for (path, result) in results {
             if let Err(error) = result.with_path(path) {
                 let reason = self.record_error(error);
@@ -325,7 +329,10 @@ impl Trees {
             cache = Some((fingerprint, item.node.content.clone()));
         }
         match self.command {
-            Command::GetVersion => self.state.tree.set_cache(path, None),
+            Command::GetVersion => {
+                self.state.tree.set_cache(path, None);
+                self.state.tree.set_intent(path, Some(Intent::RestoredVersion(base.content_id)));
+            }
             _ => self.state.tree.set_base_and_cache(path, base, cache),
         }
         self.state.flush_before_save(local_path);
@@ -383,13 +390,17 @@ impl Trees {
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.
-    fn set_local_attributes(&mut self, mut items: Vec<(Item, u32)>) -> Result<()> {
+    fn set_local_attributes(&mut self, shared: &Shared, mut items: Vec<(Item, u32)>) -> Result<()> {
+        let create_base = |state: &SyncState, item: &Item, local: &LocalItem| Base {
+            content_version: find_content_version(&shared.state.read().catalog, &state.tree, &item.path, item.version),
+            ..Base::new(item.version, item.node.to_summary(), local)
+        };
         for (item, mode) in
             items.iter().filter(|(item, mode)| *mode == item.node.mode && self.command != Command::GetVersion)
         {
             let is_changed = |local: &&LocalItem| local.node.mode != *mode && local.node.content == item.node.content;
             let Some(local) = self.local.items.get(&item.path).filter(is_changed) else { continue };
-            let base = Base { local_mode: *mode, ..Base::new(item.version, item.node.to_summary(), local) };
+            let base = Base { local_mode: *mode, ..create_base(&self.state, item, local) };
             self.state.tree.set_intent(&item.path, Some(Intent::SetLocalMode(base)));
         }
         self.state.save()?;
@@ -418,7 +429,7 @@ impl Trees {
             };
             match set_attributes().with_path(&local_path) {
                 Ok(local) => {
-                    let mut base = Base::new(item.version, item.node.to_summary(), &local);
+                    let mut base = create_base(&self.state, &item, &local);
                     let (remote_mode, is_root) = (item.node.mode & MODE_MASK, item.path == self.local.mapping.remote);
                     if mode != remote_mode && base.local_mode == mode && !is_root {
                         // The next `sync` stores a merged mode. After `get`, it also decides which side had changed.

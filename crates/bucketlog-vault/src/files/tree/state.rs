@@ -1,15 +1,16 @@
 //! Selects the synced tree of a command.
 //!
-//! Each target of `sync` or `get` has its own. All other sources of `put` share the *put state*, so that a rebuilt
-//! directory or another file replaces what the profile stored before.
+//! Each target of `sync` or `get` has its own, which also serves the paths below it. All other sources of `put` share
+//! the *put state*, so that a rebuilt directory or another file replaces what the profile stored before.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use bucketlog_proof::{Digest, encode};
 
 use super::Command;
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
-use super::synced::{PutSource, SyncedTree, Update};
+use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths};
@@ -23,6 +24,7 @@ pub(super) struct StateRoot {
     pub directory: PathBuf,
     pub directory_id: DirectoryId,
     key: Digest,
+    version_2_key: Digest,
 }
 
 impl StateRoot {
@@ -31,24 +33,57 @@ impl StateRoot {
         let directory = local.parent().filter(|_| !is_directory).unwrap_or(local).to_owned();
         let directory_id = DirectoryId::read(&directory).with_path(&directory)?;
         let name = local.strip_prefix(&directory).ok().filter(|_| directory_id.is_unique()).unwrap_or(local);
-        let key = hash_chunk(&encode(&(directory_id, name.as_os_str().as_encoded_bytes(), &mapping.remote)));
-        Ok(Self { mapping, directory, directory_id, key })
+        let [key, version_2_key] = [directory_id, directory_id.to_version_2(&directory).with_path(&directory)?]
+            .map(|id| hash_chunk(&encode(&(id, name.as_os_str().as_encoded_bytes(), &mapping.remote))));
+        Ok(Self { mapping, directory, directory_id, key, version_2_key })
+    }
+
+    /// Returns the root at `path`, which is this one or below it, if the local path exists.
+    fn read_nested(&self, path: &VaultPath) -> Option<Self> {
+        let local = self.mapping.to_local(path);
+        let is_directory = local.symlink_metadata().ok()?.is_dir();
+        Self::read(PathMapping { local, remote: path.clone() }, is_directory).ok()
     }
 
     fn get_name(&self) -> String {
         get_state_name(&self.mapping.remote, Some(self.key))
     }
 
-    fn is_put_source(&self, put_tree: &SyncedTree) -> bool {
-        put_tree.get_put_source(&self.mapping.remote).is_some_and(|source| source.state_key == self.key)
+    fn has_state(&self, store: &StateStore) -> Result<bool> {
+        let name = self.get_name();
+        store.rename_version_2_state(&get_state_name(&self.mapping.remote, Some(self.version_2_key)), &name)?;
+        store.contains(&name)
     }
 
-    /// Returns false if the bases of `path` in `tree` describe a file system that is not mounted.
-    fn has_same_mounts(&self, tree: &SyncedTree, path: &VaultPath) -> bool {
-        let mut directories = path.list_ancestors().take_while(|directory| *directory != self.mapping.remote);
-        directories.all(|path| {
-            tree.get_mount(&path).is_none_or(|id| id.check_directory(&self.mapping.to_local(&path)).is_ok())
-        })
+    fn is_put_source(&self, put_tree: &SyncedTree) -> bool {
+        let source = put_tree.get_put_source(&self.mapping.remote);
+        source.is_some_and(|source| [self.key, self.version_2_key].contains(&source.state_key))
+    }
+
+    /// Like [`Self::is_put_source`], but also true for a new directory at the source's path and on its file system.
+    fn replaces_put_source(&self, put_tree: &SyncedTree) -> bool {
+        let location = put_tree.get_put_source(&self.mapping.remote).and_then(|source| source.location);
+        self.is_put_source(put_tree) || location.is_some_and(|location| location == self.read_location())
+    }
+
+    /// Returns the [`PutSource::location`].
+    fn read_location(&self) -> (Digest, Digest) {
+        let mount = self.directory.ancestors().find_map(|path| DirectoryId::read_mount_point(path).ok()?);
+        (hash_chunk(&encode(&mount)), hash_chunk(self.mapping.local.as_os_str().as_encoded_bytes()))
+    }
+
+    /// Returns a directory between this root and `path` that is not on the file system which its bases in `tree`
+    /// describe, and whether it is a mount point now.
+    fn find_changed_mount(&self, tree: &SyncedTree, path: &VaultPath) -> Result<Option<(PathBuf, bool)>> {
+        for path in path.list_ancestors().take_while(|path| *path != self.mapping.remote) {
+            let local = self.mapping.to_local(&path);
+            match (tree.get_mount(&path), DirectoryId::read_mount_point(&local).with_path(&local)?) {
+                (None, None) => {}
+                (Some(stored), Some(current)) if stored.matches(&current) => {}
+                (_, current) => return Ok(Some((local, current.is_some()))),
+            }
+        }
+        Ok(None)
     }
 
     /// Fails if the directory has been renamed or unmounted since the state was opened.
@@ -69,34 +104,77 @@ pub(super) struct SyncState {
 }
 
 impl SyncState {
-    /// Opens the state of `mapping`. For `put` and `get`, that of an enclosing directory serves too.
+    /// Opens the state of the outermost directory that has one and includes `mapping`, or else that of `mapping`.
     pub fn open(store: &StateStore, mapping: &PathMapping, is_directory: bool, command: Command) -> Result<Self> {
         let mut roots = vec![StateRoot::read(mapping.clone(), is_directory)?];
-        for parent in std::iter::successors(mapping.parent().filter(|_| command != Command::Sync), PathMapping::parent)
-        {
+        for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
             roots.push(StateRoot::read(parent, true)?);
         }
-        if let Some(root) = roots.iter().find(|root| store.contains(&root.get_name())) {
-            let state = Self::load(store, root.clone(), command)?;
-            if root.has_same_mounts(&state.tree, &mapping.remote) {
-                return Ok(state);
+        let has_same_mounts =
+            |root: &StateRoot, tree: &SyncedTree| match root.find_changed_mount(tree, &mapping.remote)? {
+                Some((path, false)) if command == Command::Put => Err(create_unmounted_error(&path)),
+                changed_mount => Ok(changed_mount.is_none()),
+            };
+        for root in roots.iter().rev() {
+            if root.has_state(store)? {
+                let state = Self::load(store, root.clone(), command)?;
+                if has_same_mounts(root, &state.tree)? {
+                    return Ok(state);
+                }
             }
         }
         let (file, put_tree) = StateFile::load_put_state(store)?;
-        let is_source =
-            |root: &StateRoot| root.is_put_source(&put_tree) && root.has_same_mounts(&put_tree, &mapping.remote);
-        let root = roots.swap_remove(roots.iter().position(is_source).unwrap_or(0));
+        let root = match roots.iter().find(|root| put_tree.get_put_source(&root.mapping.remote).is_some()) {
+            Some(root)
+                if (root.is_put_source(&put_tree)
+                    || command == Command::Put && root.replaces_put_source(&put_tree))
+                    && has_same_mounts(root, &put_tree)? =>
+            {
+                root.clone()
+            }
+            _ => roots.swap_remove(0),
+        };
         if command == Command::Put {
-            let is_new = !store.contains(PUT_STATE_NAME);
+            let is_new = !store.contains(PUT_STATE_NAME)?;
             return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }
         let mut state = Self::load(store, root, command)?;
         if state.is_new && state.root.is_put_source(&put_tree) {
             state.tree.copy_tree(&put_tree, &state.root.mapping.remote);
+            for (path, _) in list_foreign_bases(&put_tree, &state.root, &state.root.mapping.remote) {
+                state.tree.set_base(&path, None);
+            }
         } else if is_directory {
             store.remove_unused_states().ok();
         }
         Ok(state)
+    }
+
+    /// Takes over the states of the paths in `local` that were targets before an enclosing directory was. Where both
+    /// have compared a subtree, the later one describes it.
+    pub fn merge_nested_states(&mut self, store: &StateStore, local: &LocalTree) -> Result<()> {
+        let prefixes = store.list_name_prefixes();
+        if self.is_put_state() || prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
+            return Ok(());
+        }
+        let outer_path = self.root.mapping.remote.clone();
+        let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().cloned());
+        let may_have_state = |path: &VaultPath| *path > outer_path && prefixes.contains(&get_state_name(path, None));
+        for path in paths.filter(may_have_state).collect::<BTreeSet<_>>() {
+            let Some(root) = self.root.read_nested(&path) else { continue };
+            if !root.has_state(store)? || self.root.find_changed_mount(&self.tree, &path)?.is_some() {
+                continue;
+            }
+            let mut nested = Self::load(store, root, Command::Get)?;
+            nested.recover_downloads()?;
+            nested.save()?;
+            if nested.tree.get_first_unsynced_version(&path) > self.tree.get_first_unsynced_version(&path) {
+                self.tree.copy_tree(&nested.tree, &path);
+                self.save()?;
+            }
+            store.remove_state(&nested.file.name)?;
+        }
+        Ok(())
     }
 
     pub fn is_put_state(&self) -> bool {
@@ -116,29 +194,83 @@ impl SyncState {
 
     /// Records in the put state that its bases now describe `local`. Fails if the last source's disk is unmounted.
     pub fn set_put_source(&mut self, local: &LocalTree) -> Result<()> {
-        if !self.is_put_state() || self.root.is_put_source(&self.tree) {
+        if !self.is_put_state() {
             return Ok(());
         }
         let PathMapping { local: path, remote } = &local.mapping;
+        // A program may have created the source again below an unmounted mount point.
+        for source in remote.list_ancestors().filter_map(|root| self.tree.get_put_source(&root)) {
+            let is_mount_path =
+                |path: &&Path| source.mount_path.as_deref() == Some(path.as_os_str().as_encoded_bytes());
+            if let Some(path) = path.ancestors().find(is_mount_path)
+                && DirectoryId::read_mount_point(path).with_path(path)?.is_none()
+                && self.tree.walk_bases(remote).any(|(path, _)| !local.items.contains_key(path))
+            {
+                return Err(create_unmounted_error(path));
+            }
+        }
+        // A directory replaces the previous source of the same remote path and file system. It removes nothing else
+        // that it never had. The bases of version 1 have no source.
+        let file_system = self.root.read_location().0;
+        let replaced_root = match self.tree.get_put_source(remote) {
+            Some(source) => {
+                source.location.is_none_or(|location| location.0 == file_system).then(|| Some(remote.clone()))
+            }
+            None => self.tree.list_put_roots(remote).is_empty().then_some(None),
+        };
+        for (path, base) in list_foreign_bases(&self.tree, &self.root, remote) {
+            let is_replaced =
+                local.items.contains_key(&path) || Some(find_put_root(&self.tree, &path)) == replaced_root;
+            self.tree.set_base(&path, is_replaced.then_some(Base { local_identity: None, ..base }));
+        }
+        let is_root = self.root.mapping.remote == *remote;
+        if is_root && self.tree.get_put_source(remote).is_none() {
+            self.tree.add_update(Update::FirstUnsyncedVersion(remote.clone(), 0));
+        }
         let is_mount_point = local.items.get(remote).is_some_and(|item| item.mount.is_some());
-        let mount_path = Some(path.as_os_str().as_encoded_bytes().to_vec());
-        if !is_mount_point && self.tree.get_put_source(remote).is_some_and(|source| source.mount_path == mount_path) {
-            let message = format!("{} was a mount point when it was last stored; mount its disk", path.display());
-            return Err(FileError::InvalidInput(message));
+        let mount_path = is_mount_point.then(|| path.as_os_str().as_encoded_bytes().to_vec());
+        let source = PutSource { state_key: self.root.key, mount_path, location: Some(self.root.read_location()) };
+        for root in self.tree.list_put_roots(remote).into_iter().filter(|root| root != remote) {
+            self.tree.add_update(Update::PutSource(root, None));
         }
-        // The local tree never had what other sources stored below `remote`.
-        for root in self.tree.list_put_roots_below(remote).iter().filter(|root| !local.items.contains_key(root)) {
-            self.tree.clear_tree(root);
+        if is_root && self.tree.get_put_source(remote) != Some(&source) {
+            self.tree.add_update(Update::PutSource(remote.clone(), Some(source)));
         }
-        let source = PutSource { state_key: self.root.key, mount_path: mount_path.filter(|_| is_mount_point) };
-        self.tree.add_update(Update::PutSource(remote.clone(), source));
         Ok(())
     }
 
     fn load(store: &StateStore, root: StateRoot, command: Command) -> Result<Self> {
-        let (file, tree) = StateFile::load(store, &root.get_name())?;
+        let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
+        if store.has_other_origin(&file.name, &root.directory) {
+            tree.set_intent(&root.mapping.remote, Some(Intent::Compare));
+            file.save(&mut tree)?;
+        }
         // Without an origin, the state is merely never inherited or removed.
         store.set_origin(&file.name, &root.directory, command == Command::Sync).ok();
-        Ok(Self { tree, is_new: !store.contains(&file.name), root, file, unflushed_paths: UnflushedPaths::default() })
+        Ok(Self { tree, is_new: !store.contains(&file.name)?, root, file, unflushed_paths: UnflushedPaths::default() })
     }
+}
+
+/// Lists the bases at and below `path` that were stored from neither `root` nor one of its subdirectories.
+fn list_foreign_bases(put_tree: &SyncedTree, root: &StateRoot, path: &VaultPath) -> Vec<(VaultPath, Base)> {
+    let is_own_source = |path: &VaultPath| {
+        // A source that is a file may have been deleted since.
+        let read_file =
+            || StateRoot::read(PathMapping { local: root.mapping.to_local(path), remote: path.clone() }, false).ok();
+        root.read_nested(path).or_else(read_file).is_some_and(|root| root.replaces_put_source(put_tree))
+    };
+    let own_roots: BTreeSet<_> =
+        put_tree.list_put_roots(&root.mapping.remote).into_iter().filter(is_own_source).collect();
+    let is_foreign = |path: &VaultPath| find_put_root(put_tree, path).is_none_or(|root| !own_roots.contains(&root));
+    let bases = put_tree.walk_bases(path).filter(|(path, _)| is_foreign(path));
+    bases.map(|(path, base)| (path.clone(), base.clone())).collect()
+}
+
+/// Returns the remote path of the `put` that stored `path`.
+fn find_put_root(put_tree: &SyncedTree, path: &VaultPath) -> Option<VaultPath> {
+    path.list_ancestors().find(|root| put_tree.get_put_source(root).is_some())
+}
+
+fn create_unmounted_error(path: &Path) -> FileError {
+    FileError::InvalidInput(format!("{} was a mount point when it was last stored; mount its disk", path.display()))
 }

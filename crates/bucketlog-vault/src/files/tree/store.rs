@@ -1,11 +1,14 @@
 //! The files of the synced trees. Each has a lock file, which also holds its [`Origin`].
+//!
+//! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
+//! after an import, starts from a copy of the file that was used last.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,16 +20,18 @@ use parking_lot::Mutex;
 use super::synced::{SyncedTree, Update};
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, replace_file};
 use crate::files::error::{IoContext, Result};
-use crate::files::frames::{append_frame, encode_frame, open_locked, read_frames};
+use crate::files::frames::{append_frame, encode_frame, open_locked, parse_frame, read_frames};
 use crate::files::local::{DirectoryId, check_fault, flush_file};
 use crate::files::packs::hash_chunk;
-use crate::files::{VaultOptions, VaultPath};
+use crate::files::{EntryLog, VaultOptions, VaultPath};
 
 /// The state of a `get` whose target is gone is removed after this time without a change.
 const UNUSED_STATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 pub(super) const PUT_STATE_NAME: &str = "put";
-/// The extension is the format's version.
-const STATE_EXTENSION: &str = "v2";
+/// Version 2 of the format had one file for all logs.
+const VERSION_2_EXTENSION: &str = "v2";
+/// Of the file that holds the extension of the state's last used file.
+const LAST_USED_EXTENSION: &str = "last";
 const LOCK_EXTENSION: &str = "lock";
 /// A file is rewritten once it has this many updates more than three per entry.
 const COMPACTION_SLACK: usize = 256;
@@ -34,15 +39,17 @@ const COMPACTION_SLACK: usize = 256;
 /// Where a vault keeps its synced trees, by name.
 #[derive(Clone)]
 pub(in crate::files) enum StateStore {
-    Directory(PathBuf),
+    /// With the extension of this log's files.
+    Directory(PathBuf, String),
     Memory(Arc<Mutex<HashMap<String, Vec<Update>>>>),
 }
 
 impl StateStore {
-    pub fn new(options: &VaultOptions) -> Self {
+    pub fn new(options: &VaultOptions, log: &impl EntryLog) -> Self {
+        let extension = format!("v3-{:.16}", hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id()))));
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
-        directory.map_or_else(|| Self::Memory(Arc::default()), Self::Directory)
+        directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, extension))
     }
 
     pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
@@ -53,7 +60,7 @@ impl StateStore {
 
     /// Records that the state `name`, whose lock the caller holds, describes `directory`.
     pub(super) fn set_origin(&self, name: &str, directory: &Path, is_sync: bool) -> io::Result<()> {
-        let Self::Directory(store_directory) = self else { return Ok(()) };
+        let Self::Directory(store_directory, _) = self else { return Ok(()) };
         let path = store_directory.join(name);
         let stored = Origin::load(&path);
         let is_synchronized = is_sync || stored.as_ref().is_some_and(|origin| origin.is_synchronized);
@@ -67,41 +74,92 @@ impl StateStore {
         flush_file(&file)
     }
 
+    /// Returns true if the state `name` was last used with a directory that still exists with the same ID, on another
+    /// device than `directory`. One of the two is then a clone.
+    pub(super) fn has_other_origin(&self, name: &str, directory: &Path) -> bool {
+        let Self::Directory(store_directory, _) = self else { return false };
+        let read_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+        Origin::load(&store_directory.join(name)).is_some_and(|origin| {
+            read_device(Path::new(OsStr::from_bytes(&origin.directory))) != read_device(directory)
+                && !origin.is_outdated(store_directory)
+        })
+    }
+
     /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
     /// for one that was moved to another file system, or copied together with the profile.
     pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {
-        let Self::Directory(directory) = self else { return Vec::new() };
+        let Self::Directory(directory, extension) = self else { return Vec::new() };
         let load_state = |path: PathBuf| {
             let origin = Origin::load(&path).filter(|origin| origin.is_synchronized)?;
-            Some((load_tree(&path).ok()?.0, origin.is_outdated(directory)))
+            Some((load_tree(&find_file(&path, extension).ok()??).ok()?.0, origin.is_outdated(directory)))
         };
         let mut trees: Vec<_> = list_states(directory, &get_state_name(remote, None)).filter_map(load_state).collect();
-        trees.sort_by_key(|(tree, _)| tree.first_unsynced_version());
+        trees.sort_by_key(|(tree, _)| tree.get_first_unsynced_version(remote));
         trees
     }
 
     /// Removes the old states of restores into temporary directories.
     pub(super) fn remove_unused_states(&self) -> io::Result<()> {
-        let Self::Directory(directory) = self else { return Ok(()) };
+        let Self::Directory(directory, extension) = self else { return Ok(()) };
         for path in list_states(directory, "") {
+            let Some(path) = find_file(&path, extension)? else { continue };
             if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_STATE_LIFETIME)
                 && Origin::load(&path).is_some_and(|origin| !origin.is_synchronized && origin.is_outdated(directory))
             {
-                fs::remove_file(&path).and_then(|()| fs::remove_file(path.with_extension(LOCK_EXTENSION)))?;
+                remove_files(directory, path.file_stem())?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn contains(&self, name: &str) -> bool {
+    /// Removes the state `name` of all logs.
+    pub(super) fn remove_state(&self, name: &str) -> Result<()> {
         match self {
-            Self::Directory(directory) => directory.join(name).with_extension(STATE_EXTENSION).exists(),
-            Self::Memory(trees) => trees.lock().contains_key(name),
+            Self::Directory(directory, _) => remove_files(directory, Some(name.as_ref())).with_path(directory)?,
+            Self::Memory(trees) => drop(trees.lock().remove(name)),
+        }
+        Ok(())
+    }
+
+    /// Renames the state `old_name` of version 2, if it exists.
+    pub(super) fn rename_version_2_state(&self, old_name: &str, name: &str) -> Result<()> {
+        let Self::Directory(directory, _) = self else { return Ok(()) };
+        let [old_path, path] = [old_name, name].map(|name| directory.join(name).with_extension(VERSION_2_EXTENSION));
+        if old_name == name || !old_path.try_exists().with_path(&old_path)? {
+            return Ok(());
+        }
+        let _lock = self.lock(name)?;
+        let old_lock_path = old_path.with_extension(LOCK_EXTENSION);
+        fs::copy(&old_lock_path, path.with_extension(LOCK_EXTENSION)).and_then(|_| fs::remove_file(old_lock_path)).ok();
+        match fs::rename(&old_path, path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_path(&old_path),
+        }
+    }
+
+    /// Returns the [`get_state_name`] without a key of each remote path that may have a state.
+    pub(super) fn list_name_prefixes(&self) -> HashSet<String> {
+        let to_prefix = |name: &str| Some(name[..=name.find('-')?].to_owned());
+        match self {
+            Self::Directory(directory, _) => {
+                list_states(directory, "").filter_map(|path| to_prefix(path.file_name()?.to_str()?)).collect()
+            }
+            Self::Memory(trees) => trees.lock().keys().filter_map(|name| to_prefix(name)).collect(),
+        }
+    }
+
+    /// Returns true if the state `name` exists for any log.
+    pub(super) fn contains(&self, name: &str) -> Result<bool> {
+        match self {
+            Self::Directory(directory, extension) => {
+                Ok(find_file(&directory.join(name), extension).with_path(directory)?.is_some())
+            }
+            Self::Memory(trees) => Ok(trees.lock().contains_key(name)),
         }
     }
 
     fn lock(&self, name: &str) -> Result<Option<File>> {
-        let Self::Directory(directory) = self else { return Ok(None) };
+        let Self::Directory(directory, _) = self else { return Ok(None) };
         let path = directory.join(name).with_extension(LOCK_EXTENSION);
         create_private_directory(directory).and_then(|()| open_locked(&path)).map(Some).with_path(&path)
     }
@@ -120,11 +178,11 @@ impl StateFile {
         let file = Self { store: store.clone(), name: name.to_owned(), lock: store.lock(name)? };
         let mut tree = SyncedTree::default();
         match store {
-            _ if !store.contains(name) => {}
+            _ if !store.contains(name)? => {}
             StateStore::Memory(trees) => trees.lock()[name].iter().for_each(|update| tree.apply_update(update.clone())),
-            StateStore::Directory(directory) => {
-                let path = directory.join(name).with_extension(STATE_EXTENSION);
-                tree = load_and_compact(&path).with_path(&path)?;
+            StateStore::Directory(directory, extension) => {
+                let path = directory.join(name).with_extension(extension);
+                tree = select_file(&path, extension).and_then(|()| load_and_compact(&path)).with_path(&path)?;
             }
         }
         Ok((file, tree))
@@ -140,14 +198,50 @@ impl StateFile {
         match &self.store {
             _ if updates.is_empty() => {}
             StateStore::Memory(trees) => trees.lock().entry(self.name.clone()).or_default().extend(updates),
-            StateStore::Directory(directory) => {
+            StateStore::Directory(directory, extension) => {
                 let _lock = if self.lock.is_none() { self.store.lock(&self.name)? } else { None };
-                let path = directory.join(&self.name).with_extension(STATE_EXTENSION);
-                append_updates(&path, &updates).with_path(&path)?;
+                let path = directory.join(&self.name).with_extension(extension);
+                append_updates(&path, extension, &updates).with_path(&path)?;
             }
         }
         Ok(())
     }
+}
+
+/// Returns the existing file of the state at `path`: the one with `extension`, or else the one that was used last.
+fn find_file(path: &Path, extension: &str) -> io::Result<Option<PathBuf>> {
+    for extension in [extension, &read_last_used_extension(path)?] {
+        let path = path.with_extension(extension);
+        if path.try_exists()? {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+fn read_last_used_extension(path: &Path) -> io::Result<String> {
+    let bytes = match fs::read(path.with_extension(LAST_USED_EXTENSION)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    Ok(parse_frame(&bytes).map_or_else(|| VERSION_2_EXTENSION.to_owned(), |(extension, _)| extension))
+}
+
+/// Makes `path`, which has `extension`, the last used file. If it is missing, it becomes a copy of the previous one.
+fn select_file(path: &Path, extension: &str) -> io::Result<()> {
+    if let Some(previous_path) = find_file(path, extension)?.filter(|found| found != path) {
+        replace_file(path, &encode_frame(&load_tree(&previous_path)?.0.to_updates()), PRIVATE_MODE)?;
+    }
+    if read_last_used_extension(path)? != extension {
+        replace_file(&path.with_extension(LAST_USED_EXTENSION), &encode_frame(&extension), PRIVATE_MODE)?;
+        fs::remove_file(path.with_extension(VERSION_2_EXTENSION)).ok();
+    }
+    Ok(())
+}
+
+fn remove_files(directory: &Path, name: Option<&OsStr>) -> io::Result<()> {
+    let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
+    paths.filter(|path| path.file_stem() == name).try_for_each(fs::remove_file)
 }
 
 /// Also returns the number of stored updates.
@@ -167,10 +261,10 @@ fn load_and_compact(path: &Path) -> io::Result<SyncedTree> {
     Ok(tree)
 }
 
-fn append_updates(path: &Path, updates: &[Update]) -> io::Result<()> {
+fn append_updates(path: &Path, extension: &str, updates: &[Update]) -> io::Result<()> {
     check_fault()?;
-    if !path.exists() {
-        return replace_file(path, &encode_frame(&updates), PRIVATE_MODE);
+    if !path.try_exists()? {
+        return replace_file(path, &encode_frame(&updates), PRIVATE_MODE).and_then(|()| select_file(path, extension));
     }
     let mut file = open_locked(path)?;
     let length = file.metadata()?.len();
@@ -208,15 +302,17 @@ impl Origin {
     /// Returns true if the directory is gone, or the profile is a copy.
     fn is_outdated(&self, store_directory: &Path) -> bool {
         let current = Self::read(store_directory, Path::new(OsStr::from_bytes(&self.directory)), self.is_synchronized);
-        current.ok().as_ref() != Some(self)
+        !current.is_ok_and(|current| {
+            self.directory_ids.iter().zip(current.directory_ids).all(|(id, current)| id.matches(&current))
+        })
     }
 }
 
-/// Lists the state files whose names start with `prefix`.
+/// Lists the lock files of the states whose names start with `prefix`.
 fn list_states(directory: &Path, prefix: &str) -> impl Iterator<Item = PathBuf> {
     let entries = directory.read_dir().into_iter().flatten().flatten();
     let paths = entries
         .filter(move |entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()))
         .map(|entry| entry.path());
-    paths.filter(|path| path.extension().is_some_and(|extension| extension == STATE_EXTENSION))
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == LOCK_EXTENSION))
 }

@@ -6,11 +6,9 @@ use std::path::{Path, PathBuf};
 use super::pass::{Pass, Trees};
 use super::plan::Plan;
 use super::push::SpaceCheck;
-use super::synced::Update;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{LocalCopy, PathMapping, Selection, read_clock};
-use crate::files::vault::Shared;
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// A file that was modified this recently counts as open in an editor that saves it again.
@@ -86,18 +84,18 @@ impl SyncSession {
     /// Adds to `report`. Also returns [`Trees::needs_next_pass`].
     async fn run_pass(&mut self, report: SyncReport) -> Result<(Transfer<SyncReport>, bool)> {
         let Self { vault, directory, remote, .. } = &*self;
-        let is_new = !directory.exists();
-        let mapping = PathMapping::create_directory(directory, remote)?;
         vault.refresh().await?;
+        let is_new = !directory.try_exists().with_path(directory)?;
+        let mapping = PathMapping::create_directory(directory, remote)?;
         if vault.0.state.read().catalog.get_current(remote).is_some_and(|(_, node)| !node.is_directory()) {
             let message = format!("{remote} is not a directory in the bucket; choose another name");
             return Err(FileError::InvalidInput(message));
         }
         let selection = Selection::Unignored { includes_editor_rules: true };
         let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
-        pass.run_step(move |trees, shared| {
+        pass.run_step(move |trees, _| {
             trees.report = SyncReport { skipped: std::mem::take(&mut trees.report.skipped), ..report };
-            trees.check_root().and_then(|()| trees.check_directory(shared, is_new))
+            trees.check_root().map(|()| trees.reset_new_directory(is_new))
         })
         .await?;
         let log_size = vault.0.state.read().log_size;
@@ -119,21 +117,12 @@ impl SyncSession {
 
 impl Trees {
     /// Where the file system gives no unique ID, the state may be that of another directory with the same path.
-    fn check_directory(&mut self, shared: &Shared, is_new: bool) -> Result<()> {
-        let (local, root, synced) = (&self.local, &self.local.mapping.remote, &mut self.state.tree);
-        if is_new && !self.state.is_new {
+    fn reset_new_directory(&mut self, is_new: bool) {
+        let (root, synced) = (&self.local.mapping.remote, &mut self.state.tree);
+        if is_new && self.local.items.len() == 1 {
             synced.clear_tree(root);
-            synced.add_update(Update::FirstUnsyncedVersion(0));
+            synced.lower_first_unsynced_version(root, 0);
         }
-        let is_absent = |path: &VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
-        let is_stored = |path: &VaultPath| shared.state.read().catalog.get_current(path).is_some();
-        let list_paths = || synced.walk_bases(root).map(|(path, _)| path).filter(|path| *path != root);
-        if !self.state.root.directory_id.is_unique() && list_paths().all(is_absent) && list_paths().any(is_stored) {
-            let message = "it has none of its synchronized files, and may be on another disk; mount the right one, \
-                restore the files with `bucketlog get`, or delete them with `bucketlog rm`";
-            return Err(std::io::Error::other(message)).with_path(&local.mapping.local);
-        }
-        Ok(())
     }
 
     fn postpone_downloads(&self, plan: &mut Plan) {

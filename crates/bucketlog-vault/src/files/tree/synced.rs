@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
@@ -11,10 +12,11 @@ use crate::files::local::{DirectoryId, Fingerprint, LocalItem};
 use crate::files::{Content, Timestamp, VaultPath};
 
 /// A version that both sides had. A change on either side is a difference from it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Base {
     pub version: u64,
-    /// The version that wrote the contents. Those after it, up to `version`, changed only attributes.
+    /// A lower bound of the version that wrote the contents, above every earlier write of the same contents. In another
+    /// log, a version from this number on that has the contents is therefore this write or its repetition.
     pub content_version: u64,
     pub content_id: ContentId,
     pub remote_mode: u32,
@@ -23,12 +25,57 @@ pub(super) struct Base {
     pub local_modified: Timestamp,
     /// True if the local item equals this old version in a directory that may never have synchronized it.
     pub is_inferred: bool,
+    /// The local item's inode number and change time.
+    pub local_identity: Option<(u64, Timestamp)>,
+}
+
+/// The byte of `is_inferred` also has this flag, so that a base of version 2 decodes unchanged.
+const HAS_LOCAL_IDENTITY: u8 = 2;
+
+impl BorshSerialize for Base {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            version,
+            content_version,
+            content_id,
+            remote_mode,
+            local_mode,
+            local_modified,
+            is_inferred,
+            local_identity,
+        } = self;
+        let flags = u8::from(*is_inferred) | local_identity.map_or(0, |_| HAS_LOCAL_IDENTITY);
+        (version, content_version, content_id, remote_mode, local_mode, local_modified, flags).serialize(writer)?;
+        local_identity.map_or(Ok(()), |identity| identity.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Base {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, content_version, content_id, remote_mode, local_mode, local_modified) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        let local_identity =
+            (flags & HAS_LOCAL_IDENTITY != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let is_inferred = flags & 1 != 0;
+        Ok(Self {
+            version,
+            content_version,
+            content_id,
+            remote_mode,
+            local_mode,
+            local_modified,
+            is_inferred,
+            local_identity,
+        })
+    }
 }
 
 impl Base {
     pub fn new(version: u64, remote: NodeSummary, local: &LocalItem) -> Self {
         let (local_mode, local_modified) = (local.node.mode, local.node.modified);
-        Self { local_mode, local_modified, ..Self::from_version(version, remote) }
+        let local_identity = Some((local.fingerprint.inode, local.fingerprint.changed));
+        Self { local_mode, local_modified, local_identity, ..Self::from_version(version, remote) }
     }
 
     /// For a copy of the version. If its mode differs, the vault's wins.
@@ -47,6 +94,7 @@ impl Base {
             local_mode,
             local_modified: modified,
             is_inferred: false,
+            local_identity: None,
         }
     }
 }
@@ -81,6 +129,10 @@ pub(super) enum Intent {
     },
     /// The last upload has overwritten this mode, which another device stored after the upload was planned.
     RestoreRemoteMode(u32),
+    /// The base is inferred outside a copy. The user may have just added the item, so no removal applies to it.
+    ConfirmRemoval,
+    /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
+    RestoredVersion(ContentId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,6 +154,8 @@ pub(super) struct PutSource {
     pub state_key: Digest,
     /// The local path, if it is a mount point.
     pub mount_path: Option<Vec<u8>>,
+    /// The hashes of its file system's ID and of the local path. Version 2 has neither.
+    pub location: Option<(Digest, Digest)>,
 }
 
 /// The stored form of a [`SyncedTree`] is a sequence of these.
@@ -109,21 +163,24 @@ pub(super) struct PutSource {
 pub(in crate::files) enum Update {
     #[allow(private_interfaces, reason = "other modules only store and decode updates")]
     Path(VaultPath, Box<PathState>),
-    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
-    PutSource(VaultPath, PutSource),
-    FirstUnsyncedVersion(u64),
+    PutSourceVersion2(VaultPath, Digest, Option<Vec<u8>>),
+    FirstUnsyncedVersion2(u64),
     WidenedDirectories(BTreeMap<VaultPath, u32>),
     #[allow(private_interfaces, reason = "other modules only store and decode updates")]
     UnmountedStates(MountKey, Vec<(VaultPath, PathState)>),
     SourceContent(VaultPath, Option<ContentId>),
+    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
+    PutSource(VaultPath, Option<PutSource>),
+    /// It also replaces the lower values of the subtrees.
+    FirstUnsyncedVersion(VaultPath, u64),
 }
 
 #[derive(Default)]
 pub(super) struct SyncedTree {
     paths: BTreeMap<VaultPath, PathState>,
     put_sources: BTreeMap<VaultPath, PutSource>,
-    /// The directory has never been compared with this version or a later one.
-    first_unsynced_version: u64,
+    /// By the root of a subtree, the version from which on it has never been compared. The innermost root applies.
+    first_unsynced_versions: BTreeMap<VaultPath, u64>,
     /// The original modes of the directories that a download has made writable.
     widened_directories: BTreeMap<VaultPath, u32>,
     /// The states of the file systems that are unmounted, or covered by a mount.
@@ -131,11 +188,19 @@ pub(super) struct SyncedTree {
     /// In a copied directory, what its source had at the paths that differed, while those have no base.
     source_contents: BTreeMap<VaultPath, ContentId>,
     unsaved_updates: Vec<Update>,
+    /// The subtree that the running command compares. It is not stored.
+    pub compared_root: VaultPath,
+    /// True if the running command's catalog has the old versions. It is not stored.
+    pub has_history: bool,
 }
 
 impl SyncedTree {
     pub fn get_base(&self, path: &VaultPath) -> Option<&Base> {
         self.paths.get(path)?.base.as_ref()
+    }
+
+    pub fn get_intent(&self, path: &VaultPath) -> Option<&Intent> {
+        self.paths.get(path)?.intent.as_deref()
     }
 
     pub fn source_contents(&self) -> &BTreeMap<VaultPath, ContentId> {
@@ -154,12 +219,19 @@ impl SyncedTree {
         self.put_sources.get(path)
     }
 
-    pub fn list_put_roots_below(&self, root: &VaultPath) -> Vec<VaultPath> {
-        self.put_sources.range(root.get_descendant_range()).map(|(path, _)| path.clone()).collect()
+    /// Lists the paths at and below `root` that have a source.
+    pub fn list_put_roots(&self, root: &VaultPath) -> Vec<VaultPath> {
+        walk_subtree(&self.put_sources, root).map(|(path, _)| path.clone()).collect()
     }
 
-    pub fn first_unsynced_version(&self) -> u64 {
-        self.first_unsynced_version
+    pub fn get_first_unsynced_version(&self, path: &VaultPath) -> u64 {
+        path.list_ancestors().find_map(|root| self.first_unsynced_versions.get(&root).copied()).unwrap_or(0)
+    }
+
+    /// Lists the subtrees at and below `root` that have their own first unsynced version, if it exceeds `version`.
+    pub fn list_roots_above(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
+        let entries = walk_subtree(&self.first_unsynced_versions, root);
+        entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
     }
 
     pub fn widened_directories(&self) -> &BTreeMap<VaultPath, u32> {
@@ -167,12 +239,12 @@ impl SyncedTree {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.paths.len() + self.put_sources.len()
+        self.paths.len() + self.put_sources.len() + self.first_unsynced_versions.len()
     }
 
     /// Returns the states of `root` and of all paths below it, parents first.
     pub fn walk_tree(&self, root: &VaultPath) -> impl DoubleEndedIterator<Item = (&VaultPath, &PathState)> + use<'_> {
-        self.paths.get_key_value(root).into_iter().chain(self.paths.range(root.get_descendant_range()))
+        walk_subtree(&self.paths, root)
     }
 
     /// Like [`Self::walk_tree`], after the states of the unmounted file systems.
@@ -187,22 +259,30 @@ impl SyncedTree {
 
     /// Also ends the path's intent.
     pub fn set_base(&mut self, path: &VaultPath, base: Option<Base>) {
-        self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
-        self.change_state(path, |state| replace_base(state, base));
+        if *path == self.compared_root || self.compared_root.get_descendant_range().contains(path) {
+            self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
+        }
+        self.change_state(path, |state| (state.base, state.intent) = (base, None));
     }
 
     /// [`Self::set_base`] and [`Self::set_cache`] with one lookup.
     pub fn set_base_and_cache(&mut self, path: &VaultPath, base: Base, cache: Option<(Fingerprint, Content)>) {
         self.raise_first_unsynced_version(base.version.saturating_add(1));
-        self.change_state(path, |state| {
-            replace_base(state, Some(base));
-            state.cache = cache;
-        });
+        self.change_state(path, |state| (state.base, state.intent, state.cache) = (Some(base), None, cache));
     }
 
+    /// Applies to [`Self::compared_root`].
     pub fn raise_first_unsynced_version(&mut self, version: u64) {
-        if version > self.first_unsynced_version {
-            self.add_update(Update::FirstUnsyncedVersion(version));
+        if version > self.get_first_unsynced_version(&self.compared_root) {
+            self.add_update(Update::FirstUnsyncedVersion(self.compared_root.clone(), version));
+        }
+    }
+
+    /// Applies to `root` and all its subtrees.
+    pub fn lower_first_unsynced_version(&mut self, root: &VaultPath, version: u64) {
+        let own_root = (self.get_first_unsynced_version(root) > version).then(|| root.clone());
+        for path in own_root.into_iter().chain(self.list_roots_above(root, version)) {
+            self.add_update(Update::FirstUnsyncedVersion(path, version));
         }
     }
 
@@ -212,6 +292,10 @@ impl SyncedTree {
 
     pub fn set_cache(&mut self, path: &VaultPath, cache: Option<(Fingerprint, Content)>) {
         self.change_state(path, |state| state.cache = cache);
+    }
+
+    pub fn set_mount(&mut self, path: &VaultPath, id: Box<DirectoryId>) {
+        self.change_state(path, |state| state.mount = Some(id));
     }
 
     /// Keeps the states of the directory's previous file system, and restores those of the one in `key`, if it has any.
@@ -234,10 +318,19 @@ impl SyncedTree {
         paths.iter().for_each(|path| self.set_base(path, None));
     }
 
-    /// Adds the part of `other` at and below `root`.
+    /// Replaces the part at and below `root` with that of `other`. The mount at `root` itself stays.
     pub fn copy_tree(&mut self, other: &Self, root: &VaultPath) {
-        self.add_update(Update::FirstUnsyncedVersion(other.first_unsynced_version));
+        let mount = self.get_mount(root).copied().map(Box::new);
+        let paths: Vec<VaultPath> = self.walk_tree(root).map(|(path, _)| path.clone()).collect();
+        paths.iter().for_each(|path| self.change_state(path, |state| *state = PathState::default()));
         other.walk_tree(root).for_each(|(path, copy)| self.change_state(path, |state| *state = copy.clone()));
+        self.change_state(root, |state| state.mount = mount);
+        let removed = walk_subtree(&self.source_contents, root).map(|(path, _)| (path.clone(), None));
+        let added = walk_subtree(&other.source_contents, root).map(|(path, id)| (path.clone(), Some(*id)));
+        for (path, content_id) in removed.chain(added).collect::<Vec<_>>() {
+            self.add_update(Update::SourceContent(path, content_id));
+        }
+        self.add_update(Update::FirstUnsyncedVersion(root.clone(), other.get_first_unsynced_version(root)));
     }
 
     pub fn add_update(&mut self, update: Update) {
@@ -250,13 +343,20 @@ impl SyncedTree {
         match update {
             Update::Path(path, state) if *state == PathState::default() => drop(self.paths.remove(&path)),
             Update::Path(path, state) => drop(self.paths.insert(path, *state)),
-            Update::PutSource(path, source) => {
-                // The bases of an overlapping tree no longer describe its own source.
-                path.list_ancestors().for_each(|ancestor| drop(self.put_sources.remove(&ancestor)));
+            Update::PutSourceVersion2(path, state_key, mount_path) => {
                 self.put_sources.extract_if(path.get_descendant_range(), |_, _| true).for_each(drop);
-                self.put_sources.insert(path, source);
+                self.put_sources.insert(path, PutSource { state_key, mount_path, location: None });
             }
-            Update::FirstUnsyncedVersion(version) => self.first_unsynced_version = version,
+            Update::PutSource(path, None) => drop(self.put_sources.remove(&path)),
+            Update::PutSource(path, Some(source)) => drop(self.put_sources.insert(path, source)),
+            Update::FirstUnsyncedVersion2(version) => {
+                self.first_unsynced_versions = [(VaultPath::default(), version)].into()
+            }
+            Update::FirstUnsyncedVersion(root, version) => {
+                let versions = &mut self.first_unsynced_versions;
+                versions.extract_if(root.get_descendant_range(), |_, first| *first <= version).for_each(drop);
+                versions.insert(root, version);
+            }
             Update::WidenedDirectories(modes) => self.widened_directories = modes,
             Update::UnmountedStates(key, states) if states.is_empty() => drop(self.unmounted_states.remove(&key)),
             Update::UnmountedStates(key, states) => drop(self.unmounted_states.insert(key, states)),
@@ -273,15 +373,15 @@ impl SyncedTree {
     /// Returns the updates that build this tree from an empty one.
     pub fn to_updates(&self) -> Vec<Update> {
         let paths = self.paths.iter().map(|(path, state)| Update::Path(path.clone(), Box::new(state.clone())));
-        let sources = self.put_sources.iter().map(|(path, source)| Update::PutSource(path.clone(), source.clone()));
-        let fields = [
-            Update::FirstUnsyncedVersion(self.first_unsynced_version),
-            Update::WidenedDirectories(self.widened_directories.clone()),
-        ];
+        let sources =
+            self.put_sources.iter().map(|(path, source)| Update::PutSource(path.clone(), Some(source.clone())));
+        let versions =
+            self.first_unsynced_versions.iter().map(|(root, first)| Update::FirstUnsyncedVersion(root.clone(), *first));
+        let fields = [Update::WidenedDirectories(self.widened_directories.clone())];
         let unmounted =
             self.unmounted_states.iter().map(|(key, states)| Update::UnmountedStates(key.clone(), states.clone()));
         let contents = self.source_contents.iter().map(|(path, id)| Update::SourceContent(path.clone(), Some(*id)));
-        paths.chain(sources).chain(unmounted).chain(contents).chain(fields).collect()
+        paths.chain(sources).chain(unmounted).chain(contents).chain(versions).chain(fields).collect()
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {
@@ -301,12 +401,9 @@ impl SyncedTree {
     }
 }
 
-/// Keeps the version that first had the contents.
-fn replace_base(state: &mut PathState, mut base: Option<Base>) {
-    if let Some((base, previous)) = base.as_mut().zip(state.base.as_ref())
-        && base.content_id == previous.content_id
-    {
-        base.content_version = base.content_version.min(previous.content_version);
-    }
-    (state.base, state.intent) = (base, None);
+fn walk_subtree<'a, T>(
+    map: &'a BTreeMap<VaultPath, T>,
+    root: &VaultPath,
+) -> impl DoubleEndedIterator<Item = (&'a VaultPath, &'a T)> + use<'a, T> {
+    map.get_key_value(root).into_iter().chain(map.range(root.get_descendant_range()))
 }

@@ -82,7 +82,7 @@ fn sync_keeps_and_reports_only_the_removed_files_that_the_bucket_cannot_restore(
     assert_eq!(kept.as_array().unwrap().len(), 1);
     assert_eq!(std::fs::read_to_string(kept[0]["copy"].as_str().unwrap()).unwrap(), "deleted\n");
     second.sync_without_upload("notes");
-    assert_eq!(second.read_files("notes"), ["new=renamed"]);
+    assert_eq!(second.run_script("ls notes"), "new");
 }
 
 #[test]

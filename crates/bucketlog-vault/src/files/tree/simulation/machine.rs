@@ -30,6 +30,8 @@ pub(in crate::files) struct Machine {
     pub has_coarse_times: bool,
     /// True if the file system has neither `RENAME_EXCHANGE` nor `RENAME_NOREPLACE`, like NFS.
     pub lacks_rename_flags: bool,
+    /// The change time of all items, if the disk is an image from that time.
+    pub image_time: Cell<Option<Timestamp>>,
     /// The directory in the synchronized one at which another file system is mounted now.
     pub mount_point: RefCell<Option<PathBuf>>,
     /// The process changes nothing any more, and its destructors fail.

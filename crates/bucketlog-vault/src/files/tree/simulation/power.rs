@@ -127,7 +127,7 @@ impl WriteCache {
             let Ok(mut file) = File::options().append(true).open(&path) else { continue };
             let durable_length = self.durable_lengths.get(&metadata.ino()).copied().unwrap_or(0);
             match path.file_name().unwrap().to_str().unwrap() {
-                name if name.ends_with(".v2") => {
+                name if name.contains(".v3-") => {
                     // `replace_file` has flushed the first frame.
                     let first_length = u64::from_le_bytes(*fs::read(&path).unwrap().first_chunk().unwrap());
                     file.set_len(durable_length.clamp(FRAME_HEADER_BYTES + first_length, metadata.len())).unwrap();

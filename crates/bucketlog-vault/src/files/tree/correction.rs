@@ -1,0 +1,106 @@
+//! Applies the corrections of `bases`, `copies` and `disks` to the synced tree, in their order.
+
+use std::collections::BTreeSet;
+
+use itertools::iproduct;
+
+use super::Command;
+use super::bases::{infer_bases, remove_unknown_bases, resolve_intents};
+use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
+use super::disks::{find_older_images, is_replaced_directory, may_be_other_disk};
+use super::pass::Trees;
+use super::synced::SyncedTree;
+use crate::files::catalog::Catalog;
+use crate::files::error::{IoContext, Result};
+use crate::files::local::{DirectoryId, read_clock};
+use crate::files::vault::Shared;
+use crate::files::{SkipReason, VaultPath};
+
+impl Trees {
+    pub fn correct_bases(&mut self, shared: &Shared) -> Result<()> {
+        self.flush_changes_before_save();
+        let replica = shared.state.read();
+        let (remote, root) = (&replica.catalog, self.local.mapping.remote.clone());
+        self.state.tree.has_history = replica.has_history;
+        // This comes first, because another disk shows nothing about the intents below it.
+        let mut copies = self.find_copies(remote)?;
+        let (local, synced) = (&self.local, &mut self.state.tree);
+        resolve_intents(remote, local, synced);
+        remove_unknown_bases(remote, &root, synced);
+        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
+        let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
+        match self.command {
+            Command::Put | Command::Sync if has_remote_tree => {
+                let (mut compared_roots, mut compared_tree) = (Vec::new(), SyncedTree::default());
+                if is_first_pass && self.command == Command::Sync {
+                    // A subtree that was a target before is no copy.
+                    compared_roots.extend(synced.list_roots_above(&root, 0).into_iter().filter(|_| copies.is_empty()));
+                    compared_roots.iter().for_each(|root| compared_tree.copy_tree(synced, root));
+                    copies.insert(root);
+                }
+                copies.append(&mut update_uncompared_paths(local, synced, &copies));
+                infer_bases(remote, local, synced, self.command, &copies);
+                if !copies.is_empty() && local.items.len() > 1 {
+                    let others = shared.tree_states.load_synchronized_trees(&self.state.root.mapping.remote);
+                    for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), &copies) {
+                        inherit_bases(remote, local, synced, other, copy);
+                    }
+                    for copy in &copies {
+                        let others = others.iter().map(|other| &other.0);
+                        mark_missing_paths(remote, local, synced, others, copy, read_clock());
+                    }
+                }
+                compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
+                resolve_missing_paths(remote, local, synced, self.command);
+            }
+            Command::Put => synced.clear_tree(&root),
+            // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
+            Command::Get if is_first_pass => drop(update_uncompared_paths(local, synced, &[root].into())),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the directories whose bases describe another directory. One for which that cannot be decided fails.
+    fn find_copies(&mut self, remote: &Catalog) -> Result<BTreeSet<VaultPath>> {
+        let is_put_state = self.state.is_put_state();
+        let (local, synced, state_root) = (&mut self.local, &mut self.state.tree, &self.state.root);
+        let (root, is_restore) =
+            (local.mapping.remote.clone(), matches!(self.command, Command::Get | Command::GetVersion));
+        let mut copies = check_mounts(remote, local, synced, self.command);
+        for image in find_older_images(remote, local, synced, &state_root.mapping) {
+            if is_restore {
+                synced.clear_tree(&image);
+                synced.lower_first_unsynced_version(&image, 0);
+            }
+            copies.insert(image);
+        }
+        if is_restore || !local.items.get(&root).is_some_and(|item| item.node.is_directory()) {
+            return Ok(copies);
+        }
+        let mounts = local.items.range(root.get_descendant_range()).filter(|(path, item)| {
+            item.mount.as_ref().is_some_and(|id| !id.is_unique())
+                && !copies.contains(path)
+                && may_be_other_disk(remote, local, synced, path)
+        });
+        for path in mounts.map(|(path, _)| path.clone()).collect::<Vec<_>>() {
+            local.skip_path(path, SkipReason::Unmounted);
+        }
+        let id = DirectoryId::read(&local.mapping.local).with_path(&local.mapping.local)?;
+        // The put state accepts a rebuilt directory, and only needs an inode number to tell it from another disk.
+        let mut is_identified = id.is_unique() || is_put_state && id.inode.is_some();
+        // The state's key does not identify a subdirectory.
+        if self.command == Command::Sync && root != state_root.mapping.remote && is_identified {
+            match is_replaced_directory(local, synced, id) {
+                Some(is_replaced) => copies.extend(is_replaced.then(|| root.clone())),
+                None => is_identified = false,
+            }
+        }
+        if !is_identified && may_be_other_disk(remote, local, synced, &root) {
+            let message = "it lacks most of its synchronized files, and may be on another disk; mount the right one, \
+                restore the files with `bucketlog get`, or remove them with `bucketlog rm --keep-history`";
+            return Err(std::io::Error::other(message)).with_path(&local.mapping.local);
+        }
+        Ok(copies)
+    }
+}

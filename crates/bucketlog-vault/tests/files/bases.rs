@@ -1,0 +1,230 @@
+//! A base describes one directory and one log, and no guess overrides it.
+
+use std::fs::{self, File};
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bucketlog_vault::files::{PutReport, SkipReason, SyncReport};
+
+use crate::support::{Device, TestBucket, parse_path};
+
+impl Device {
+    /// Runs a shell script in the home directory.
+    #[track_caller]
+    pub fn run_script(&self, script: &str) {
+        assert!(
+            Command::new("bash").args(["-ec", script]).current_dir(self.home.path()).output().unwrap().status.success()
+        );
+    }
+
+    /// Synchronizes the local directory `name` with the same remote path.
+    pub async fn sync_path(&self, name: &str) -> SyncReport {
+        self.vault.sync_directory(&self.get_path(name), &parse_path(name)).await.unwrap()
+    }
+
+    pub async fn put_path_as(&self, local: &str, remote: &str) -> PutReport {
+        self.vault.put_tree(&self.get_path(local), &parse_path(remote)).await.unwrap()
+    }
+
+    /// Returns `path=text` for each regular file in the bucket.
+    pub async fn read_remote_files(&self) -> Vec<String> {
+        let mut files = Vec::new();
+        for path in self.list_remote().await {
+            let contents = self.vault.read_file(&parse_path(&path), None).await;
+            files
+                .extend(contents.map(|contents| format!("{path}={}", String::from_utf8(contents).unwrap().trim_end())));
+        }
+        files
+    }
+
+    fn write_at(&self, name: &str, text: &str, time_s: u64) {
+        self.write_local(name, text);
+        File::open(self.get_path(name)).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
+    }
+}
+
+/// Returns an archive of `bucket`, as the bucket that its import creates.
+fn export_bucket(bucket: &TestBucket) -> TestBucket {
+    let archive = TestBucket { phrase: bucket.phrase.clone(), ..TestBucket::new() };
+    archive.entries.lock().clone_from(&bucket.entries.lock());
+    archive
+}
+
+async fn switch_bucket(device: Device, bucket: &TestBucket) -> Device {
+    fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
+    bucket.reopen_device(device).await
+}
+
+#[tokio::test]
+async fn added_file_that_equals_a_deleted_version_stays_in_place() {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir photos holiday; echo old > photos/old; echo new > holiday/new");
+    device.sync_path("photos").await;
+    device.put_path_as("holiday", "photos/holiday").await;
+    device.vault.delete_tree(&parse_path("photos/holiday")).await.unwrap();
+    device.run_script("mv holiday photos");
+    for _ in 0..2 {
+        let report = device.sync_path("photos").await;
+        assert_eq!((report.removed_locally, &report.skipped[0].reason), (Vec::new(), &SkipReason::Deleted));
+    }
+    device.put_path("photos/holiday").await;
+    assert_eq!(device.sync_path("photos").await, SyncReport::default());
+    assert_eq!(device.read_remote_files().await, ["photos/holiday/new=new", "photos/old=old"]);
+}
+
+#[tokio::test]
+async fn edit_and_rename_that_another_device_made_and_undid_are_stored() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.run_script("mkdir notes; echo open > notes/todo; echo text > notes/a");
+    laptop.sync_path("notes").await;
+    for script in ["true", "echo done > notes/todo; cp -p notes/a notes/b", "echo open > notes/todo; rm notes/b"] {
+        desktop.run_script(script);
+        desktop.sync_path("notes").await;
+    }
+    laptop.run_script("echo done > notes/todo; touch -d @100 notes/todo; mv notes/a notes/b");
+    laptop.sync_path("notes").await;
+    assert_eq!([laptop.read_remote("notes/todo").await, laptop.read_remote("notes/b").await], [b"done\n", b"text\n"]);
+}
+
+#[tokio::test]
+async fn restored_profile_reverts_nothing_also_after_a_get_of_one_file() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    for (text, script) in [("1", "cp -a profile/trees backup"), ("2", "rm -r profile/trees; mv backup profile/trees")] {
+        desktop.run_script(&format!("mkdir -p notes; echo a{text} > notes/a; echo b{text} > notes/b"));
+        desktop.sync_path("notes").await;
+        laptop.sync_path("notes").await;
+        laptop.run_script(script);
+    }
+    desktop.run_script("echo a3 > notes/a; echo b3 > notes/b");
+    desktop.sync_path("notes").await;
+    laptop.get_path_as("notes/a", "notes/a").await;
+    assert_eq!(laptop.sync_path("notes").await.uploaded, []);
+}
+
+#[tokio::test]
+async fn get_keeps_an_edit_that_equals_an_old_version_but_not_a_restored_version() {
+    let device = TestBucket::new().open_device().await;
+    for (text, time_s) in [("false", 100), ("true", 200)] {
+        device.write_at("project/debug", text, time_s);
+        device.sync_path("project").await;
+    }
+    let (remote, local) = (parse_path("project"), device.get_path("project"));
+    let first_version = device.vault.list_history(&remote).await.unwrap()[0].1.number;
+    for version in [Some(first_version), None] {
+        assert_eq!(device.vault.get_tree(&remote, &local, version).await.unwrap().copies, []);
+    }
+    device.write_at("project/debug", "false", 300);
+    let report = device.vault.get_tree(&remote, &local, None).await.unwrap();
+    assert_eq!(fs::read(&report.copies[0].copy).unwrap(), b"false");
+}
+
+#[tokio::test]
+async fn nested_and_enclosing_targets_share_their_bases() {
+    for [first, second] in [["notes", "notes/work"], ["notes/work", "notes"]] {
+        let device = TestBucket::new().open_device().await;
+        device.run_script("mkdir -p notes/work; cd notes/work; echo old | tee deleted later plan; echo false > debug");
+        for (script, target) in [
+            ("true", first),
+            ("echo true > debug", first),
+            ("rm deleted; echo new > plan; echo false > debug", second),
+            ("rm later; echo old > plan", first),
+        ] {
+            device.run_script(&format!("cd notes/work; {script}"));
+            let report = device.sync_path(target).await;
+            assert!(report.downloaded.is_empty() && report.skipped.is_empty(), "{report:?}");
+        }
+        assert_eq!(device.read_remote_files().await, ["notes/work/debug=false", "notes/work/plan=old"]);
+    }
+}
+
+#[tokio::test]
+async fn missing_or_replaced_nested_target_causes_no_removal() {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir -p notes/work; echo a > notes/work/a; cp -a notes/work old; echo b > notes/work/b");
+    device.sync_path("notes").await;
+    for script in ["rm -r notes/work", "mv notes/work first; mkdir notes/work", "rm -r notes/work; mv old notes/work"] {
+        device.run_script(script);
+        assert_eq!(device.sync_path("notes/work").await.removed_remotely, [], "{script}");
+    }
+}
+
+#[tokio::test]
+async fn directory_that_appears_during_the_first_request_keeps_its_bases() {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir notes; echo old | tee notes/deleted notes/plan");
+    device.sync_path("notes").await;
+    device.run_script("rm notes/deleted; echo new > notes/plan; mv notes unmounted");
+    tokio::join!(biased; device.sync_path("notes"), async { device.run_script("mv -T unmounted notes") });
+    assert_eq!(device.read_remote_files().await, ["notes/plan=new"]);
+}
+
+#[tokio::test]
+async fn put_removes_only_what_the_same_source_or_its_rebuild_had() {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir -p documents/photos card other; echo 1 | tee documents/{a,b,c} card/photo scan other/d");
+    for (local, remote) in
+        [("documents", "backup"), ("card", "backup/photos"), ("scan", "backup/photos"), ("documents", "backup")]
+    {
+        assert_eq!(device.put_path_as(local, remote).await.removed_count, 0, "{local}");
+    }
+    for script in ["rm documents/a", "mv documents old; cp -r old documents; rm documents/b"] {
+        device.run_script(script);
+        assert_eq!(device.put_path_as("documents", "backup").await.removed_count, 1, "{script}");
+    }
+    device.put_path_as("other", "backup").await;
+    assert_eq!(
+        device.read_remote_files().await,
+        ["backup/c=1", "backup/d=1", "backup/photos/photo=1", "backup/photos/scan=1"]
+    );
+}
+
+#[tokio::test]
+async fn put_of_an_outdated_copy_reverts_nothing_after_an_unrelated_put() {
+    let device = TestBucket::new().open_device().await;
+    for script in [
+        "mkdir notes; echo old | tee notes/deleted notes/plan unrelated; cp -a notes copy",
+        "rm notes/deleted; echo new > notes/plan",
+    ] {
+        device.run_script(script);
+        device.sync_path("notes").await;
+    }
+    device.put_path("unrelated").await;
+    device.put_path_as("copy", "notes").await;
+    assert_eq!(device.read_remote_files().await, ["notes/plan=new", "unrelated=old"]);
+}
+
+#[tokio::test]
+async fn file_that_was_stored_again_after_the_export_is_uploaded_after_the_import() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.run_script("mkdir notes; echo text > notes/thesis; cp -p notes/thesis thesis");
+    device.sync_path("notes").await;
+    device.vault.delete_tree(&parse_path("notes/thesis")).await.unwrap();
+    let archive = export_bucket(&bucket);
+    device.put_path_as("thesis", "notes").await;
+    device.sync_path("notes").await;
+    let device = switch_bucket(device, &archive).await;
+    assert_eq!(device.sync_path("notes").await.uploaded, [parse_path("notes/thesis")]);
+}
+
+#[tokio::test]
+async fn idle_device_follows_the_changes_after_an_import() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.write_local("notes/readme", "text");
+    laptop.sync_path("notes").await;
+    let archive = export_bucket(&bucket);
+    for index in 0..10 {
+        laptop.run_script(&format!("echo {index} | tee notes/plan notes/deleted"));
+        laptop.sync_path("notes").await;
+    }
+    desktop.sync_path("notes").await;
+    let (laptop, desktop) = (switch_bucket(laptop, &archive).await, switch_bucket(desktop, &archive).await);
+    assert_eq!(laptop.sync_path("notes").await.uploaded.len(), 2);
+    laptop.run_script("rm notes/deleted; echo new > notes/plan");
+    laptop.sync_path("notes").await;
+    let (downloaded, removed_locally) = (vec![parse_path("notes/plan")], vec![parse_path("notes/deleted")]);
+    assert_eq!(desktop.sync_path("notes").await, SyncReport { downloaded, removed_locally, ..SyncReport::default() });
+}
