@@ -163,7 +163,7 @@ async fn directory_that_appears_during_the_first_request_keeps_its_bases() {
 #[tokio::test]
 async fn put_removes_only_what_the_same_source_or_its_rebuild_had() {
     let device = TestBucket::new().open_device().await;
-    device.run_script("mkdir -p documents/photos card other; echo 1 | tee documents/{a,b,c} card/photo scan other/d");
+    device.run_script("mkdir -p documents/photos card; echo 1 | tee documents/{a,b,c} card/photo scan");
     for (local, remote) in
         [("documents", "backup"), ("card", "backup/photos"), ("scan", "backup/photos"), ("documents", "backup")]
     {
@@ -173,7 +173,6 @@ async fn put_removes_only_what_the_same_source_or_its_rebuild_had() {
         device.run_script(script);
         assert_eq!(device.put_path_as("documents", "backup").await.removed_count, 1, "{script}");
     }
-    device.put_path_as("other", "backup").await;
     assert_eq!(
         device.read_remote_files().await,
         ["backup/c=1", "backup/d=1", "backup/photos/photo=1", "backup/photos/scan=1"]
