@@ -173,10 +173,7 @@ async fn put_removes_only_what_the_same_source_or_its_rebuild_had() {
         device.run_script(script);
         assert_eq!(device.put_path_as("documents", "backup").await.removed_count, 1, "{script}");
     }
-    assert_eq!(
-        device.read_remote_files().await,
-        ["backup/c=1", "backup/d=1", "backup/photos/photo=1", "backup/photos/scan=1"]
-    );
+    assert_eq!(device.read_remote_files().await, ["backup/c=1", "backup/photos/photo=1", "backup/photos/scan=1"]);
 }
 
 #[tokio::test]

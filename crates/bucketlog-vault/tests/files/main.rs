@@ -4,6 +4,7 @@ mod bases;
 mod collection;
 mod documents;
 mod guests;
+mod ignore;
 mod keys;
 mod model;
 mod snapshots;

@@ -1,19 +1,23 @@
 //! Ignore rules, in the syntax of gitignore(5).
+//!
+//! A directory may have several versions of its rules: the local file, its conflict copies, and the stored files that
+//! are not downloaded yet. A path is ignored if any of them ignores it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use super::displace::KEPT_DIRECTORY_NAME;
-use super::is_temporary_name;
+use super::{PathMapping, is_temporary_name};
 use crate::files::VaultPath;
 
 /// Its rules apply to its directory and all below, and override those of outer directories.
-pub(super) const IGNORE_FILE_NAME: &str = ".bucketlogignore";
-const MAX_IGNORE_FILE_BYTES: u64 = 1 << 20;
+const IGNORE_FILE_NAME: &str = ".bucketlogignore";
+pub(in crate::files) const MAX_IGNORE_FILE_BYTES: u64 = 1 << 20;
 
 /// The swap, lock and backup files of Vim, Emacs, Kate, GNOME, JetBrains, Chromium, LibreOffice and Microsoft Office.
 static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
@@ -22,21 +26,125 @@ static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
     parse_rules(patterns.split_whitespace()).expect("the patterns are valid")
 });
 
-pub(super) struct IgnoreRules {
-    /// By the directory of the ignore file.
-    pub files: BTreeMap<VaultPath, Gitignore>,
+#[derive(Clone, Default)]
+pub(in crate::files) struct IgnoreRules {
     pub includes_editor_rules: bool,
+    /// By directory, each file with its path. A file from the vault has none.
+    files: BTreeMap<VaultPath, Vec<(Option<VaultPath>, Gitignore)>>,
+    /// By directory, why a file from the vault cannot be loaded.
+    errors: BTreeMap<VaultPath, String>,
+    /// The files of the local directories above `root`, innermost first, each with the relative path of `root`.
+    outer_files: Vec<(PathBuf, Gitignore)>,
+    root: VaultPath,
 }
 
 impl IgnoreRules {
+    pub fn add_stored_file(&mut self, path: &VaultPath, rules: Result<Gitignore, String>) {
+        let directory = path.parent().unwrap_or_default();
+        match rules {
+            Ok(rules) => self.files.entry(directory).or_default().push((None, rules)),
+            Err(message) => drop(self.errors.insert(directory, message)),
+        }
+    }
+
+    /// Adds the local files above `mapping.local`. Fails if one within `state_root` ignores that path itself. A file
+    /// outside it that does has no effect, because the user has named the path.
+    pub fn load_ancestors(&mut self, mapping: &PathMapping, state_root: &VaultPath) -> io::Result<()> {
+        let mut root = mapping.clone();
+        while let Some(parent) = root.parent().filter(|_| root.remote != *state_root) {
+            root = parent;
+            self.check_directory(&root.remote)?;
+            for entry in root.local.read_dir()? {
+                let entry = entry?;
+                let path = root.remote.join(entry.file_name().as_encoded_bytes()).map_err(io::Error::other)?;
+                if let Some(rules) = self.load_local_file(&path, &entry.path())? {
+                    self.add_local_file(path, rules);
+                }
+            }
+        }
+        let is_directory = mapping.local.is_dir();
+        let mut paths = mapping.remote.list_ancestors().take_while(|path| path != state_root);
+        if paths.any(|path| self.is_ignored(&path, is_directory || path != mapping.remote)) {
+            return Err(io::Error::other(format!("a {IGNORE_FILE_NAME} of {} ignores it", root.local.display())));
+        }
+        for directory in root.local.ancestors().skip(1) {
+            let path = directory.join(IGNORE_FILE_NAME);
+            if !path.try_exists()? {
+                continue;
+            }
+            let rules = load_ignore_file(&path).map_err(|error| describe_error(&path, error))?;
+            let prefix = root.local.strip_prefix(directory).expect("directory is an ancestor");
+            if rules.matched_path_or_any_parents(prefix, root.local.is_dir()).is_ignore() {
+                break;
+            }
+            self.outer_files.push((prefix.into(), rules));
+        }
+        self.root = root.remote;
+        Ok(())
+    }
+
     /// Returns true if a rule matches `path` itself. The caller checks its ancestors.
-    pub fn is_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
+    pub(super) fn is_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
+        self.is_ignored_without(path, is_directory, &BTreeSet::new())
+    }
+
+    /// Lists those of `removed_files` that match `path`, unless other rules ignore it too.
+    pub(super) fn list_required_files(
+        &self,
+        path: &VaultPath,
+        is_directory: bool,
+        removed_files: &BTreeSet<&VaultPath>,
+    ) -> Vec<&VaultPath> {
+        if self.is_ignored_without(path, is_directory, removed_files) {
+            return Vec::new();
+        }
+        let files = path.list_ancestors().skip(1).filter_map(|directory| self.files.get_key_value(&directory));
+        let matching = files.flat_map(|(directory, files)| {
+            files.iter().filter(|(_, rules)| rules.matched(path.strip_ancestor(directory), is_directory).is_ignore())
+        });
+        matching.filter_map(|(file, _)| file.as_ref()).filter(|file| removed_files.contains(file)).collect()
+    }
+
+    /// Fails if the vault has invalid rules for `directory`.
+    pub(super) fn check_directory(&self, directory: &VaultPath) -> io::Result<()> {
+        self.errors.get(directory).map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
+
+    /// Returns `None` unless `path` is an ignore file.
+    pub(super) fn load_local_file(&self, path: &VaultPath, local_path: &Path) -> io::Result<Option<Gitignore>> {
+        if !is_ignore_file_name(path.name()) {
+            return Ok(None);
+        }
+        let mut files = path.parent().and_then(|directory| self.files.get(&directory)).into_iter().flatten();
+        match load_ignore_file(local_path) {
+            // An interrupted download has installed a link before its target.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && files.any(|(path, _)| path.is_none()) => Ok(None),
+            result => result.map(Some).map_err(|error| describe_error(path.name().as_ref(), error)),
+        }
+    }
+
+    pub(super) fn add_local_file(&mut self, path: VaultPath, rules: Gitignore) {
+        self.files.entry(path.parent().unwrap_or_default()).or_default().push((Some(path), rules));
+    }
+
+    fn is_ignored_without(&self, path: &VaultPath, is_directory: bool, removed_files: &BTreeSet<&VaultPath>) -> bool {
         if path.name() == KEPT_DIRECTORY_NAME || is_temporary_name(path.name()) {
             return true;
         }
         for directory in (!self.files.is_empty()).then(|| path.list_ancestors().skip(1)).into_iter().flatten() {
-            let Some(rules) = self.files.get(&directory) else { continue };
-            let result = rules.matched(path.strip_ancestor(&directory), is_directory);
+            let files = self.files.get(&directory).into_iter().flatten();
+            let mut files = files.filter(|(file, _)| file.as_ref().is_none_or(|file| !removed_files.contains(file)));
+            let mut results =
+                files.clone().map(|(_, rules)| rules.matched(path.strip_ancestor(&directory), is_directory));
+            if results.clone().any(|result| result.is_ignore()) {
+                return true;
+            }
+            if results.all(|result| result.is_whitelist()) && files.any(|(file, _)| file.is_some()) {
+                return false;
+            }
+        }
+        for (prefix, rules) in &self.outer_files {
+            let result = rules.matched(prefix.join(path.strip_ancestor(&self.root)), is_directory);
             if !result.is_none() {
                 return result.is_ignore();
             }
@@ -45,22 +153,55 @@ impl IgnoreRules {
     }
 }
 
-pub(super) fn load_ignore_file(path: &Path) -> io::Result<Gitignore> {
-    let parse_file = || {
-        let metadata = path.metadata()?;
-        if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
-            return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
-        }
-        let text = std::fs::read_to_string(path)?;
-        parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
-    };
-    parse_file().map_err(|error| io::Error::other(format!("cannot load {IGNORE_FILE_NAME}: {error}")))
+/// Returns true also for a conflict copy, whose rules some device has relied on.
+pub(in crate::files) fn is_ignore_file_name(name: &OsStr) -> bool {
+    let suffix = name.as_encoded_bytes().strip_prefix(IGNORE_FILE_NAME.as_bytes());
+    suffix.is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(b" (conflict ") && suffix.ends_with(b")"))
+}
+
+pub(in crate::files) fn load_ignore_file(path: &Path) -> io::Result<Gitignore> {
+    let metadata = path.metadata()?;
+    if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
+        return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
+    }
+    parse_ignore_file(&std::fs::read(path)?)
+}
+
+pub(in crate::files) fn parse_ignore_file(bytes: &[u8]) -> io::Result<Gitignore> {
+    let text = str::from_utf8(bytes).map_err(io::Error::other)?;
+    parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
+}
+
+fn describe_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::other(format!("cannot load {}: {error}", path.display()))
+}
+
+/// The `ignore` crate reads `{a,b}` as an alternation, unlike git. In a character class, it has no escapes.
+fn escape_braces(line: &str) -> String {
+    let (mut escaped, mut rest) = (String::new(), line);
+    while let Some(first) = rest.chars().next() {
+        let length = match first {
+            '\\' => rest.chars().take(2).map(char::len_utf8).sum(),
+            '[' => {
+                // The first member may be `]`.
+                let start = if rest[1..].starts_with(['!', '^']) { 3 } else { 2 };
+                rest.bytes().skip(start).position(|byte| byte == b']').map_or(1, |index| start + index + 1)
+            }
+            _ => first.len_utf8(),
+        };
+        escaped.extend(matches!(first, '{' | '}').then_some('\\'));
+        escaped += &rest[..length];
+        rest = &rest[length..];
+    }
+    escaped
 }
 
 fn parse_rules<'a>(lines: impl Iterator<Item = &'a str>) -> io::Result<Gitignore> {
     let mut builder = GitignoreBuilder::new(".");
     for (line, number) in lines.zip(1..) {
-        builder.add_line(None, line).map_err(|error| io::Error::other(format!("line {number}: {error}")))?;
+        builder
+            .add_line(None, &escape_braces(line))
+            .map_err(|error| io::Error::other(format!("line {number}: {error}")))?;
     }
     builder.build().map_err(io::Error::other)
 }

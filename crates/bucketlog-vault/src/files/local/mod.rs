@@ -12,13 +12,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 pub(super) use self::disk::{
-    OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, install_item, is_unchanged, remove_directory,
+    OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, install_item, is_unchanged, read_node, remove_directory,
     rename_to_copy, restore_mode, set_mode, set_modified,
 };
 pub use self::displace::LocalCopy;
 pub(super) use self::displace::{Displacer, Replacement, begin_replacements, is_installed, replace_file};
 pub(super) use self::identity::{
     DirectoryId, Fingerprint, is_same_time, is_within_resolution, read_change_time, read_clock,
+};
+pub(super) use self::ignore::{
+    IgnoreRules, MAX_IGNORE_FILE_BYTES, is_ignore_file_name, load_ignore_file, parse_ignore_file,
 };
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
@@ -86,6 +89,8 @@ pub enum SkipReason {
     MissingFromCopy,
     /// In such a copy, it equals an old version and also a missing file, so it is either outdated or renamed.
     PossiblyRenamed,
+    /// It is an ignore file that the vault has removed, and local paths would be uploaded without it.
+    IgnoresLocalPaths,
     /// Its upload or download failed, with this message.
     Failed(String),
 }
@@ -126,6 +131,9 @@ impl fmt::Display for SkipReason {
             Self::PossiblyRenamed => {
                 "it equals an old version; if you renamed a file to it, run `bucketlog put` on its directory, and \
                  otherwise remove it"
+            }
+            Self::IgnoresLocalPaths => {
+                "it was removed from the bucket, but still ignores local files; remove those, or remove it to upload them"
             }
             Self::Unreadable(message) | Self::Failed(message) => message,
         })

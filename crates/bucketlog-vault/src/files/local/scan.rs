@@ -11,7 +11,7 @@ use ignore::gitignore::Gitignore;
 use rayon::prelude::*;
 
 use super::identity::{Mount, is_within_resolution, read_clock};
-use super::ignore::{IGNORE_FILE_NAME, IgnoreRules, load_ignore_file};
+use super::ignore::IgnoreRules;
 use super::staging::is_temporary_name;
 use super::{DirectoryId, Fingerprint, PathMapping, SkipReason, Skipped};
 use crate::files::error::{IoContext, Result};
@@ -79,9 +79,13 @@ pub(in crate::files) struct LocalTree {
 
 impl LocalTree {
     /// Lists `mapping.local`, if it exists, and the selected paths below it.
-    pub fn scan(mapping: &PathMapping, selection: Selection, excluded_directory: Option<&Path>) -> Result<Self> {
-        let includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
-        let rules = IgnoreRules { files: BTreeMap::new(), includes_editor_rules };
+    pub fn scan(
+        mapping: &PathMapping,
+        selection: Selection,
+        mut rules: IgnoreRules,
+        excluded_directory: Option<&Path>,
+    ) -> Result<Self> {
+        rules.includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
         let (items, skipped, root) = (BTreeMap::new(), BTreeMap::new(), &mapping.local);
         let mut tree = Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules };
         let excluded = excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino()));
@@ -103,7 +107,7 @@ impl LocalTree {
             for ((path, item, _), listing) in level.into_iter().zip(listings) {
                 match listing {
                     Ok(Listing { mount, mount_point_id, rules, staging_paths, entries }) => {
-                        tree.rules.files.extend(rules.map(|rules| (path.clone(), rules)));
+                        rules.into_iter().for_each(|(path, rules)| tree.rules.add_local_file(path, rules));
                         tree.staging_paths.extend(staging_paths);
                         items.push((
                             path,
@@ -143,6 +147,22 @@ impl LocalTree {
         !path.list_ancestors().take_while(is_missing).any(|ancestor| {
             self.skipped.contains_key(&ancestor) || !self.is_selected(&ancestor, is_directory || ancestor != *path)
         })
+    }
+
+    /// Returns true if the scan shows that `path` does not exist, and a rule ignores it or an ancestor.
+    pub fn is_absent_and_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
+        matches!(self.selection, Selection::Unignored { .. })
+            && !self.items.contains_key(path)
+            && !self.is_known_absent(path, is_directory)
+            && !path.list_ancestors().any(|ancestor| self.skipped.contains_key(&ancestor))
+    }
+
+    /// Lists those of `removed_files` without which an existing path would not be ignored.
+    pub fn list_required_ignore_files(&self, removed_files: &BTreeSet<&VaultPath>) -> BTreeSet<&VaultPath> {
+        let paths = self.skipped.keys().filter(|_| !removed_files.is_empty());
+        let is_directory =
+            |path| self.mapping.to_local(path).symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
+        paths.flat_map(|path| self.rules.list_required_files(path, is_directory(path), removed_files)).collect()
     }
 
     pub fn get_skip_reason(&self, path: &VaultPath) -> Option<&SkipReason> {
@@ -211,7 +231,7 @@ struct Entry {
 struct Listing {
     mount: Mount,
     mount_point_id: Option<Box<DirectoryId>>,
-    rules: Option<Gitignore>,
+    rules: Vec<(VaultPath, Gitignore)>,
     staging_paths: Vec<PathBuf>,
     entries: Vec<Entry>,
 }
@@ -228,7 +248,8 @@ impl DirectoryReader {
         let mount = Mount::read(&directory, Some(parent_mount))?;
         let mount_point_id =
             (mount.id != parent_mount.id).then(|| DirectoryId::read(&directory).map(Box::new)).transpose()?;
-        let (mut rules, mut staging_paths, mut children) = (None, Vec::new(), Vec::new());
+        tree.rules.check_directory(path)?;
+        let (mut rules, mut staging_paths, mut children) = (Vec::new(), Vec::new(), Vec::new());
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let child = path.join(entry.file_name().as_bytes()).map_err(io::Error::other)?;
@@ -236,8 +257,10 @@ impl DirectoryReader {
                 staging_paths.push(entry.path());
                 continue;
             }
-            if matches!(tree.selection, Selection::Unignored { .. }) && child.name() == IGNORE_FILE_NAME {
-                rules = Some(load_ignore_file(&entry.path())?);
+            if matches!(tree.selection, Selection::Unignored { .. })
+                && let Some(file) = tree.rules.load_local_file(&child, &entry.path())?
+            {
+                rules.push((child.clone(), file));
             }
             children.push((child, entry));
         }

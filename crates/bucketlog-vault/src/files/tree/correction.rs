@@ -24,6 +24,7 @@ impl Trees {
         self.state.tree.has_history = replica.has_history;
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
+        self.remove_ignored_bases();
         let (local, synced) = (&self.local, &mut self.state.tree);
         resolve_intents(remote, local, synced);
         remove_unknown_bases(remote, &root, synced);

@@ -18,6 +18,7 @@ mod push;
 mod put;
 mod read;
 mod removal;
+mod rules;
 #[cfg(test)]
 pub(super) mod simulation;
 mod state;

@@ -20,7 +20,7 @@ use crate::files::discovery::ReplayDepth;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths};
 use crate::files::vault::Shared;
-use crate::files::{SkipReason, Skipped, Vault, VaultPath};
+use crate::files::{ContentId, SkipReason, Skipped, Vault, VaultPath};
 
 pub(super) struct Pass {
     pub vault: Vault,
@@ -40,6 +40,8 @@ pub(super) struct Trees {
     pub unrestorable_paths: BTreeSet<VaultPath>,
     /// By the path of a download of another type, the removals that wait until it is staged. Children come first.
     pub deferred_removals: BTreeMap<VaultPath, Vec<VaultPath>>,
+    /// The stored ignore files that the scan has accounted for, and the targets of their links.
+    pub known_ignore_files: BTreeSet<(VaultPath, ContentId)>,
     pub state: SyncState,
     pub report: SyncReport,
     /// The first error of an upload or download.
@@ -68,6 +70,10 @@ impl Pass {
         if version_1_file.is_some() || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty() {
             state.tree.lower_first_unsynced_version(&VaultPath::default(), vault.refresh_history().await?);
         }
+        let (rules, known_ignore_files) = match selection {
+            Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping).await?,
+            Selection::Paths(_) => Default::default(),
+        };
         let scan_tree = move |shared: &Shared| {
             if let Some(path) = version_1_file {
                 migrate_state(&path, &mut state, &shared.state.read().catalog).with_path(&path)?;
@@ -75,8 +81,14 @@ impl Pass {
                 std::fs::remove_file(&path).ok();
             }
             let pending_paths = state.recover_downloads()?;
-            let scan_directory =
-                || LocalTree::scan(&mapping, selection.clone(), shared.options.excluded_directory.as_deref());
+            let scan_directory = || {
+                LocalTree::scan(
+                    &mapping,
+                    selection.clone(),
+                    rules.clone(),
+                    shared.options.excluded_directory.as_deref(),
+                )
+            };
             let local = scan_directory()?;
             state.root.check_identity()?;
             state.merge_nested_states(&shared.tree_states, &local)?;
@@ -89,6 +101,7 @@ impl Pass {
                 displacer: Displacer::new(),
                 unrestorable_paths,
                 deferred_removals,
+                known_ignore_files,
                 state,
                 report,
                 error: None,

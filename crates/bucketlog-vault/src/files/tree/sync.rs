@@ -8,7 +8,7 @@ use super::plan::Plan;
 use super::push::SpaceCheck;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{LocalCopy, PathMapping, Selection, read_clock};
+use crate::files::local::{LocalCopy, PathMapping, Selection, is_ignore_file_name, read_clock};
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// A file that was modified this recently counts as open in an editor that saves it again.
@@ -105,10 +105,23 @@ impl SyncSession {
         if self.is_continuous {
             pass.trees.lock().postpone_downloads(&mut plan);
         }
+        let mut plan = pass
+            .run_step(|trees, shared| {
+                if trees.has_outdated_rules(&shared.state.read().catalog) {
+                    trees.needs_next_pass = true;
+                    return Plan::default();
+                }
+                trees.keep_used_ignore_files(&mut plan);
+                plan
+            })
+            .await;
         let skipped = std::mem::take(&mut plan.skipped);
         pass.pull_changes(plan).await?;
         pass.run_step(|trees, _| {
             let (report, error) = trees.finish(skipped)?;
+            // The replaced rules may have ignored more.
+            let mut changed_paths = report.downloaded.iter().chain(&report.removed_locally);
+            trees.needs_next_pass |= changed_paths.any(|path| is_ignore_file_name(path.name()));
             Ok((Transfer { report, error }, trees.needs_next_pass))
         })
         .await
