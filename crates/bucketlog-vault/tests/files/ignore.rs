@@ -24,7 +24,10 @@ async fn stored_rule_applies_before_it_is_downloaded() {
     let [laptop, desktop] = create_devices(&bucket, "mkdir videos notes; echo video > videos/old").await;
     laptop.run_script("echo /videos/ > home/.bucketlogignore");
     laptop.sync_path("home").await;
-    assert_eq!(bucket.open_device().await.sync_path("home").await.downloaded, [parse_path("home/.bucketlogignore")]);
+    assert_eq!(
+        bucket.open_device().await.sync_path("home").await.downloaded,
+        ["home/.bucketlogignore", "home/notes"].map(parse_path)
+    );
     laptop.vault.delete_tree(&parse_path("home/videos")).await.unwrap();
     desktop.write_local("home/videos/new", "secret");
     desktop.put_path("home").await;

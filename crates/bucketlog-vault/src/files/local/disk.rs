@@ -227,6 +227,10 @@ pub(in crate::files) fn set_mode(path: &Path, is_directory: bool, mode: u32) -> 
 }
 
 pub(super) fn set_file_mode(file: &File, mode: u32) -> io::Result<()> {
+    #[cfg(test)]
+    let mode = crate::files::tree::simulation::get_machine()
+        .filter(|machine| machine.lacks_modes.get())
+        .map_or(mode, |_| MODE_MASK);
     let metadata = file.metadata()?;
     match file.set_permissions(Permissions::from_mode(metadata.mode() & !MODE_MASK | mode & MODE_MASK)) {
         // A file system without modes, such as FAT, refuses even the owner.

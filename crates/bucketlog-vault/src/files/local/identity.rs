@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::files::Timestamp;
@@ -21,7 +22,7 @@ const BTRFS: u32 = 0x9123_683e;
 const EXT4: u32 = 0xef53;
 /// These two, XFS, F2FS and ZFS, where every write, rename or removal sets a change time from the local clock.
 const TYPES_WITH_CHANGE_TIMES: [u32; 5] = [BTRFS, EXT4, 0x5846_5342, 0xf2f5_2010, 0x2fc1_2fc1];
-/// FAT, exFAT and FUSE, whose inode numbers may change with each mount.
+/// FAT, exFAT and FUSE, whose inode numbers may change with each mount, and which may store no change times or modes.
 const TYPES_WITHOUT_STABLE_INODES: [u32; 3] = [0x4d44, 0x2011_bab0, 0x6573_5546];
 /// tmpfs and ramfs, where a write through a shared mapping may never update the file's times.
 const TYPES_WITHOUT_WRITEBACK: [u32; 2] = [0x0102_1994, 0x8584_58f6];
@@ -147,7 +148,9 @@ impl DirectoryId {
 pub(super) struct Mount {
     /// The mount ID and the device numbers.
     pub id: (u64, u32, u32),
-    pub has_writeback: bool,
+    /// True if every change of a flushed file changes its [`Fingerprint`].
+    pub has_fingerprints: bool,
+    pub may_lack_modes: bool,
 }
 
 impl Mount {
@@ -155,17 +158,56 @@ impl Mount {
     pub fn read(path: &Path, parent: Option<Self>) -> io::Result<Self> {
         #[cfg(test)]
         if let Some(machine) = simulation::get_machine() {
-            return Ok(Self { id: (machine.get_mount_id(path), 0, 0), has_writeback: true });
+            return Ok(Self {
+                id: (machine.get_mount_id(path), 0, 0),
+                has_fingerprints: true,
+                may_lack_modes: machine.lacks_modes.get(),
+            });
         }
         let status = rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::MNT_ID)?;
         let id = (status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor);
         match parent.filter(|parent| parent.id == id) {
             Some(parent) => Ok(parent),
-            None => Ok(Self { id, has_writeback: !TYPES_WITHOUT_WRITEBACK.contains(&read_file_system_type(path)?) }),
+            None => Ok(Self::new(id, read_file_system_type(path)?)),
+        }
+    }
+
+    fn new(id: (u64, u32, u32), file_system: u32) -> Self {
+        let may_lack_modes = TYPES_WITHOUT_STABLE_INODES.contains(&file_system);
+        Self {
+            id,
+            has_fingerprints: !may_lack_modes && !TYPES_WITHOUT_WRITEBACK.contains(&file_system),
+            may_lack_modes,
         }
     }
 }
 
+/// Returns true if `path` exists although its directory lists no such name, as on a file system that ignores case.
+pub(in crate::files) fn is_alias(path: &Path) -> io::Result<bool> {
+    let Some((parent, name)) = path.parent().zip(path.file_name()).filter(|_| path.symlink_metadata().is_ok()) else {
+        return Ok(false);
+    };
+    #[cfg(test)]
+    if let Some(machine) = simulation::get_machine() {
+        return Ok(machine.alias.borrow().as_deref() == Some(path));
+    }
+    parent.read_dir()?.process_results(|mut entries| entries.all(|entry| entry.file_name() != name))
+}
+
 fn read_file_system_type(path: &Path) -> io::Result<u32> {
     Ok(rustix::fs::statfs(path)?.f_type as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_are_not_cached_without_change_times() {
+        assert_eq!(
+            TYPES_WITHOUT_STABLE_INODES.map(|file_system| Mount::new((0, 0, 0), file_system).has_fingerprints),
+            [false; 3]
+        );
+        assert!(Mount::new((0, 0, 0), EXT4).has_fingerprints);
+    }
 }

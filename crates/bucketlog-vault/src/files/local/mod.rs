@@ -18,7 +18,7 @@ pub(super) use self::disk::{
 pub use self::displace::LocalCopy;
 pub(super) use self::displace::{Displacer, Replacement, begin_replacements, is_installed, replace_file};
 pub(super) use self::identity::{
-    DirectoryId, Fingerprint, is_same_time, is_within_resolution, read_change_time, read_clock,
+    DirectoryId, Fingerprint, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
 };
 pub(super) use self::ignore::{
     IgnoreRules, MAX_IGNORE_FILE_BYTES, is_ignore_file_name, load_ignore_file, parse_ignore_file,

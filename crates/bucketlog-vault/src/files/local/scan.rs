@@ -30,6 +30,8 @@ pub(in crate::files) struct LocalItem {
     /// True for a regular file that cannot change without a new fingerprint, once it is flushed, and for a
     /// directory that can hold such files.
     pub is_cacheable: bool,
+    /// True if the mode may be one that the mount gives to all items.
+    pub may_lack_mode: bool,
     /// Set for a mount point.
     pub mount: Option<Box<DirectoryId>>,
 }
@@ -48,7 +50,7 @@ impl LocalItem {
         };
         let fingerprint = Fingerprint::new(metadata);
         let node = Node { content, mode: metadata.mode() & MODE_MASK, modified: fingerprint.modified };
-        Ok(Some(Self { node, fingerprint, is_cacheable: false, mount: None }))
+        Ok(Some(Self { node, fingerprint, is_cacheable: false, may_lack_mode: false, mount: None }))
     }
 
     pub fn is_unread(&self) -> bool {
@@ -111,7 +113,12 @@ impl LocalTree {
                         tree.staging_paths.extend(staging_paths);
                         items.push((
                             path,
-                            LocalItem { mount: mount_point_id, is_cacheable: mount.has_writeback, ..item },
+                            LocalItem {
+                                mount: mount_point_id,
+                                is_cacheable: mount.has_fingerprints,
+                                may_lack_mode: mount.may_lack_modes,
+                                ..item
+                            },
                         ));
                         tree.add_entries(entries, mount, &mut items, &mut directories);
                     }
@@ -286,7 +293,11 @@ impl DirectoryReader {
             _ if is_excluded => Err(SkipReason::Excluded),
             Ok(Some(item)) => {
                 let is_recent = is_within_resolution(item.fingerprint.changed, self.start_time);
-                Ok(LocalItem { is_cacheable: item.is_unread() && mount.has_writeback && !is_recent, ..item })
+                Ok(LocalItem {
+                    is_cacheable: item.is_unread() && mount.has_fingerprints && !is_recent,
+                    may_lack_mode: mount.may_lack_modes,
+                    ..item
+                })
             }
             Ok(None) => Err(SkipReason::UnsupportedType),
             Err(error) if error.kind() == ErrorKind::NotFound => return None,

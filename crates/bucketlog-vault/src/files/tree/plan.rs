@@ -10,6 +10,7 @@ use itertools::{EitherOrBoth, merge_join_by};
 use super::Command;
 use super::bases::{find_content_version, find_copy_removal, find_remote_edit, find_summary};
 use super::synced::{Base, Intent, SyncedTree};
+use crate::atomic_file::PRIVATE_MODE;
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, OWNER_ACCESS, is_same_time};
@@ -66,7 +67,12 @@ struct Row<'a> {
 /// Plans `sync` or `put`. A local file must have been read if its path has a base or a history.
 pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedTree, command: Command) -> Plan {
     let root = &local.mapping.remote;
-    let mut planner = Planner { remote, synced, root, command, plan: Plan::default() };
+    let synthetic_modes = synced
+        .walk_bases(root)
+        .filter(|(_, base)| base.local_mode != base.remote_mode)
+        .map(|(_, base)| base.local_mode)
+        .collect();
+    let mut planner = Planner { remote, synced, root, command, synthetic_modes, plan: Plan::default() };
     let (mut parents, mut undecided_paths) = (BTreeMap::<&[u8], Children>::new(), BTreeSet::new());
     for row in list_rows(remote, local, synced) {
         let is_directory = row.remote.is_some_and(|(_, node)| node.is_directory());
@@ -199,6 +205,8 @@ struct Planner<'a> {
     synced: &'a SyncedTree,
     root: &'a VaultPath,
     command: Command,
+    /// The modes that the file system has reported in place of a version's.
+    synthetic_modes: BTreeSet<u32>,
     plan: Plan,
 }
 
@@ -257,7 +265,10 @@ impl Planner<'_> {
         };
         // The local mode counts only if the user changed it, since a file system may store none.
         let mode_base = row.base.filter(|base| base.local_mode == item.node.mode);
-        let base_mode = mode_base.map_or(item.node.mode, |base| base.remote_mode);
+        let is_synthetic = item.may_lack_mode && self.synthetic_modes.contains(&item.node.mode);
+        let private_mode = if item.node.is_directory() { OWNER_ACCESS } else { PRIVATE_MODE };
+        let base_mode = mode_base
+            .map_or(if is_synthetic { item.node.mode & private_mode } else { item.node.mode }, |base| base.remote_mode);
         let remote = row
             .remote
             .filter(|(version, node)| mode_base.is_some() && base == Some(*version) && has_same_type(node, &item.node));

@@ -24,8 +24,8 @@ use super::synced::{Base, Intent, Update};
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{
     Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, UnflushedPaths, create_chunkless_item,
-    install_item, is_installed, is_temporary_name, is_unchanged, is_within_resolution, read_clock, rename_to_copy,
-    replace_file, restore_mode, set_mode, set_modified,
+    install_item, is_alias, is_installed, is_temporary_name, is_unchanged, is_within_resolution, read_clock,
+    rename_to_copy, replace_file, restore_mode, set_mode, set_modified,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::vault::Shared;
@@ -386,7 +386,13 @@ impl Trees {
                 return replace_file(&file.path, local_path, expected, !self.unrestorable_paths.contains(path));
             }
         }
-        install_item(&file.path, local_path)
+        let is_installed = install_item(&file.path, local_path)?;
+        if !is_installed && is_alias(local_path)? {
+            return Err(io::Error::other(
+                "this file system takes another name in its directory for the same; rename one of them",
+            ));
+        }
+        Ok(is_installed)
     }
 
     /// Sets each mode, and the time except for an existing item in `sync`.

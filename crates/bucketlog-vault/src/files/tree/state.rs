@@ -13,7 +13,7 @@ use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths};
+use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, is_alias};
 use crate::files::packs::hash_chunk;
 
 /// A pair of a local and a remote path that can have a state.
@@ -110,15 +110,22 @@ impl SyncState {
         for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
             roots.push(StateRoot::read(parent, true)?);
         }
-        let has_same_mounts =
-            |root: &StateRoot, tree: &SyncedTree| match root.find_changed_mount(tree, &mapping.remote)? {
+        let includes_target = |root: &StateRoot, tree: &SyncedTree| {
+            // A scan of `root` would not find the bases of a name that is typed in another case.
+            for path in mapping.local.ancestors().take_while(|path| *path != root.mapping.local) {
+                if is_alias(path).with_path(path)? {
+                    return Ok(false);
+                }
+            }
+            match root.find_changed_mount(tree, &mapping.remote)? {
                 Some((path, false)) if command == Command::Put => Err(create_unmounted_error(&path)),
                 changed_mount => Ok(changed_mount.is_none()),
-            };
+            }
+        };
         for root in roots.iter().rev() {
             if root.has_state(store)? {
                 let state = Self::load(store, root.clone(), command)?;
-                if has_same_mounts(root, &state.tree)? {
+                if includes_target(root, &state.tree)? {
                     return Ok(state);
                 }
             }
@@ -128,7 +135,7 @@ impl SyncState {
             Some(root)
                 if (root.is_put_source(&put_tree)
                     || command == Command::Put && root.replaces_put_source(&put_tree))
-                    && has_same_mounts(root, &put_tree)? =>
+                    && includes_target(root, &put_tree)? =>
             {
                 root.clone()
             }

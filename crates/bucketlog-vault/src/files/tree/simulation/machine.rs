@@ -30,6 +30,10 @@ pub(in crate::files) struct Machine {
     pub has_coarse_times: bool,
     /// True if the file system has neither `RENAME_EXCHANGE` nor `RENAME_NOREPLACE`, like NFS.
     pub lacks_rename_flags: bool,
+    /// A path that exists only because the file system ignores case.
+    pub alias: RefCell<Option<PathBuf>>,
+    /// True if every item has the mode 777, as on exFAT.
+    pub lacks_modes: Cell<bool>,
     /// The change time of all items, if the disk is an image from that time.
     pub image_time: Cell<Option<Timestamp>>,
     /// The directory in the synchronized one at which another file system is mounted now.

@@ -1,5 +1,6 @@
 //! Schedules that need the simulated clock or an exact order of messages.
 
+mod disks;
 mod displacement;
 mod harness;
 

@@ -1,0 +1,74 @@
+//! Disks that are images, ignore case or store no modes.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use super::super::oracle::list_tree;
+use super::super::process::{ALL_MESSAGES, Program};
+use super::harness::Devices;
+
+#[test]
+fn older_image_of_the_directory_reverts_and_removes_nothing() {
+    let devices = Devices::new();
+    devices.write_file(0, "plan", "old");
+    devices.run_passes(&[0]);
+    let (image_time, old_plan) = (devices.machine.get_time(), devices.directory.path().join("plan"));
+    fs::rename(devices.get_path(0, "plan"), &old_plan).unwrap();
+    devices.write_file(0, "plan", "new");
+    devices.write_file(0, "added", "added");
+    devices.run_passes(&[0]);
+    fs::rename(old_plan, devices.get_path(0, "plan"))
+        .and_then(|()| fs::remove_file(devices.get_path(0, "added")))
+        .unwrap();
+    devices.machine.image_time.set(Some(image_time));
+    devices.run_passes(&[0, 1]);
+    assert_eq!([0, 1].map(|device| devices.list_texts(device, "")), [["added", "new"]; 2]);
+}
+
+#[test]
+fn get_through_a_name_in_another_case_causes_no_removal() {
+    let devices = Devices::new();
+    let rename_file = |device, names: [&str; 2]| {
+        fs::rename(devices.get_path(device, names[0]), devices.get_path(device, names[1])).unwrap()
+    };
+    devices.write_file(0, "plan", "text");
+    devices.run_passes(&[0, 1]);
+    rename_file(0, ["plan", "Plan"]);
+    devices.run_passes(&[0]);
+    rename_file(1, ["plan", "Plan"]);
+    devices.machine.alias.replace(Some(devices.get_path(1, "Plan")));
+    devices.start_pass(1).continue_with(Program::GetPath("Plan".into())).run_steps(ALL_MESSAGES).unwrap().unwrap();
+    devices.machine.alias.take();
+    rename_file(1, ["Plan", "plan"]);
+    devices.run_passes(&[1, 0]);
+    assert_eq!(devices.list_texts(0, ""), ["text"]);
+}
+
+#[test]
+fn download_whose_name_differs_only_in_case_fails() {
+    let devices = Devices::new();
+    devices.write_file(0, "readme", "text");
+    devices.run_passes(&[0]);
+    let (mut pass, path) = (devices.start_pass(1), devices.get_path(1, "readme"));
+    devices.machine.alias.replace(Some(path.clone()));
+    devices.machine.scheduled_action.replace(Some((0, Box::new(|_| fs::write(path, "other").unwrap()))));
+    assert!(pass.run_steps(ALL_MESSAGES).unwrap().is_err());
+}
+
+#[test]
+fn rename_on_a_disk_without_modes_gives_nobody_access() {
+    let devices = Devices::new();
+    devices.write_file(0, "private/key", "text");
+    fs::set_permissions(devices.get_path(0, "private/key"), Permissions::from_mode(0o600)).unwrap();
+    devices.run_passes(&[0]);
+    devices.machine.lacks_modes.set(true);
+    devices.run_passes(&[1]);
+    fs::rename(devices.get_path(1, "private"), devices.get_path(1, "renamed")).unwrap();
+    devices.run_passes(&[1]);
+    devices.machine.lacks_modes.set(false);
+    devices.run_passes(&[0]);
+    assert_eq!(
+        list_tree(&devices.get_path(0, "")).into_values().map(|item| item.1).collect::<Vec<_>>(),
+        [0o700, 0o600]
+    );
+}
