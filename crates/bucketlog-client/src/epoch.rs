@@ -16,6 +16,12 @@ impl Bucket {
         self.shared().fetch_bucket_entry(&self.state).await.map(|_| self.record())
     }
 
+    /// Lists the epochs for which [`Self::get_record_proof`] needs no ledger.
+    pub(crate) async fn list_stored_epochs(&self) -> Result<Vec<u32>, Error> {
+        let stored = self.shared().persistence.load_bucket(self.id()).await?.filter(|_| self.state.is_stored);
+        Ok(stored.into_iter().flat_map(|stored| stored.epochs.into_keys()).collect())
+    }
+
     /// Returns the ledger's proof of the primaries of `epoch`, from the store if it is there.
     pub(crate) async fn get_record_proof(&self, epoch: u32) -> Result<RecordProof, Error> {
         let (shared, bucket) = (self.shared(), self.id());

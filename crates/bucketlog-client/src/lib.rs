@@ -51,7 +51,9 @@ mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
-pub use archive::{Archive, CopyProgress, ExportOptions, ImportOptions, Imported, is_import_of_granted_entry};
+pub use archive::{
+    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, Imported, is_import_of_granted_entry,
+};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};

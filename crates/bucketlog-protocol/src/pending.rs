@@ -50,6 +50,19 @@ impl Pending {
         self.target.as_deref()
     }
 
+    /// Lists the proposals of the unfinished round with their entries, those that are likeliest to be decided first.
+    pub fn list_candidates(&self) -> Vec<(Proposal, StagedId)> {
+        let proposals = self.candidates.iter().map(|candidate| candidate.proposal);
+        let mut candidates: Vec<_> = proposals.zip(self.staged.iter().copied()).collect();
+        candidates.sort_by_cached_key(|(proposal, _)| {
+            (
+                self.decision != Some(proposal.to_value()),
+                self.ballot.get_first_vote() != Some(proposal.to_value().proposal),
+            )
+        });
+        candidates
+    }
+
     /// Lists the staged entries that storage must keep.
     pub fn list_staged(&self) -> &[StagedId] {
         &self.staged

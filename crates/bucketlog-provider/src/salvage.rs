@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::mmr::prove_inclusion;
-use bucketlog_proof::salvage::{LostEntry, SalvageContent, SalvageResponse};
-use bucketlog_proof::{PublicKey, decode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
+use bucketlog_proof::salvage::{LostEntry, LostRun, PendingRequest, PendingResponse, SalvageContent, SalvageResponse};
+use bucketlog_proof::{
+    BucketId, CollapsedRun, Entry, EntryKind, Frontier, LogPosition, PublicKey, RunBounds, decode, encode,
+};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal, read_range};
+use bucketlog_protocol::storage::{BucketInfo, BucketState};
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_server::{Salvage, SalvageServer};
@@ -34,25 +38,55 @@ pub(crate) struct SalvageService {
 #[tonic::async_trait]
 impl Salvage for SalvageService {
     async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        self.serve_request(request, read_copy).await
+    }
+
+    async fn read_pending(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        self.serve_request(request, read_pending).await
+    }
+}
+
+impl SalvageService {
+    async fn serve_request<T: BorshDeserialize + Send + 'static, U: BorshSerialize + 'static>(
+        &self,
+        request: Request<Payload>,
+        read: fn(&Store, &PublicKey, T) -> Result<U, ReadError>,
+    ) -> Result<Response<Payload>, Status> {
         let fetch = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
         let (caller, store, permits) = (get_caller(&request)?, self.store.clone(), ResponsePermits::default());
         permits.add_permit(ConnectionBudget::from_request(&request)?.reserve_response().await);
         let thread_permit = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
         let result = run_blocking(move || {
             let _permit = thread_permit;
-            read_copy(&store, &caller, fetch).map(|response| encode_bytes(&response))
+            read(&store, &caller, fetch).map(|response| encode_bytes(&response))
         });
         Ok(permits.build_response(Payload { data: result.await.map_err(|error| encode_refusal(error.into()))? }))
     }
 }
 
+fn load_owned_bucket(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<BucketState, ReadError> {
+    let state = store.load_bucket(bucket)?.ok_or(Refusal::UnknownBucket)?;
+    // The copy's policy may lack a revocation, but the owner never changes.
+    if state.info.record.owner == *caller { Ok(state) } else { Err(Refusal::Unauthorized.into()) }
+}
+
+/// A primary syncs a round's entries before it votes, but learns only later, or never, that the round was saved.
+fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> Result<PendingResponse, ReadError> {
+    let pending = load_owned_bucket(store, caller, &request.bucket)?.pending.unwrap_or_default();
+    let candidate = pending.list_candidates().into_iter().nth(request.candidate_index.into());
+    let candidate = candidate.map(|(proposal, staged)| store.read_staged(staged).map(|entries| (proposal, entries)));
+    Ok(PendingResponse { target: pending.get_target().cloned(), candidate: candidate.transpose()? })
+}
+
 fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result<SalvageResponse, ReadError> {
     let FetchRequest { bucket, first_sequence, max_count } = request;
-    // The copy's policy may lack a revocation, but the owner never changes.
-    if store.load_bucket(&bucket)?.ok_or(Refusal::UnknownBucket)?.info.record.owner != *caller {
-        return Err(Refusal::Unauthorized.into());
-    }
-    match read_range(store, &bucket, first_sequence, max_count) {
+    let info = load_owned_bucket(store, caller, &bucket)?.info;
+    let read = || read_range(store, &bucket, first_sequence, max_count);
+    let result = read().or_else(|error| match error {
+        StorageError::DamagedEntry { sequence, .. } if rebuild_policy(store, &info, sequence) == Some(true) => read(),
+        error => Err(error),
+    });
+    match result {
         Ok(FetchResponse { checkpoint, range: Some(range) }) => {
             return Ok(SalvageResponse { checkpoint, content: SalvageContent::Range(range) });
         }
@@ -68,9 +102,35 @@ fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result
     if max_count == 0 || first_sequence >= size {
         return Ok(SalvageResponse { checkpoint, content: SalvageContent::None });
     }
-    let prove_leaf = |sequence| {
-        Ok((store.get_leaf(&bucket, sequence)?, prove_inclusion(sequence, size, |node| store.get_node(&bucket, node))?))
+    Ok(SalvageResponse { checkpoint, content: prove_loss(store, &bucket, first_sequence, size)? })
+}
+
+/// Repairs entry `sequence` if it set the current policy, of which `info` has a second copy.
+fn rebuild_policy(store: &Store, info: &BucketInfo, sequence: u64) -> Option<bool> {
+    let (bucket, owner) = (info.record.bucket, info.record.owner);
+    let write_id = store.read_unverified_header(&bucket, sequence).ok()??.write_id;
+    let entry = Entry::new(bucket, EntryKind::Policy, write_id, owner, encode(&info.policy).into()).ok()?;
+    store.repair_entry(&bucket, sequence, &entry).ok()
+}
+
+/// Returns the hashes that stand for entry `sequence`, or for its run if the collapse entry is the damaged one.
+fn prove_loss(store: &Store, bucket: &BucketId, sequence: u64, size: u64) -> Result<SalvageContent, StorageError> {
+    let get_node = |node| store.get_node(bucket, node);
+    let bounds = match store.list_runs(bucket, sequence..size.min(sequence + 2))?.into_iter().next() {
+        None => {
+            let prove_leaf =
+                |sequence| Ok((store.get_leaf(bucket, sequence)?, prove_inclusion(sequence, size, get_node)?));
+            let leaves = (sequence..size).take(2).map(prove_leaf).collect::<Result<_, StorageError>>()?;
+            return Ok(SalvageContent::Lost(LostEntry(leaves)));
+        }
+        Some(run) if run.bounds.sequences.contains(&sequence) => run.bounds,
+        Some(next) => {
+            let bytes = store.get_leaf(bucket, sequence)?.byte_offset..next.bounds.bytes.start;
+            RunBounds { sequences: sequence..sequence + 1, bytes }
+        }
     };
-    let leaves = (first_sequence..size).take(2).map(prove_leaf).collect::<Result<_, StorageError>>()?;
-    Ok(SalvageResponse { checkpoint, content: SalvageContent::Lost(LostEntry(leaves)) })
+    let start =
+        LogPosition { frontier: Frontier::load(bounds.sequences.start, get_node)?, byte_count: bounds.bytes.start };
+    let path = prove_consistency(bounds.sequences.end, size, get_node)?;
+    Ok(SalvageContent::LostRun(LostRun { start, run: CollapsedRun::load(bounds, get_node)?, path }))
 }

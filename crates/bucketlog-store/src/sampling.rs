@@ -1,10 +1,11 @@
 //! Index lookups with which audits choose bytes. They read only packs from the journal, and all of them block.
 
 use bucketlog_proof::audit::ByteRange;
-use bucketlog_proof::{BucketId, Checkpoint, Leaf};
+use bucketlog_proof::{BucketId, Checkpoint, EntryHeader, Leaf};
 use bucketlog_protocol::{LogReader, StorageError};
 
 use crate::index::Key;
+use crate::journal::frame::HEADER_BYTES;
 use crate::{Store, StoredCheckpoint};
 
 impl Store {
@@ -62,6 +63,17 @@ impl Store {
     pub fn get_leaf(&self, bucket: &BucketId, sequence: u64) -> Result<Leaf, StorageError> {
         let row = self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)?;
         Ok(Leaf { bucket: *bucket, sequence, byte_offset: row.byte_offset, entry_id: row.id })
+    }
+
+    /// Returns the header in the record of a damaged entry, without any check.
+    pub fn read_unverified_header(
+        &self,
+        bucket: &BucketId,
+        sequence: u64,
+    ) -> Result<Option<EntryHeader>, StorageError> {
+        let row = self.shared.get_entry_row(bucket, self.shared.get_log_key(bucket)?, sequence)?;
+        let bytes = self.shared.journal.read_bytes(row.location)?.unwrap_or_default();
+        Ok(bytes.get(HEADER_BYTES..).and_then(|mut body| borsh::BorshDeserialize::deserialize(&mut body).ok()))
     }
 
     /// Returns the highest time in the write IDs of the bucket's entries.

@@ -8,22 +8,22 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 
 use super::partial::{PartialArchive, check_replaceable};
-use super::salvage::{Copies, Page};
-use super::{CopyProgress, run_blocking};
+use super::salvage::{Copies, OpenRound, Page, Tail};
+use super::{CopyProgress, run_blocking, to_file_error};
 use crate::client::get_unix_ms;
-use crate::{Bucket, Error, UnavailableCause, VerifiedHead};
+use crate::{Bucket, Error, InputError, UnavailableCause, VerifiedHead};
 
 /// The options of [`Bucket::export_archive`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExportOptions {
-    /// Accepts an archive that ends before the known checkpoint if no reachable primary has more. It is for restoring
+    /// Accepts an archive that lacks later entries that are known to be saved. It is for a salvage
     /// from a last, lagging primary. [`ArchiveSummary::missing_count`] reports the loss.
     pub allows_missing_tail: bool,
     /// Accepts an archive that has only the hashes of entries that no copy can return. Only the owner can make one.
     /// [`ArchiveSummary::lost_count`] reports the loss.
     pub allows_lost_entries: bool,
-    /// Reads the copies of current and former primaries whatever their state, and needs no ledger. It is for the owner of
-    /// a bucket that no primary serves. The archive is never fresh.
+    /// Accepts an archive whose freshness is not confirmed, and needs no ledger. For the owner, it reads the copies of
+    /// current and former primaries whatever their state, with the entries of their unfinished round.
     pub is_salvage: bool,
 }
 
@@ -31,7 +31,8 @@ pub struct ExportOptions {
 struct Source {
     bucket: Bucket,
     head: VerifiedHead,
-    is_fresh: bool,
+    /// `None` if `head` is fresh.
+    open_round: Option<OpenRound>,
     /// If set, the entries come from here instead.
     copies: Option<Copies>,
 }
@@ -40,8 +41,8 @@ impl Bucket {
     /// Writes the whole log and its checkpoint to the archive `path`, in bounded memory.
     ///
     /// It writes to `PATH.partial`, where a later call resumes, and renames that file once the recomputed root equals
-    /// the checkpoint's. It replaces only an empty file or an earlier archive of this bucket. If no fresh
-    /// [`Self::head`] is available, it exports what any primary has, and [`ArchiveSummary::is_fresh`] is false.
+    /// the checkpoint's. It replaces only an empty file or an earlier archive of this bucket. It needs a fresh
+    /// [`Self::head`], or [`ExportOptions::is_salvage`].
     pub async fn export_archive(
         &self,
         path: &Path,
@@ -49,13 +50,16 @@ impl Bucket {
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<ArchiveSummary, Error> {
         let time_ms = get_unix_ms();
-        let known_size = self.get_known_checkpoint().size;
         let mut source = self.select_source(options).await?;
-        let is_fresh = source.is_fresh;
         let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());
-        let max_size = (!is_fresh).then_some(source.head.checkpoint.size);
         let mut partial = run_blocking(move || {
-            check_replaceable(&path, &genesis, id, max_size)?;
+            // The archive replaces a symbolic link's target, and not the link.
+            let path = if path.is_symlink() {
+                path.canonicalize().map_err(|error| to_file_error(&path, error))?
+            } else {
+                path
+            };
+            check_replaceable(&path, &genesis, id, None)?;
             PartialArchive::open(&path, genesis, id)
         })
         .await?;
@@ -66,42 +70,49 @@ impl Bucket {
                 break;
             }
             // A blob was deleted during the export, so the archive must extend to the entry that deleted it.
-            let head =
-                if options.is_salvage { Copies::find(self).await?.1 } else { source.bucket.read_any_head().await? };
-            let previous = std::mem::replace(&mut source.head, head);
-            if source.head.checkpoint.size <= previous.checkpoint.size {
+            let previous_size = source.head.checkpoint.size;
+            if options.is_salvage {
+                source = self.select_source(options).await?;
+            } else {
+                source.head = source.bucket.read_any_head().await?;
+            }
+            if source.head.checkpoint.size <= previous_size {
                 return Err(Error::Unavailable(match uncovered {
                     Some(sequence) => UnavailableCause::DeleteEntryMissing { sequence },
                     None => UnavailableCause::PartialArchiveAhead { size },
                 }));
             }
         }
-        let head = source.head;
+        let (head, is_fresh) = (source.head, source.open_round.is_none());
+        let (partial, tail) = match source.open_round {
+            Some(round) => round.select_tail(partial).await?,
+            None => (partial, Tail::default()),
+        };
+        if tail.unavailable_size > 0 && !options.allows_missing_tail {
+            return Err(Error::MissingEntries { first_sequence: head.checkpoint.size, size: tail.unavailable_size });
+        }
         let claims = ArchiveClaims {
             bucket_record: self.get_record_proof(head.checkpoint.epoch).await?,
             checkpoint: head.signed,
             is_fresh,
-            unavailable_size: if known_size > head.checkpoint.size { known_size } else { 0 },
+            unavailable_size: tail.unavailable_size,
             time_ms,
         };
-        let trailer = ArchiveTrailer::sign(claims, &self.key, self.client.network_id());
-        run_blocking(move || partial.finish(trailer)).await
+        let (trailer, key) = (ArchiveTrailer::sign(claims, &self.key, self.client.network_id()), self.key.clone());
+        run_blocking(move || partial.write_tail(&tail.entries, &key)?.finish(trailer)).await
     }
 
     async fn select_source(&self, options: ExportOptions) -> Result<Source, Error> {
-        if options.is_salvage {
-            let (copies, head) = Copies::find(self).await?;
-            let (size, known_size) = (head.checkpoint.size, self.get_known_checkpoint().size);
-            if size < known_size && !options.allows_missing_tail {
-                return Err(Error::MissingEntries { first_sequence: size, size: known_size });
-            }
-            return Ok(Source { bucket: self.clone(), head, is_fresh: false, copies: Some(copies) });
+        if !options.is_salvage {
+            return Ok(Source { bucket: self.clone(), head: self.head().await?, open_round: None, copies: None });
         }
-        let head_error = match self.head().await {
-            Ok(head) => return Ok(Source { bucket: self.clone(), head, is_fresh: true, copies: None }),
-            Err(error @ Error::Fork { .. }) => return Err(error),
-            Err(error) => error,
-        };
+        if self.record().owner == self.key.public_key() {
+            let (copies, head) = Copies::find(self).await?;
+            let open_round = Some(copies.read_open_round(head.checkpoint).await?);
+            return Ok(Source { bucket: self.clone(), head, open_round, copies: Some(copies) });
+        }
+        // Other keys have only ordinary reads.
+        let copies = Copies::query_ledger(self).await;
         // A primary that is behind the known checkpoint refuses this handle, so a handle without state asks each one.
         let stateless = self.client.attach_bucket(self.record(), self.key.clone(), None);
         let read_head = |provider| {
@@ -109,18 +120,18 @@ impl Bucket {
             async move { pinned?.read_any_head().await }
         };
         let heads = join_all(self.record().primaries.0.map(read_head)).await;
-        let highest = heads.into_iter().flatten().max_by_key(|head| head.checkpoint.round);
         // An empty provider is never taken for an empty bucket.
-        let head = highest.filter(|head| head.signed.is_some()).ok_or(head_error)?;
-        let (size, known) = (head.checkpoint.size, self.get_known_checkpoint());
-        if head.checkpoint.round >= known.round {
-            self.record_checkpoint(stateless.get_checkpoint_with_peaks()).await?;
-            return Ok(Source { bucket: self.clone(), head, is_fresh: false, copies: None });
+        let signed_heads = heads.iter().flatten().filter(|head| head.signed.is_some());
+        let Some(head) = signed_heads.max_by_key(|head| head.checkpoint.round).cloned() else {
+            let error = heads.into_iter().find_map(Result::err);
+            return Err(error.unwrap_or(InputError::SalvageByOtherKey { bucket: self.id() }.into()));
+        };
+        let open_round = Some(copies.read_open_round(head.checkpoint).await?);
+        if head.checkpoint.round < self.get_known_checkpoint().round {
+            return Ok(Source { bucket: stateless, head, open_round, copies: None });
         }
-        if size < known.size && !options.allows_missing_tail {
-            return Err(Error::MissingEntries { first_sequence: size, size: known.size });
-        }
-        Ok(Source { bucket: stateless, head, is_fresh: false, copies: None })
+        self.record_checkpoint(stateless.get_checkpoint_with_peaks()).await?;
+        Ok(Source { bucket: self.clone(), head, open_round, copies: None })
     }
 }
 

@@ -13,7 +13,7 @@ use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
 pub use self::import::{ImportOptions, Imported, is_import_of_granted_entry};
-pub use self::reader::Archive;
+pub use self::reader::{Archive, DamagedEntry};
 use crate::{Error, Source, VerificationCause};
 
 /// The buffer of sequential reads and writes. Longer blobs bypass it.

@@ -1,14 +1,15 @@
 //! The file that an export writes, which gets its final name only when it is complete and durable.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufReader, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use bucketlog_proof::file::archive::{
-    ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, RunFrame,
+    ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, FrameReader, LogFrame, RunFrame,
+    is_archive,
 };
-use bucketlog_proof::{BucketId, Genesis};
+use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
 
 use super::salvage::Page;
 use super::{Archive, BUFFER_BYTES, to_archive_error, to_file_error};
@@ -22,6 +23,13 @@ pub(super) struct PartialArchive {
     genesis: Genesis,
     partial_path: PathBuf,
     final_path: PathBuf,
+}
+
+/// What [`PartialArchive::visit_entries`] shows of an entry that is not collapsed.
+pub(super) enum WrittenEntry<'a> {
+    Policy(&'a EntryHeader, &'a [u8]),
+    Other(&'a EntryHeader),
+    Lost,
 }
 
 impl PartialArchive {
@@ -45,22 +53,34 @@ impl PartialArchive {
             TryLockError::WouldBlock => convert_error(io::Error::other("another export is writing to it")),
             TryLockError::Error(error) => convert_error(error),
         })?;
-        let prefix = match ArchiveScanner::new(BufReader::with_capacity(BUFFER_BYTES, &file)) {
-            Ok(mut scanner) => {
+        let prefix = match ArchiveScanner::new(&file) {
+            Ok(scanner) => {
                 check_same_bucket(&partial_path, &scanner, &genesis, bucket)?;
+                file.rewind().map_err(convert_error)?;
+                let source = BufReader::with_capacity(BUFFER_BYTES, RewritingReader(&file));
+                let mut scanner =
+                    ArchiveScanner::new(source).map_err(|error| to_archive_error(&partial_path, error))?;
                 let mut offset = scanner.offset();
-                while scanner.log().size() < max_size
-                    && let Ok(None) = scanner.verify_next()
-                {
-                    offset = scanner.offset();
+                while scanner.log().size() < max_size {
+                    match scanner.verify_next() {
+                        Ok(None) => offset = scanner.offset(),
+                        Err(ArchiveError::Io(error)) => return Err(convert_error(error)),
+                        Ok(Some(_)) | Err(ArchiveError::Invalid { .. }) => break,
+                    }
                 }
                 Some((scanner.log().clone(), offset))
             }
-            Err(ArchiveError::Invalid { .. }) => None,
+            Err(ArchiveError::Invalid { .. }) if is_unfinished_header(&file).map_err(convert_error)? => None,
+            Err(ArchiveError::Invalid { .. }) => {
+                return Err(
+                    InputError::Destination { path: partial_path, conflict: DestinationConflict::NotArchive }.into()
+                );
+            }
             Err(ArchiveError::Io(error)) => return Err(convert_error(error)),
         };
-        // The copies are asked again for an entry that an earlier export gave up on.
-        if let Some(sequence) = prefix.as_ref().and_then(|(log, _)| log.first_lost_sequence()) {
+        // The copies are asked again for an entry that an earlier export gave up on, or could not confirm.
+        if let Some(sequence) = prefix.as_ref().and_then(|(log, _)| log.first_lost_sequence().or(log.get_tail_start()))
+        {
             drop(file);
             return Self::open_prefix(path, genesis, bucket, sequence);
         }
@@ -105,9 +125,43 @@ impl PartialArchive {
         Ok(self)
     }
 
+    /// Appends the entries of an unfinished round, if there are any.
+    pub fn write_tail(mut self, entries: &[Entry], owner: &SigningKey) -> Result<Self, Error> {
+        if !entries.is_empty() {
+            self.writer.write_tail(entries, owner).map_err(|error| to_archive_error(&self.partial_path, error))?;
+        }
+        Ok(self)
+    }
+
+    /// Reads the entries so far from the file again, without their ciphertext.
+    pub fn visit_entries(&mut self, mut visit: impl FnMut(WrittenEntry<'_>)) -> Result<(), Error> {
+        let mut scan = || {
+            self.writer.flush()?;
+            let mut source = BufReader::new(File::open(&self.partial_path)?);
+            let offset = ArchiveScanner::new(&mut source)?.offset();
+            let mut frames = FrameReader::new(source, offset, 0);
+            while frames.sequence() < self.writer.log().size() {
+                match frames.read_log_frame()? {
+                    LogFrame::Entry(frame) if frame.header.kind == EntryKind::Policy => {
+                        visit(WrittenEntry::Policy(&frame.header, &frames.read_blob(&frame)?.unwrap_or_default()));
+                    }
+                    LogFrame::Entry(frame) => {
+                        frames.skip_blob(&frame).map(|()| visit(WrittenEntry::Other(&frame.header)))?
+                    }
+                    LogFrame::Run(RunFrame { collapsed_by: None, .. }) => visit(WrittenEntry::Lost),
+                    LogFrame::Run(_) => {}
+                }
+            }
+            Ok(())
+        };
+        scan().map_err(|error| to_archive_error(&self.partial_path, error))
+    }
+
     /// Recomputes the root, syncs the file and renames it.
     pub fn finish(self, trailer: ArchiveTrailer) -> Result<ArchiveSummary, Error> {
-        let Self { writer, partial_path, final_path, .. } = self;
+        let Self { writer, partial_path, final_path, genesis } = self;
+        let max_size = (!trailer.claims.is_fresh).then_some(writer.log().size());
+        check_replaceable(&final_path, &genesis, writer.log().bucket(), max_size)?;
         if writer.log().lost_count() > 0 && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
             return Err(
                 InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
@@ -149,6 +203,18 @@ pub(super) fn check_replaceable(
     Ok(())
 }
 
+/// Returns true if `file` is what an export leaves that is killed, or loses power, before its header is on disk.
+fn is_unfinished_header(mut file: &File) -> io::Result<bool> {
+    let mut start = Vec::new();
+    file.rewind()?;
+    file.take(BUFFER_BYTES as u64).read_to_end(&mut start)?;
+    if is_archive(&start) {
+        return Ok(true);
+    }
+    let mut bytes = BufReader::new(start.as_slice().chain(file)).bytes();
+    Ok(bytes.find(|byte| !matches!(byte, Ok(0))).transpose()?.is_none())
+}
+
 fn check_same_bucket(
     path: &Path,
     scanner: &ArchiveScanner<impl io::Read>,
@@ -161,6 +227,18 @@ fn check_same_bucket(
     }
     let conflict = DestinationConflict::OtherBucket { bucket: other_bucket, network: other_network };
     Err(InputError::Destination { path: path.into(), conflict }.into())
+}
+
+/// Writes the bytes that it reads again. After a failed writeback, Linux keeps the pages readable but marks them clean,
+/// so a later sync would succeed without them.
+struct RewritingReader<'a>(&'a File);
+
+impl Read for RewritingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.0.seek_relative(-(length as i64))?;
+        self.0.write_all(&buffer[..length]).map(|()| length)
+    }
 }
 
 pub(super) struct SyncingFile {
@@ -187,5 +265,31 @@ impl Write for SyncingFile {
 
     fn flush(&mut self) -> io::Result<()> {
         self.file.flush()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use bucketlog_proof::{PublicKey, WriteId};
+
+    use super::*;
+
+    fn count_written_bytes() -> usize {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn resumed_export_writes_the_kept_entries_again() {
+        let (directory, bucket) = (tempfile::tempdir().unwrap(), BucketId([1; 32]));
+        let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+        let open = || PartialArchive::open(&directory.path().join("archive"), genesis.clone(), bucket).unwrap();
+        let entry =
+            Entry::new(bucket, EntryKind::Blob, WriteId([2; 16]), PublicKey([3; 32]), vec![4; 500_000].into()).unwrap();
+        open().writer.write_entry(entry.header, &entry.blob, None).unwrap();
+        let previous_bytes = count_written_bytes();
+        assert_eq!(open().writer.log().size(), 1);
+        assert!(count_written_bytes() - previous_bytes > entry.blob.len());
+        assert_eq!(open().writer.log().size(), 1);
     }
 }

@@ -1,18 +1,23 @@
 //! Random access to an archive file, with no network.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bucketlog_proof::file::archive::{ArchiveError, ArchiveScanner, ArchiveSummary, FrameReader, LogFrame, RunFrame};
-use bucketlog_proof::{BucketId, Checkpoint, Entry, RangeEntry};
+use bucketlog_proof::file::archive::{
+    ArchiveError, ArchiveScanner, ArchiveSummary, ArchivedLog, FrameReader, LogFrame, RunFrame,
+};
+use bucketlog_proof::{BucketId, Checkpoint, Entry, EntryKind, RangeEntry};
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
-use futures::stream;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use super::{run_blocking, to_archive_error, to_file_error};
-use crate::read::{flatten_pages, resolve_bounds};
+use crate::read::resolve_bounds;
 use crate::{EntryStream, Error, LogEntry};
 
 /// The index has the first sequence number and the offset of one frame in this many.
@@ -25,13 +30,34 @@ const SCAN_BUFFER_BYTES: usize = 16 << 10;
 /// The ledger keys that prove the checkpoint come from the archive itself. Before trusting it, compare
 /// [`ArchiveSummary::network`] with a trusted network ID, or [`ArchiveSummary::exporter`] with a trusted key.
 #[derive(Clone, Debug)]
-pub struct Archive(Arc<Index>);
+pub struct Archive {
+    index: Arc<Index>,
+    /// The entries that [`Self::skip_entry`] has accepted, or `None` if it accepts none.
+    skipped_entries: Option<Arc<Mutex<BTreeSet<u64>>>>,
+}
+
+/// An entry whose blob the archive cannot prove.
+#[derive(Clone, Debug)]
+pub struct DamagedEntry {
+    /// The entry's index in the log.
+    pub sequence: u64,
+    /// `None` if the archive has only the entry's hash.
+    pub kind: Option<EntryKind>,
+    /// The bytes in the place of the blob, which differ from it.
+    pub unverified_blob: Bytes,
+    /// What a read of the entry returns.
+    pub error: Error,
+}
+
+type ScannedEntry = Result<LogEntry, DamagedEntry>;
 
 #[derive(Debug)]
 struct Index {
     path: PathBuf,
     file: File,
     summary: ArchiveSummary,
+    log: ArchivedLog,
+    checkpoint: Checkpoint,
     offsets: Vec<(u64, u64)>,
 }
 
@@ -47,18 +73,50 @@ impl Archive {
                 offsets.push((scanner.log().size(), scanner.offset()));
                 for _ in 0..INDEX_INTERVAL {
                     if let Some(summary) = scanner.skip_next()? {
-                        return Ok(summary);
+                        return Ok((summary, scanner.log().clone()));
                     }
                 }
             }
         };
-        let summary = scan().map_err(|error| to_archive_error(path, error))?;
-        Ok(Self(Arc::new(Index { path: path.to_owned(), file, summary, offsets })))
+        let (summary, log): (ArchiveSummary, ArchivedLog) = scan().map_err(|error| to_archive_error(path, error))?;
+        let mut checkpoint = summary.checkpoint;
+        if summary.unconfirmed_count > 0 {
+            checkpoint = Checkpoint {
+                round: checkpoint.round.saturating_add(1),
+                size: log.size(),
+                byte_count: log.byte_count(),
+                live_byte_count: checkpoint
+                    .live_byte_count
+                    .saturating_add(log.byte_count().saturating_sub(checkpoint.byte_count)),
+                root: log.compute_root_after([]),
+                ..checkpoint
+            };
+        }
+        let index = Arc::new(Index { path: path.to_owned(), file, summary, log, checkpoint, offsets });
+        Ok(Self { index, skipped_entries: None })
+    }
+
+    /// Returns a handle on which an import or a vault continues without the damaged entries, instead of failing.
+    ///
+    /// A vault's files may then be absent or outdated, unless [`Self::list_skipped_entries`] stays empty.
+    pub fn allow_damage(self) -> Self {
+        Self { skipped_entries: Some(Arc::default()), ..self }
+    }
+
+    /// Records that a reader continues without `entry`, or returns its error unless [`Self::allow_damage`] was called.
+    pub fn skip_entry(&self, entry: DamagedEntry) -> Result<(), Error> {
+        self.skipped_entries.as_ref().ok_or(entry.error)?.lock().insert(entry.sequence);
+        Ok(())
+    }
+
+    /// Lists the sequence numbers that [`Self::skip_entry`] has recorded.
+    pub fn list_skipped_entries(&self) -> Vec<u64> {
+        self.skipped_entries.iter().flat_map(|sequences| sequences.lock().clone()).collect()
     }
 
     /// Returns what the archive contains, and who exported it.
     pub fn summary(&self) -> &ArchiveSummary {
-        &self.0.summary
+        &self.index.summary
     }
 
     /// Returns the ID of the exported bucket.
@@ -66,81 +124,107 @@ impl Archive {
         self.checkpoint().bucket
     }
 
-    /// Returns the checkpoint whose entries the archive holds.
+    /// Returns the checkpoint whose entries the archive holds. With [`ArchiveSummary::unconfirmed_count`] above 0, it
+    /// includes those entries, no primary has signed it, and its `live_byte_count` is an upper bound.
     pub fn checkpoint(&self) -> Checkpoint {
-        self.0.summary.checkpoint
+        self.index.checkpoint
     }
 
     /// Returns entry `sequence`.
     pub async fn read(&self, sequence: u64) -> Result<LogEntry, Error> {
-        Ok(self.read_page(sequence..sequence.saturating_add(1)).await?.swap_remove(0))
+        self.check_entry(self.read_page(sequence..sequence.saturating_add(1)).await?.swap_remove(0))
     }
 
     /// Returns the entries of `range`, as [`crate::Bucket::read_range`] does.
     pub fn read_range(&self, range: impl RangeBounds<u64>) -> EntryStream {
-        let (start, end) = resolve_bounds(range);
-        let end = end.unwrap_or(self.checkpoint().size);
-        flatten_pages(stream::try_unfold((self.clone(), start), move |(archive, start)| async move {
-            if start >= end {
-                return Ok(None);
-            }
-            let entries = archive.read_page(start..end).await?;
-            let next_start = start + entries.len() as u64;
-            Ok(Some((entries, (archive, next_start))))
+        let state = (self.clone(), self.scan_range(range));
+        Box::pin(stream::try_unfold(state, |(archive, mut entries)| async move {
+            let Some(entry) = entries.try_next().await? else { return Ok(None) };
+            Ok(Some((archive.check_entry(entry)?, (archive, entries))))
         }))
     }
 
+    /// Like [`Self::read_range`], but continues after a damaged or lost entry.
+    pub fn scan_range(&self, range: impl RangeBounds<u64>) -> BoxStream<'static, Result<ScannedEntry, Error>> {
+        let (start, end) = resolve_bounds(range);
+        let end = end.unwrap_or(self.checkpoint().size);
+        let pages = stream::try_unfold((self.clone(), start), move |(archive, start)| async move {
+            if start >= end {
+                return Ok::<_, Error>(None);
+            }
+            let entries = archive.read_page(start..end).await?;
+            let next_start = start + entries.len() as u64;
+            Ok(Some((stream::iter(entries).map(Ok), (archive, next_start))))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    fn check_entry(&self, entry: ScannedEntry) -> Result<LogEntry, Error> {
+        entry.map_err(|DamagedEntry { sequence, error, .. }| match self.skipped_entries {
+            Some(_) => Error::EntryLost { sequence },
+            None => error,
+        })
+    }
+
     /// Returns at least the first entry of `range`.
-    async fn read_page(&self, range: Range<u64>) -> Result<Vec<LogEntry>, Error> {
-        let (index, size) = (self.0.clone(), self.checkpoint().size);
+    async fn read_page(&self, range: Range<u64>) -> Result<Vec<ScannedEntry>, Error> {
+        let (index, size) = (self.index.clone(), self.checkpoint().size);
         if range.end > size {
             return Err(Error::EntryNotFound { sequence: range.start.max(range.end - 1), size });
         }
-        let sequence = range.start;
-        let read_page = move || index.read_page(range).map_err(|error| to_archive_error(&index.path, error));
-        Some(run_blocking(read_page).await?).filter(|entries| !entries.is_empty()).ok_or(Error::EntryLost { sequence })
+        run_blocking(move || index.read_page(range).map_err(|error| to_archive_error(&index.path, error))).await
     }
 }
 
 impl Index {
-    /// Stops before a lost entry.
-    fn read_page(&self, range: Range<u64>) -> Result<Vec<LogEntry>, ArchiveError> {
+    fn read_page(&self, range: Range<u64>) -> Result<Vec<ScannedEntry>, ArchiveError> {
         let (mut sequence, offset) = self.offsets[self.offsets.partition_point(|frame| frame.0 <= range.start) - 1];
         let source = BufReader::with_capacity(SCAN_BUFFER_BYTES, FileCursor { file: &self.file, offset });
-        let (mut frames, checkpoint) = (FrameReader::new(source, offset, sequence), self.summary.checkpoint);
+        let mut frames = FrameReader::new(source, offset, sequence);
         let end = range.end.min(range.start + MAX_RANGE_ENTRIES);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         while sequence < end && byte_count < MAX_RANGE_BYTES {
             match frames.read_log_frame()? {
-                LogFrame::Entry(frame) if sequence < range.start => {
-                    frames.skip_blob(&frame)?;
-                    sequence += 1;
-                }
+                LogFrame::Entry(frame) if sequence < range.start => frames.skip_blob(&frame)?,
                 LogFrame::Entry(frame) => {
-                    let blob = frames.read_blob(&frame)?.unwrap_or_default();
-                    byte_count += blob.len();
-                    let (entry, deleted_by) = (Entry { header: frame.header, blob }, frame.deleted_by);
-                    entries.push(RangeEntry { sequence, entry, deleted_by, collapsed_run: None });
-                    sequence += 1;
+                    let (start_offset, kind) = (frames.offset(), Some(frame.header.kind));
+                    entries.push(match frames.read_checked_blob(&frame)? {
+                        Ok(_) if self.log.is_uncovered(sequence) => Err(describe_loss(sequence, kind)),
+                        Ok(blob) => {
+                            let entry = Entry { header: frame.header, blob: blob.unwrap_or_default() };
+                            let entry =
+                                RangeEntry { sequence, entry, deleted_by: frame.deleted_by, collapsed_run: None };
+                            Ok(LogEntry::new(entry, self.checkpoint))
+                        }
+                        Err((unverified_blob, error)) => Err(DamagedEntry {
+                            sequence,
+                            kind,
+                            unverified_blob,
+                            error: to_archive_error(&self.path, error),
+                        }),
+                    });
+                    byte_count += (frames.offset() - start_offset) as usize;
                 }
-                LogFrame::Run(RunFrame { run, collapsed_by }) => {
+                LogFrame::Run(RunFrame { run, collapsed_by: deleted_by }) => {
+                    let is_lost = deleted_by.is_none() || self.log.is_uncovered(sequence);
                     let (sequences, run) =
                         (sequence.max(range.start)..run.bounds.sequences.end.min(end), Arc::new(run));
-                    if collapsed_by.is_none() && !sequences.is_empty() {
-                        break;
+                    for sequence in sequences {
+                        let (entry, collapsed_run) = (Entry::for_collapsed(self.checkpoint.bucket), Some(run.clone()));
+                        let entry =
+                            LogEntry::new(RangeEntry { sequence, entry, deleted_by, collapsed_run }, self.checkpoint);
+                        entries.push(if is_lost { Err(describe_loss(sequence, None)) } else { Ok(entry) });
                     }
-                    entries.extend(sequences.map(|sequence| RangeEntry {
-                        sequence,
-                        entry: Entry::for_collapsed(checkpoint.bucket),
-                        deleted_by: collapsed_by,
-                        collapsed_run: Some(run.clone()),
-                    }));
-                    sequence = run.bounds.sequences.end;
                 }
             }
+            sequence = frames.sequence();
         }
-        Ok(entries.into_iter().map(|entry| LogEntry::new(entry, checkpoint)).collect())
+        Ok(entries)
     }
+}
+
+fn describe_loss(sequence: u64, kind: Option<EntryKind>) -> DamagedEntry {
+    DamagedEntry { sequence, kind, unverified_blob: Bytes::new(), error: Error::EntryLost { sequence } }
 }
 
 /// A position of its own in a file that several threads read.

@@ -1,22 +1,28 @@
 //! Reads a bucket through the providers' salvage service, which answers the owner from any copy.
 
+mod gaps;
+mod tail;
+
 use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, ProviderId, VerifiedCheckpoint, VerifyError, decode,
+    BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, ProviderId, SignedCheckpoint, VerifiedCheckpoint,
+    VerifyError, decode,
 };
 use bucketlog_protocol::api::FetchRequest;
+use bucketlog_rpc::ledger::BucketEntry;
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
 use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, TlsIdentity, connect_through, describe_status};
 use foldhash::HashMap;
 use futures::future::join_all;
-use tokio::sync::Mutex;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
+pub(super) use self::tail::{OpenRound, Tail};
 use crate::{Bucket, Error, Failure, InputError, LogEntry, ProviderFailures, UnavailableCause, VerifiedHead};
 
-/// The primaries of this many epochs before the latest known one are asked too.
-const FORMER_EPOCH_COUNT: u32 = 2;
+const EPOCH_LOOKUP_CONCURRENCY: usize = 32;
 /// A page may take this many times `read_timeout`, so that a slow link can carry the largest one.
 const PAGE_TIMEOUT_FACTOR: u32 = 12;
 
@@ -25,6 +31,8 @@ pub(super) struct Copies {
     bucket: Bucket,
     /// The copy with the highest checkpoint is first.
     connections: Vec<(ProviderId, SalvageClient<Channel>)>,
+    /// `None` while the ledger is unreachable.
+    ledger_entry: Option<BucketEntry>,
     /// By epoch. A failure is kept too, because it takes a timeout while the ledger is down.
     records: Mutex<HashMap<u32, Result<BucketRecord, Error>>>,
 }
@@ -37,17 +45,29 @@ pub(super) enum Page {
 }
 
 impl Copies {
+    /// Learns the active epoch if the ledger answers, and connects to no copy.
+    pub async fn query_ledger(bucket: &Bucket) -> Self {
+        let ledger_entry = bucket.shared().fetch_bucket_entry(&bucket.state).await.ok();
+        Self { bucket: bucket.clone(), connections: Vec::new(), ledger_entry, records: Mutex::default() }
+    }
+
     /// Asks the current and former primaries for their checkpoints, and returns the highest too.
     pub async fn find(bucket: &Bucket) -> Result<(Self, VerifiedHead), Error> {
         let record = bucket.record();
         if record.owner != bucket.key.public_key() {
             return Err(InputError::SalvageByOtherKey { bucket: record.bucket }.into());
         }
-        let mut copies = Self { bucket: bucket.clone(), connections: Vec::new(), records: Mutex::default() };
+        let mut copies = Self::query_ledger(bucket).await;
+        let record = bucket.record();
         let mut providers = record.primaries.0.to_vec();
-        for epoch in record.epoch.saturating_sub(FORMER_EPOCH_COUNT)..record.epoch {
-            providers.extend(copies.get_record(epoch).await.into_iter().flat_map(|record| record.primaries.0));
-        }
+        // Any former primary may be unreleased, or may have missed its release.
+        let former_epochs: Vec<u32> = match copies.ledger_entry {
+            Some(_) => (0..record.epoch).collect(),
+            None => bucket.list_stored_epochs().await?,
+        };
+        let lookups = stream::iter(former_epochs).map(|epoch| copies.get_record(epoch));
+        let records: Vec<_> = lookups.buffer_unordered(EPOCH_LOOKUP_CONCURRENCY).boxed().collect().await;
+        providers.extend(records.into_iter().flatten().flat_map(|record| record.primaries.0));
         providers.sort_unstable();
         providers.dedup();
         let results = join_all(providers.iter().map(|provider| copies.connect(provider))).await;
@@ -69,7 +89,7 @@ impl Copies {
 
     /// Returns entries of `checkpoint` from `first_sequence` on, from the first copy that has them.
     pub async fn read_page(&mut self, first_sequence: u64, checkpoint: &Checkpoint) -> Result<Page, Error> {
-        let (mut lost, mut failures) = (None, Vec::new());
+        let (mut lost, mut failures) = (Vec::new(), Vec::new());
         for (index, (provider, connection)) in self.connections.iter().enumerate() {
             match self.read_copy(connection, first_sequence, checkpoint).await {
                 Ok(Some(page @ Page::Entries(_))) => {
@@ -77,11 +97,13 @@ impl Copies {
                     self.connections.rotate_left(index);
                     return Ok(page);
                 }
-                Ok(page) => lost = page.or(lost),
+                Ok(Some(Page::Lost(run))) => lost.push(run),
+                Ok(None) => {}
                 Err(failure) => failures.push((*provider, failure)),
             }
         }
-        Ok(lost.ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?)
+        let shortest = lost.into_iter().min_by_key(|run| run.bounds.sequences.end);
+        Ok(shortest.map(Page::Lost).ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?)
     }
 
     async fn read_copy(
@@ -94,6 +116,7 @@ impl Copies {
         Ok(match content {
             SalvageContent::None => None,
             SalvageContent::Lost(entry) => Some(Page::Lost(entry.verify(&verified, first_sequence)?)),
+            SalvageContent::LostRun(run) => Some(Page::Lost(run.verify(&verified, first_sequence)?)),
             SalvageContent::Range(range) => {
                 range.verify(&verified, first_sequence)?;
                 let entries = range.into_entries(first_sequence..checkpoint.size).into_iter();
@@ -126,19 +149,22 @@ impl Copies {
         let SalvageResponse { checkpoint, content } = decode(&payload.data)?;
         // An empty provider is never taken for an empty bucket.
         let signed = checkpoint.ok_or(VerifyError::Malformed { format: "copy", reason: "it is empty".into() })?;
+        Ok((self.verify_checkpoint(signed).await?, content))
+    }
+
+    async fn verify_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Failure> {
         let record = self.get_record(signed.checkpoint.epoch).await.map_err(to_unreachable)?;
-        Ok((signed.verify(client.network_id(), &bucket, &record.primaries, &DirectVerifier)?, content))
+        Ok(signed.verify(self.bucket.client.network_id(), &self.bucket.id(), &record.primaries, &DirectVerifier)?)
     }
 
     async fn get_record(&self, epoch: u32) -> Result<BucketRecord, Error> {
-        let mut records = self.records.lock().await;
-        if let Some(result) = records.get(&epoch) {
+        if let Some(result) = self.records.lock().get(&epoch) {
             return result.clone();
         }
         let (bucket, genesis) = (self.bucket.id(), self.bucket.client.genesis());
         let result = (self.bucket.get_record_proof(epoch).await)
             .and_then(|proof| proof.verify_bucket(&bucket, genesis, &DirectVerifier).map_err(Error::from_ledger_proof));
-        records.insert(epoch, result.clone());
+        self.records.lock().insert(epoch, result.clone());
         result
     }
 }

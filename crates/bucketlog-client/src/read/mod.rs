@@ -7,7 +7,7 @@ mod subscription;
 use bucketlog_client_core::{Answer, KnownCheckpoint, Query, Target, Task};
 use futures::stream::BoxStream;
 
-pub(crate) use self::range::{flatten_pages, resolve_bounds};
+pub(crate) use self::range::resolve_bounds;
 use crate::state::Change;
 use crate::{Bucket, Error, LogEntry, VerifiedHead};
 

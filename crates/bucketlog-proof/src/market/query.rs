@@ -34,6 +34,8 @@ pub enum MarketQuery {
     Buckets(Vec<BucketId>),
     /// What replaces the pruned part of this provider's feed for these buckets, with the same limit.
     MissedRecords(ProviderId, Vec<BucketId>),
+    /// The latest checkpoint of the bucket that was posted individually.
+    PostedCheckpoint(BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -51,6 +53,7 @@ pub enum MarketAnswer {
     AccountBuckets(BucketPage),
     Buckets(BucketSummaries),
     MissedRecords(MissedRecords),
+    PostedCheckpoint(Option<crate::Checkpoint>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -144,3 +144,17 @@ fn trailer_needs_two_primaries_and_the_exporter() {
     altered.claims.is_fresh = false;
     assert!(finish(altered).unwrap_err().to_string().contains("invalid signature"));
 }
+
+#[test]
+fn only_the_owner_can_add_unconfirmed_entries() {
+    let fixture = Fixture::new();
+    let write_archive = |signer: &SigningKey| {
+        let mut bytes = Vec::new();
+        let mut writer = write_entries(&fixture, &fixture.entries, &mut bytes);
+        writer.write_tail(&fixture.entries[..2], signer)?;
+        writer.finish(sign_trailer(&fixture, fixture.get_signed_checkpoint())).map(drop).map(|()| bytes)
+    };
+    let summary = verify_archive(&*write_archive(&fixture.owner).unwrap(), &fixture.genesis).unwrap();
+    assert_eq!((summary.checkpoint, summary.unconfirmed_count), (fixture.checkpoint, 2));
+    assert!(write_archive(&SigningKey::generate()).is_err());
+}

@@ -5,7 +5,6 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::error::Result;
 use super::keyring::Keyring;
-use super::log::read_entry;
 use super::{StoredEntry, Vault};
 
 const READ_CONCURRENCY: usize = 64;
@@ -33,7 +32,12 @@ impl Vault {
             if let Ok(Some(_)) = log.fetch_blob_length(sequence).await {
                 return Ok(None);
             }
-            read_entry(log, sequence).await.map(|entry| (entry.kind == EntryKind::Policy).then_some(entry))
+            match log.scan_entries(sequence..sequence + 1).try_next().await? {
+                Some(Ok(entry)) => Ok((entry.kind == EntryKind::Policy).then_some(entry)),
+                Some(Err(damaged)) if damaged.kind.is_some_and(|kind| kind != EntryKind::Policy) => Ok(None),
+                Some(Err(damaged)) => log.skip_damaged_metadata(damaged).map(|()| None),
+                None => Err(bucketlog_client::Error::EntryNotFound { sequence, size: sequence }),
+            }
         };
         let mut results = stream::iter((0..end).rev()).map(read_policy).buffered(READ_CONCURRENCY).boxed();
         while let Some(policy) = results.try_next().await? {

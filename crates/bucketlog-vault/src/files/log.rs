@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use bucketlog_client::{Archive, Bucket, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry};
+use bucketlog_client::{
+    Archive, Bucket, DamagedEntry, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry,
+};
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
 use bucketlog_proof::{BucketId, Digest, EntryKind, NetworkId, Policy, PublicKey, encode};
 use bytes::Bytes;
@@ -66,6 +68,17 @@ pub trait EntryLog: Send + Sync + 'static {
 
     /// Returns all entries of `range` in order, or an error.
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>>;
+
+    /// Like [`Self::read_entries`], but may continue after an entry that is permanently damaged. A log that accepts
+    /// writes must not, because a collection would delete the files that the entry describes.
+    fn scan_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<Result<StoredEntry, DamagedEntry>, Error>> {
+        self.read_entries(range).map_ok(Ok).boxed()
+    }
+
+    /// Returns `Ok` if replay may continue without `entry`, although that may be metadata.
+    fn skip_damaged_metadata(&self, entry: DamagedEntry) -> Result<(), Error> {
+        Err(entry.error)
+    }
 
     /// Returns the length of the entry `sequence` without its blob, or `None` unless its kind is [`EntryKind::Blob`].
     fn fetch_blob_length(&self, _sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
@@ -185,6 +198,16 @@ impl EntryLog for Archive {
         convert_entries(self.read_range(range), self.summary().owner)
     }
 
+    #[expect(clippy::result_large_err, reason = "a damaged entry is a value of the stream")]
+    fn scan_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<Result<StoredEntry, DamagedEntry>, Error>> {
+        let owner = self.summary().owner;
+        self.scan_range(range).map_ok(move |result| result.map(|entry| convert_entry(entry, owner))).boxed()
+    }
+
+    fn skip_damaged_metadata(&self, entry: DamagedEntry) -> Result<(), Error> {
+        self.skip_entry(entry)
+    }
+
     fn wait_for_entry(&self, _sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
         refuse_change()
     }
@@ -199,19 +222,20 @@ impl EntryLog for Archive {
 }
 
 fn convert_entries(entries: EntryStream, owner: PublicKey) -> BoxStream<'static, Result<StoredEntry, Error>> {
-    let convert_entry = move |LogEntry { sequence, header, blob, .. }| {
-        // A collapsed entry has a zeroed header. It may have been a delete entry, so it is not reported as a lost record.
-        let kind = if header.blob_hash == Digest([0; 32]) { EntryKind::Delete } else { header.kind };
-        let author = match header.writer {
-            writer if writer != owner => Author::Granted(writer),
-            _ if is_import_of_granted_entry(sequence, &header) => Author::Unknown,
-            _ => Author::Owner,
-        };
-        // Replay needs the grants that were in force when the following entries were first saved.
-        let policy = (kind == EntryKind::Policy).then(|| Policy::from_blob(&blob).ok()).flatten();
-        StoredEntry { sequence, kind, blob: policy.map_or(blob, |policy| encode(&policy.to_original()).into()), author }
+    entries.map_ok(move |entry| convert_entry(entry, owner)).boxed()
+}
+
+fn convert_entry(LogEntry { sequence, header, blob, .. }: LogEntry, owner: PublicKey) -> StoredEntry {
+    // A collapsed entry has a zeroed header. It may have been a delete entry, so it is not reported as a lost record.
+    let kind = if header.blob_hash == Digest([0; 32]) { EntryKind::Delete } else { header.kind };
+    let author = match header.writer {
+        writer if writer != owner => Author::Granted(writer),
+        _ if is_import_of_granted_entry(sequence, &header) => Author::Unknown,
+        _ => Author::Owner,
     };
-    entries.map_ok(convert_entry).boxed()
+    // Replay needs the grants that were in force when the following entries were first saved.
+    let policy = (kind == EntryKind::Policy).then(|| Policy::from_blob(&blob).ok()).flatten();
+    StoredEntry { sequence, kind, blob: policy.map_or(blob, |policy| encode(&policy.to_original()).into()), author }
 }
 
 fn refuse_change<T: Send + 'static>() -> BoxFuture<'static, Result<T, Error>> {

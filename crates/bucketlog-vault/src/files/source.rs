@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use bucketlog_client::DamagedEntry;
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -123,8 +124,9 @@ impl<'a> EntrySource<'a> {
         }
         let (log, mut downloaded, mut headers) = (&self.vault.0.log, Vec::new(), Vec::new());
         let mut entries =
-            stream::iter(uncached).flat_map_unordered(READ_CONCURRENCY, |range| log.read_entries(range)).boxed();
-        while let Some(mut entry) = entries.try_next().await? {
+            stream::iter(uncached).flat_map_unordered(READ_CONCURRENCY, |range| log.scan_entries(range)).boxed();
+        while let Some(result) = entries.try_next().await? {
+            let mut entry = result.or_else(|damaged| self.replace_damaged_entry(damaged))?;
             let is_kept = !skips_data || self.is_metadata(&entry);
             // The blob shares its buffer with the packs of the same response.
             let length =
@@ -148,6 +150,16 @@ impl<'a> EntrySource<'a> {
             .run_blocking(move |shared| downloaded.iter().for_each(|entry| shared.cache.store_entry(entry)))
             .await;
         Ok(headers)
+    }
+
+    /// Returns an entry without effect. A blob's header has its own authentication, and often outlasts the damage.
+    fn replace_damaged_entry(&self, damaged: DamagedEntry) -> Result<StoredEntry> {
+        let (sequence, header) = (damaged.sequence, self.keyring.open_header(&damaged.unverified_blob));
+        let is_data = |kind: BodyKind| matches!(kind, BodyKind::Pack | BodyKind::Blob { .. }) && !kind.is_metadata();
+        if damaged.kind != Some(EntryKind::Blob) || !header.is_some_and(|header| is_data(header.body_kind)) {
+            self.vault.0.log.skip_damaged_metadata(damaged)?;
+        }
+        Ok(StoredEntry { sequence, kind: EntryKind::Delete, blob: Bytes::new(), author: Author::Unknown })
     }
 
     fn insert_entry(&mut self, entry: StoredEntry) {

@@ -4,7 +4,7 @@ use std::fs;
 
 use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_client::{Archive, CopyProgress, EntryStream, ExportOptions, ImportOptions, LogEntry};
-use bucketlog_proof::market::{MarketConfig, Plan, Purchase};
+use bucketlog_proof::market::{Allocation, MarketConfig, Plan, Purchase};
 use bucketlog_proof::{Credits, EntryKind, SigningKey};
 use bucketlog_vault::{BlobCipher, Keys};
 use futures::TryStreamExt;
@@ -110,7 +110,8 @@ fn last_primary_restores_into_a_new_bucket_and_the_missing_entries_are_named() {
     [&first, &second].into_iter().for_each(|provider| cluster.kill_node(provider));
     block_on(cluster.cluster.start_node(&survivor)).unwrap();
 
-    let export = |arguments: &[&str]| user.run_command(&[&["export"], arguments, &SHORT_TIMEOUT].concat(), b"");
+    let export =
+        |arguments: &[&str]| user.run_command(&[&["export", "--salvage"], arguments, &SHORT_TIMEOUT].concat(), b"");
     let wait_for_message = |arguments: &[&str], expected_code: i32, expected: &str| {
         wait_until(expected, || {
             let output = export(arguments);
@@ -232,4 +233,38 @@ fn import_whose_last_entry_is_displaced_is_never_selected_and_retries_send_small
             assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(expected_index)));
         }
     });
+}
+
+#[test]
+fn export_keeps_an_unrelated_partial_file_and_follows_a_symbolic_link() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    fs::write(user.get_path("thesis.partial"), "draft").unwrap();
+    user.assert_failure(&["export", "thesis"], b"", 1, "thesis.partial exists and is not an archive");
+    assert_eq!(fs::read(user.get_path("thesis.partial")).unwrap(), b"draft");
+
+    user.get_json(&["export", "target"]);
+    std::os::unix::fs::symlink("target", user.get_path("link")).unwrap();
+    user.append_blob(b"blob");
+    user.get_json(&["export", "link"]);
+    assert_eq!(user.get_json(&["verify", "target"])["size"], 1);
+}
+
+#[test]
+fn archive_of_a_network_with_many_allocations_is_readable() {
+    let create_allocation =
+        |_| Allocation { account: SigningKey::generate().public_key(), credits: Credits::from_whole(1) };
+    let market =
+        MarketConfig { allocations: (0..2000).map(create_allocation).collect(), ..MarketConfig::for_test_network() };
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 3,
+        ledger_node_count: 1,
+        market,
+        ..Default::default()
+    });
+    let user = cluster.create_owner().user;
+    user.append_blob(b"blob");
+    user.get_json(&["export", "archive"]);
+    assert_eq!(user.get_json(&["verify", "archive"])["size"], 1);
+    assert_eq!(user.get_stdout(&["read", "0", "--archive", "archive"], b""), b"blob");
 }

@@ -18,7 +18,7 @@ use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 /// Saves and deletes 100 blobs, waits until they are collapsed, and returns the last one.
-async fn add_collapsed_run(bucket: &Bucket) -> SignedEntry {
+pub async fn add_collapsed_run(bucket: &Bucket) -> SignedEntry {
     let entries: Vec<_> =
         (0..100).map(|index| bucket.sign_blob(generate_write_id(), vec![index; 500].into()).unwrap()).collect();
     let saved = bucket.submit_batch(entries.clone()).await.unwrap();

@@ -3,6 +3,7 @@
 mod access;
 mod append_retries;
 mod archive;
+mod archive_damage;
 mod audits;
 mod collapse;
 mod commands;

@@ -3,11 +3,16 @@
 use std::fs;
 use std::path::PathBuf;
 
-use bucketlog::cluster::ClusterOptions;
+use bucketlog::cluster::{ClusterOptions, Signal};
+use bucketlog_proof::EntryKind;
+use bucketlog_vault::Keys;
 use serde_json::Value;
 
+use crate::archive_damage::{export_entries, put_files};
+use crate::collapse::add_collapsed_run;
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, list_files, wait_until};
 use crate::migration::list_other_providers;
+use crate::migration_sdk::create_client;
 
 fn get_data_directory(cluster: &TestCluster, provider: &str) -> PathBuf {
     cluster.cluster.get_node(provider).unwrap().data_directory()
@@ -118,4 +123,144 @@ fn export_replaces_no_special_file() {
         user.assert_failure(&["export", file], b"", 1, "is not a regular file");
         assert!(!user.get_path(socket).is_file());
     }
+}
+
+/// Repeats a salvage until a provider that is starting answers, and asserts that it names the `expected` gap.
+fn wait_for_gap(user: &User, expected: &str) {
+    wait_until(expected, || {
+        let output = user.run_command(&["export", "rest.archive", "--salvage", "--timeout", "20s"], b"");
+        assert_eq!(output.status.code(), Some(4), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains(expected).then_some(())
+    });
+}
+
+#[test]
+fn lone_primary_yields_the_write_that_was_saved_just_before_its_crash() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"first");
+    let mut device = cluster.recover_user(&phrase);
+    device.read_blob(0);
+    user.append_blob(b"last");
+    primaries.iter().for_each(|provider| cluster.cluster.signal_node(provider, Signal::KILL).unwrap());
+    primaries.iter().for_each(|provider| cluster.kill_node(provider));
+    let has_last_write = |provider: &&String| {
+        cluster.cluster.spawn_node(provider).unwrap();
+        wait_for_salvage(&device, provider);
+        cluster.kill_node(provider);
+        device.get_json(&["verify", provider]);
+        device.run_command(&["read", "1", "--archive", provider], b"").stdout == b"last"
+    };
+    let archives: Vec<_> = primaries.iter().filter(has_last_write).collect();
+    assert!(archives.len() >= 2, "two primaries signed for the write, and {} yield it", archives.len());
+
+    let other_cluster = TestCluster::start_minimal();
+    device.network_file = Some(other_cluster.cluster.network_file());
+    device.get_json(&["import", archives[0]]);
+    assert_eq!(device.read_blob(1), b"last");
+}
+
+#[test]
+fn lagging_primary_yields_no_archive_without_consent_to_the_gap_that_the_ledger_shows() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    append_blobs(&user);
+    block_on(cluster.cluster.stop_node(&primaries[0])).unwrap();
+    let device = cluster.recover_user(&phrase);
+    (0..5).for_each(|index| _ = device.append_blob(&[index]));
+    primaries[1..].iter().for_each(|provider| cluster.kill_node(provider));
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+
+    wait_for_gap(&user, "entries 3 to 7 are saved");
+    user.assert_failure(&["export", "rest.archive", "--allow-missing", "--timeout", "2s"], b"", 4, "--salvage");
+    assert_eq!(user.get_json(&["export", "rest.archive", "--salvage", "--allow-missing"])["missing_count"], 5);
+}
+
+#[test]
+fn salvage_from_a_restored_disk_reports_the_gap_to_a_published_checkpoint() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    append_blobs(&user);
+    let (directory, backup) = (get_data_directory(&cluster, &primaries[0]), user.get_path("backup"));
+    block_on(cluster.cluster.stop_node(&primaries[0])).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&directory, &backup]).status().unwrap().success());
+    cluster.start_all();
+    let owner = Keys::derive(&phrase.parse().unwrap()).signing_key().clone();
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        bucket.append_batch(vec!["blob".into(); 50]).await.unwrap();
+    });
+    cluster.recover_user(&phrase).get_json(&["status", "--publish"]);
+    primaries.iter().for_each(|provider| cluster.kill_node(provider));
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(backup, directory)).unwrap();
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+    wait_for_gap(&user, "entries 3 to 52 are saved");
+}
+
+#[test]
+fn salvage_follows_a_missed_migration_and_asks_the_primaries_of_every_former_epoch() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    append_blobs(&user);
+    let (device, others) = (cluster.recover_user(&phrase), list_other_providers(&user, &primaries));
+    block_on(cluster.cluster.stop_node(&primaries[0])).unwrap();
+    for third in [&primaries[1], &primaries[2], &others[2]] {
+        device.get_json(&["migrate", "--to", &format!("{},{},{third}", others[0], others[1])]);
+    }
+    let blobs = append_blobs(&device);
+    others[1..].iter().for_each(|provider| cluster.kill_node(provider));
+    user.get_json(&["export", "current.archive", "--salvage"]);
+    assert_eq!(user.get_stdout(&["read", "5", "--archive", "current.archive"], b""), blobs[2]);
+
+    cluster.kill_all();
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+    wait_until("the first epoch's primary answers", || {
+        let arguments = ["export", "former.archive", "--salvage", "--allow-missing", "--timeout", "3s"];
+        user.run_command(&arguments, b"").status.success().then_some(())
+    });
+    assert_eq!(user.get_json(&["verify", "former.archive"])["size"], 3);
+}
+
+#[test]
+fn damaged_entry_before_a_collapsed_run_and_its_collapse_entry_are_left_out() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.provider_settings.insert("dispute_retention".into(), "2s".into());
+    let cluster = TestCluster::start_with(options);
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let (blobs, owner) = (append_blobs(&user), Keys::derive(&phrase.parse().unwrap()).signing_key().clone());
+    block_on(async { add_collapsed_run(&create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap()).await });
+    let [contents] = put_files(&user, ["kept"]);
+    user.get_json(&["audit", "--full"]);
+    let entries = export_entries(&user);
+    assert!(entries[3].collapsed_run.is_some());
+    primaries[1..].iter().for_each(|provider| cluster.kill_node(provider));
+
+    for damaged in [&entries[2], &entries[entries[3].deleted_by.unwrap() as usize]] {
+        block_on(cluster.cluster.stop_node(&primaries[0])).unwrap();
+        damage_pattern(&cluster, &primaries[0], &damaged.header.blob_hash.0);
+        cluster.cluster.spawn_node(&primaries[0]).unwrap();
+        let file = format!("without-{}.archive", damaged.sequence);
+        let arguments = ["export", &file, "--salvage", "--allow-missing"];
+        wait_until("the salvage succeeds", || user.run_command(&arguments, b"").status.success().then_some(()));
+        assert_eq!(user.get_json(&["verify", &file])["first_lost_sequence"], 2);
+        assert_eq!(user.get_stdout(&["read", "1", "--archive", &file], b""), blobs[1]);
+        assert!(user.run_command(&["get", "kept", "-", "--archive", &file], b"").stdout == contents);
+    }
+}
+
+#[test]
+fn damaged_policy_entry_is_rebuilt_so_that_a_guests_compaction_stays_valid() {
+    let cluster = TestCluster::start_minimal();
+    let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    let granted = user.get_json(&["grant", guest.get_json(&["key"])["key"].as_str().unwrap(), "--delete"]);
+    guest.get_json(&["join", granted["invitation"].as_str().unwrap()]);
+    let [_, contents] = put_files(&user, ["file", "file"]);
+    guest.get_json(&["gc", "--keep", "0"]);
+    user.get_json(&["audit", "--full"]);
+    let policy = export_entries(&user).into_iter().rfind(|entry| entry.header.kind == EntryKind::Policy).unwrap();
+    primaries.iter().for_each(|provider| block_on(cluster.cluster.stop_node(provider)).unwrap());
+    damage_pattern(&cluster, &primaries[0], &policy.header.blob_hash.0);
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+    assert_eq!(wait_for_salvage(&user, "rest.archive")["lost_count"], 0);
+    assert!(user.get_stdout(&["get", "file", "-", "--archive", "rest.archive"], b"") == contents);
 }

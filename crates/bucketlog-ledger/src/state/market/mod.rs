@@ -252,6 +252,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::MissedRecords(provider, buckets) => {
                 MarketAnswer::MissedRecords(self.list_missed_records(*provider, buckets)?)
             }
+            MarketQuery::PostedCheckpoint(bucket) => {
+                MarketAnswer::PostedCheckpoint(self.list_posted_checkpoints(bucket, 1)?.pop().map(|posted| posted.0))
+            }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {

@@ -5,24 +5,29 @@ use std::io::{self, ErrorKind, Read, Seek, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{ArchiveError, ArchiveTrailer, to_malformed};
+use super::{ArchiveError, ArchiveTrailer, UnconfirmedTail, to_malformed};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
 use crate::{BucketId, CollapsedRun, Entry, EntryHeader, Genesis, VerifyError, decode};
 
 /// The first bytes of an archive.
-pub(super) const MAGIC: &[u8] = b"bucketlog/archive/2\n";
-/// Version 1 differs only in that it has no [`Frame::Run`].
-const MAGIC_1: &[u8] = b"bucketlog/archive/1\n";
-/// The largest frame. An entry's has 127 bytes, and a header or trailer a few thousand.
+pub(super) const MAGIC: &[u8] = b"bucketlog/archive/3\n";
+/// These versions start with [`Frame::EarlierHeader`], and have fewer kinds of frames.
+const EARLIER_MAGICS: [&[u8]; 2] = [b"bucketlog/archive/1\n", b"bucketlog/archive/2\n"];
+/// The largest frame other than the header. An entry's has 127 bytes, and a trailer a few thousand.
 const MAX_FRAME_BYTES: usize = 64 << 10;
+/// The header holds the genesis file, which has about 100 bytes per allocation.
+const MAX_HEADER_BYTES: usize = 1 << 30;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Frame {
-    Header(ArchiveHeader),
+    EarlierHeader(ArchiveHeader),
     Entry(EntryFrame),
     Trailer(Box<ArchiveTrailer>),
     Run(RunFrame),
+    Tail(UnconfirmedTail),
+    /// Its tag puts the version under a checksum.
+    Header(ArchiveHeader),
 }
 
 /// Entries of which the archive has only hashes.
@@ -59,11 +64,15 @@ pub struct EntryFrame {
 pub(super) fn write_frame(output: &mut impl Write, frame: &Frame) -> io::Result<u64> {
     let mut bytes = Vec::with_capacity(256);
     (0u32, frame).serialize(&mut bytes)?;
+    let max_length = if matches!(frame, Frame::Header(_)) { MAX_HEADER_BYTES } else { MAX_FRAME_BYTES };
+    check_limit("frame length", bytes.len() - 4, max_length).map_err(io::Error::other)?;
     let length = bytes.len() as u32 - 4;
     bytes[..4].copy_from_slice(&length.to_le_bytes());
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     output.write_all(&bytes).map(|()| bytes.len() as u64)
 }
+
+type CheckedBlob = Result<Option<Bytes>, (Bytes, ArchiveError)>;
 
 /// Decodes frames and blobs, and checks their checksums, hashes and order. It does not check the root.
 pub struct FrameReader<R> {
@@ -84,10 +93,19 @@ impl<R: Read> FrameReader<R> {
         self.offset
     }
 
+    /// Returns the sequence number of the next entry.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
     /// Reads a run's or an entry's frame. [`Self::read_blob`] or [`Self::skip_blob`] must follow the latter.
     pub fn read_log_frame(&mut self) -> Result<LogFrame, ArchiveError> {
         let locate = self.get_locator();
-        match self.read_frame()? {
+        let frame = match self.read_frame()? {
+            Frame::Tail(_) => self.read_frame()?,
+            frame => frame,
+        };
+        match frame {
             Frame::Entry(frame) => Ok(LogFrame::Entry(frame)),
             Frame::Run(frame) => Ok(LogFrame::Run(frame)),
             _ => Err(locate(to_malformed("the frame is not an entry"))),
@@ -96,39 +114,53 @@ impl<R: Read> FrameReader<R> {
 
     /// Reads and rehashes the blob that follows `frame`, unless it is deleted.
     pub fn read_blob(&mut self, frame: &EntryFrame) -> Result<Option<Bytes>, ArchiveError> {
-        let mut blob = None;
+        self.read_checked_blob(frame)?.map_err(|(_, error)| error)
+    }
+
+    /// Like [`Self::read_blob`], but returns a blob with a wrong hash beside its error, and can continue after it.
+    pub fn read_checked_blob(&mut self, frame: &EntryFrame) -> Result<CheckedBlob, ArchiveError> {
+        let mut result = Ok(None);
         if frame.deleted_by.is_none() {
             let locate = self.get_locator();
             let mut bytes = vec![0; frame.header.blob_length as usize];
             self.source.read_exact(&mut bytes).map_err(|error| convert_read_error(error, &locate))?;
             self.offset += bytes.len() as u64;
             let entry = Entry { header: frame.header.clone(), blob: bytes.into() };
-            entry.verify_blob().map_err(locate)?;
-            blob = Some(entry.blob);
+            result = match entry.verify_blob() {
+                Ok(()) => Ok(Some(entry.blob)),
+                Err(cause) => Err((entry.blob, locate(cause))),
+            };
         }
         self.sequence += 1;
-        Ok(blob)
+        Ok(result)
     }
 
     pub(super) fn read_header(&mut self) -> Result<(Genesis, BucketId), ArchiveError> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(MAGIC.len()).map_err(|error| convert_read_error(error, &locate))?;
-        if self.buffer != MAGIC && self.buffer != MAGIC_1 {
+        let is_current = self.buffer == MAGIC;
+        if !is_current && !EARLIER_MAGICS.contains(&&*self.buffer) {
             return Err(locate(to_malformed(format!("it does not start with \"{}\"", MAGIC.escape_ascii()))));
         }
-        let locate = self.get_locator();
-        let Frame::Header(header) = self.read_frame()? else { return Err(locate(to_malformed("it has no header"))) };
+        let header = match (self.read_limited_frame(MAX_HEADER_BYTES)?, is_current) {
+            (Frame::Header(header), true) | (Frame::EarlierHeader(header), false) => header,
+            _ => return Err(locate(to_malformed("it has no header of its version"))),
+        };
         let to_error = |_| locate(to_malformed("genesis_json is not a genesis file"));
         Ok((serde_json::from_str(&header.genesis_json).map_err(to_error)?, header.bucket))
     }
 
     pub(super) fn read_frame(&mut self) -> Result<Frame, ArchiveError> {
+        self.read_limited_frame(MAX_FRAME_BYTES)
+    }
+
+    fn read_limited_frame(&mut self, max_length: usize) -> Result<Frame, ArchiveError> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(4).map_err(|error| convert_read_error(error, &locate))?;
         let length = decode::<u32>(&self.buffer).map_err(&locate)? as usize;
-        check_limit("frame length", length, MAX_FRAME_BYTES).map_err(&locate)?;
+        check_limit("frame length", length, max_length).map_err(&locate)?;
         self.extend_buffer(length + 4).map_err(|error| convert_read_error(error, &locate))?;
         self.decode_frame().map_err(locate)
     }
@@ -160,9 +192,10 @@ impl<R: Read> FrameReader<R> {
     }
 
     fn extend_buffer(&mut self, length: usize) -> io::Result<()> {
-        let start = self.buffer.len();
-        self.buffer.resize(start + length, 0);
-        self.source.read_exact(&mut self.buffer[start..])?;
+        // The buffer grows only with the bytes that are present.
+        if self.source.by_ref().take(length as u64).read_to_end(&mut self.buffer)? < length {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
         self.offset += length as u64;
         Ok(())
     }

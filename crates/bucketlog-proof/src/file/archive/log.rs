@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use roaring::RoaringTreemap;
 
-use super::{EntryFrame, RunFrame, to_malformed};
+use super::{EntryFrame, RunFrame, UnconfirmedTail, to_malformed};
 use crate::deletion::Deletion;
 use crate::error::check_field;
 use crate::mmr::check_root;
-use crate::{BucketId, Checkpoint, Collapse, EntryKind, LogPosition, VerifyError};
+use crate::{BucketId, Checkpoint, Collapse, Digest, EntryHeader, EntryKind, LogPosition, VerifyError};
 
 #[derive(Clone, Debug)]
 pub struct ArchivedLog {
@@ -22,6 +22,10 @@ pub struct ArchivedLog {
     uncovered_runs: BTreeMap<u64, u64>,
     lost_count: u64,
     first_lost_sequence: Option<u64>,
+    /// True if a damaged entry may cover the uncovered ones.
+    has_damaged_deletion: bool,
+    /// The end of the checkpoint's entries, if unconfirmed ones follow.
+    tail: Option<(LogPosition, UnconfirmedTail)>,
 }
 
 impl ArchivedLog {
@@ -35,6 +39,8 @@ impl ArchivedLog {
             uncovered_runs: BTreeMap::new(),
             lost_count: 0,
             first_lost_sequence: None,
+            has_damaged_deletion: false,
+            tail: None,
         }
     }
 
@@ -74,6 +80,37 @@ impl ArchivedLog {
         self.first_lost_sequence
     }
 
+    /// Returns true if entry `sequence` is omitted, and no intact entry deletes or collapses it.
+    pub fn is_uncovered(&self, sequence: u64) -> bool {
+        let run = self.uncovered_runs.range(..=sequence).next_back();
+        self.uncovered.contains(sequence) || run.is_some_and(|(_, end)| sequence < *end)
+    }
+
+    /// Returns the sequence number of the first unconfirmed entry.
+    pub fn get_tail_start(&self) -> Option<u64> {
+        self.tail.as_ref().map(|(start, _)| start.frontier.size())
+    }
+
+    /// Returns the root that the log would have after the entries of `headers`.
+    pub fn compute_root_after<'a>(&self, headers: impl IntoIterator<Item = &'a EntryHeader>) -> Digest {
+        let mut end = self.end.clone();
+        headers
+            .into_iter()
+            .for_each(|header| end.append_entry(self.bucket, header.id(), header.blob_length, |_, _| ()));
+        end.frontier.root()
+    }
+
+    pub(super) fn get_tail(&self) -> Option<&UnconfirmedTail> {
+        self.tail.as_ref().map(|(_, tail)| tail)
+    }
+
+    pub(super) fn start_tail(&mut self, tail: UnconfirmedTail) -> Result<(), VerifyError> {
+        check_field("number of earlier tails", 0, self.tail.iter().count())?;
+        self.check_coverage()?;
+        self.tail = Some((self.end.clone(), tail));
+        Ok(())
+    }
+
     /// After an error the log is unchanged.
     pub(super) fn append_run(&mut self, frame: &RunFrame) -> Result<(), VerifyError> {
         self.end.append_run(&frame.run, |_, _| ())?;
@@ -90,9 +127,8 @@ impl ArchivedLog {
 
     /// `blob` is required unless the entry is ciphertext. After an error the log is unchanged.
     pub(super) fn append_entry(&mut self, frame: &EntryFrame, blob: Option<&[u8]>) -> Result<(), VerifyError> {
-        let EntryFrame { sequence, header, deleted_by } = frame;
-        check_field("bucket", self.bucket, header.bucket)?;
-        match (header.kind, blob) {
+        check_field("bucket", self.bucket, frame.header.bucket)?;
+        match (frame.header.kind, blob) {
             (EntryKind::Blob, _) => {}
             (kind, None) => return Err(to_malformed(format!("the blob of a {kind:?} entry is omitted"))),
             (EntryKind::Delete, Some(blob)) => {
@@ -109,6 +145,18 @@ impl ArchivedLog {
             }
             (EntryKind::Policy, Some(_)) => {}
         }
+        self.append_leaf(frame);
+        Ok(())
+    }
+
+    pub(super) fn append_damaged_entry(&mut self, frame: &EntryFrame) -> Result<(), VerifyError> {
+        check_field("bucket", self.bucket, frame.header.bucket)?;
+        self.has_damaged_deletion |= matches!(frame.header.kind, EntryKind::Delete | EntryKind::Collapse);
+        self.append_leaf(frame);
+        Ok(())
+    }
+
+    fn append_leaf(&mut self, EntryFrame { sequence, header, deleted_by }: &EntryFrame) {
         if deleted_by.is_some() {
             self.uncovered.insert(*sequence);
             self.deleted_count += 1;
@@ -116,14 +164,19 @@ impl ArchivedLog {
             self.stored_byte_count += u64::from(header.blob_length);
         }
         self.end.append_entry(self.bucket, header.id(), header.blob_length, |_, _| ());
-        Ok(())
     }
 
-    /// Checks that the entries are exactly those of `checkpoint`, and that only deleted blobs are omitted.
+    /// Checks that the entries are exactly those of `checkpoint` and the tail, and that only deleted blobs are omitted.
     pub(super) fn check_complete(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
-        check_field("entry count", checkpoint.size, self.size())?;
-        check_root(&checkpoint.root, self.end.frontier.root())?;
-        match self.find_uncovered_entry() {
+        let end = self.tail.as_ref().map_or(&self.end, |(start, _)| start);
+        check_field("entry count", checkpoint.size, end.frontier.size())?;
+        check_root(&checkpoint.root, end.frontier.root())?;
+        self.get_tail().map_or(Ok(()), |tail| check_root(&tail.root, self.end.frontier.root()))?;
+        self.check_coverage()
+    }
+
+    fn check_coverage(&self) -> Result<(), VerifyError> {
+        match self.find_uncovered_entry().filter(|_| !self.has_damaged_deletion) {
             Some(sequence) => Err(to_malformed(format!("the blob of entry {sequence} is omitted but not deleted"))),
             None => Ok(()),
         }

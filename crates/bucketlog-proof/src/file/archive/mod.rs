@@ -12,9 +12,9 @@ use std::io::{self, Read, Seek, Write};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
 pub use self::log::ArchivedLog;
-pub use self::trailer::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
+pub use self::trailer::{ArchiveClaims, ArchiveSummary, ArchiveTrailer, UnconfirmedTail};
 use crate::error::check_field;
-use crate::{BucketId, EntryHeader, EntryKind, Genesis, VerifyError};
+use crate::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey, VerifyError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -50,6 +50,12 @@ pub struct ArchiveScanner<R> {
     log: ArchivedLog,
 }
 
+enum ScannedBlob {
+    /// `None` if it is deleted or skipped.
+    Intact(Option<bytes::Bytes>),
+    Damaged,
+}
+
 impl<R: Read> ArchiveScanner<R> {
     pub fn new(source: R) -> Result<Self, ArchiveError> {
         let mut frames = FrameReader::new(source, 0, 0);
@@ -74,37 +80,42 @@ impl<R: Read> ArchiveScanner<R> {
 
     /// Checks the next entry, or else the trailer and the end of the archive, after which it returns the summary.
     pub fn verify_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
-        self.scan_frame(|frames, frame| frames.read_blob(frame).map(drop))
+        self.scan_frame(|frames, frame| frames.read_blob(frame).map(ScannedBlob::Intact))
     }
 
     fn scan_frame(
         &mut self,
-        pass_blob: impl FnOnce(&mut FrameReader<R>, &EntryFrame) -> Result<(), ArchiveError>,
+        pass_blob: impl FnOnce(&mut FrameReader<R>, &EntryFrame) -> Result<ScannedBlob, ArchiveError>,
     ) -> Result<Option<ArchiveSummary>, ArchiveError> {
         let (offset, sequence) = (self.offset(), self.log.size());
         let locate = |cause| ArchiveError::Invalid { offset, sequence, cause };
         match self.frames.read_frame()? {
-            Frame::Entry(frame) => {
-                let blob = match frame.header.kind {
-                    EntryKind::Blob => pass_blob(&mut self.frames, &frame).map(|()| None)?,
-                    _ => self.frames.read_blob(&frame)?,
-                };
-                self.log.append_entry(&frame, blob.as_deref()).map(|()| None).map_err(locate)
+            Frame::Entry(frame) => match pass_blob(&mut self.frames, &frame)? {
+                ScannedBlob::Intact(blob) => self.log.append_entry(&frame, blob.as_deref()),
+                ScannedBlob::Damaged => self.log.append_damaged_entry(&frame),
             }
+            .map(|()| None)
+            .map_err(locate),
+            Frame::Tail(tail) => self.log.start_tail(tail).map(|()| None).map_err(locate),
             Frame::Run(frame) => self.log.append_run(&frame).map(|()| None).map_err(locate),
             Frame::Trailer(trailer) => {
                 let summary = trailer.verify(&self.genesis, &self.log).map_err(locate)?;
                 self.frames.check_end().map(|()| Some(summary))
             }
-            Frame::Header(_) => Err(locate(to_malformed("it has a second header"))),
+            Frame::Header(_) | Frame::EarlierHeader(_) => Err(locate(to_malformed("it has a second header"))),
         }
     }
 }
 
 impl<R: Read + Seek> ArchiveScanner<R> {
-    /// Like [`Self::verify_next`], but skips ciphertext. Its hash is still authenticated.
+    /// Like [`Self::verify_next`], but skips ciphertext and damaged blobs. Their hashes are still authenticated.
+    ///
+    /// The caller must treat the entries for which [`ArchivedLog::is_uncovered`] remains true as damaged.
     pub fn skip_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
-        self.scan_frame(FrameReader::skip_blob)
+        self.scan_frame(|frames, frame| match frame.header.kind {
+            EntryKind::Blob => frames.skip_blob(frame).map(|()| ScannedBlob::Intact(None)),
+            _ => Ok(frames.read_checked_blob(frame)?.map_or(ScannedBlob::Damaged, ScannedBlob::Intact)),
+        })
     }
 }
 
@@ -153,6 +164,19 @@ impl<W: Write> ArchiveWriter<W> {
         self.log.append_run(&frame).map_err(|cause| self.locate_error(cause))?;
         self.offset += write_frame(&mut self.output, &Frame::Run(frame))?;
         Ok(())
+    }
+
+    /// Appends `entries` after those of the checkpoint, on the word of the bucket's `owner`.
+    pub fn write_tail(&mut self, entries: &[Entry], owner: &SigningKey) -> Result<(), ArchiveError> {
+        let root = self.log.compute_root_after(entries.iter().map(|entry| &entry.header));
+        let tail = UnconfirmedTail::sign(root, owner, &self.genesis.network_id());
+        self.log.start_tail(tail).map_err(|cause| self.locate_error(cause))?;
+        self.offset += write_frame(&mut self.output, &Frame::Tail(tail))?;
+        entries.iter().try_for_each(|entry| self.write_entry(entry.header.clone(), &entry.blob, None))
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
     }
 
     /// Returns the output, which is not flushed.

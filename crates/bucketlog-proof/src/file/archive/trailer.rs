@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::ArchivedLog;
+use crate::encoding::hash_tagged;
 use crate::file::{format_time, verify_bucket_record};
 use crate::{
-    Canonical, Checkpoint, DirectVerifier, Genesis, NetworkId, PublicKey, RecordProof, Signature, SignatureVerifier,
-    SignedCheckpoint, SignedDigest, SigningKey, VerifyError,
+    Canonical, Checkpoint, Digest, DirectVerifier, Genesis, NetworkId, PublicKey, RecordProof, Signature,
+    SignatureVerifier, SignedCheckpoint, SignedDigest, SigningKey, VerifyError,
 };
 
 /// What the exporter states. The signatures inside prove the checkpoint; the other fields are the exporter's word.
@@ -38,6 +39,26 @@ pub struct ArchiveTrailer {
     pub signature: Signature,
 }
 
+/// Precedes entries that a primary held after its last co-signed checkpoint. They may or may not have been saved.
+///
+/// Only the owner's signature authenticates them, so nobody else can add entries to an archive.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UnconfirmedTail {
+    /// The root of the log with these entries.
+    pub root: Digest,
+    pub signature: Signature,
+}
+
+impl UnconfirmedTail {
+    pub(super) fn sign(root: Digest, owner: &SigningKey, network: &NetworkId) -> Self {
+        Self { root, signature: owner.sign_digest(&hash_tail(network, &root)) }
+    }
+}
+
+fn hash_tail(network: &NetworkId, root: &Digest) -> Digest {
+    hash_tagged("bucketlog/archive-tail/1", &(network, root))
+}
+
 impl ArchiveTrailer {
     pub fn sign(claims: ArchiveClaims, exporter: &SigningKey, network: &NetworkId) -> Self {
         let signature = exporter.sign_digest(&claims.signing_digest(network));
@@ -54,10 +75,15 @@ impl ArchiveTrailer {
             signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
         }
         log.check_complete(&checkpoint)?;
+        if let Some(&UnconfirmedTail { root, signature }) = log.get_tail() {
+            let digest = hash_tail(&network, &root);
+            DirectVerifier.verify_signature(&SignedDigest { signer: record.owner, digest, signature })?;
+        }
         Ok(ArchiveSummary {
             network,
             owner: record.owner,
             checkpoint,
+            unconfirmed_count: log.size() - checkpoint.size,
             deleted_count: log.deleted_count(),
             lost_count: log.lost_count(),
             first_lost_sequence: log.first_lost_sequence(),
@@ -75,9 +101,11 @@ impl ArchiveTrailer {
 pub struct ArchiveSummary {
     pub network: NetworkId,
     pub owner: PublicKey,
-    /// The archive holds exactly this checkpoint's entries.
+    /// The archive holds this co-signed checkpoint's entries.
     #[serde(flatten)]
     pub checkpoint: Checkpoint,
+    /// The number of further entries, which a primary held without a proof that they were saved.
+    pub unconfirmed_count: u64,
     /// The number of entries whose blobs a later entry deletes, and which the archive omits.
     pub deleted_count: u64,
     /// The number of entries below `checkpoint` that no primary returned. The archive has only their hashes.
@@ -116,6 +144,13 @@ impl fmt::Display for ArchiveSummary {
         if self.missing_count > 0 {
             let last = size + (self.missing_count - 1);
             writeln!(formatter, "Entries {size} to {last} were saved and ARE MISSING: no primary returned them.")?;
+        }
+        if self.unconfirmed_count > 0 {
+            let last = size + (self.unconfirmed_count - 1);
+            writeln!(
+                formatter,
+                "It also holds entries {size} to {last} of an unfinished round, which may have been saved."
+            )?;
         }
         if self.is_fresh {
             let writes = if self.lost_count == 0 { "every write" } else { "every other write" };

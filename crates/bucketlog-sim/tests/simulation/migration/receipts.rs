@@ -7,11 +7,15 @@ use bucketlog_sim::transcript::Candidate;
 
 use super::*;
 
+fn is_peer_packet_of_a(envelope: &Envelope) -> bool {
+    envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_))
+}
+
 /// Moves the bucket to `C`, `D` and `E` while `A` holds an entry with a receipt, and no peer hears `A`.
 fn retire_with_receipt() -> (Script, Candidate) {
     let mut script = Script::start_for_migration();
     script.run_for(2 * SECOND_US);
-    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    script.drop_packets(is_peer_packet_of_a);
     let candidate = script.propose_at(A);
     script.start_migration([C, D, E]);
     script.wait_for_members([C, D, E]);
@@ -56,7 +60,7 @@ fn former_primary_stops_forwarding_an_entry_that_the_horizon_covers() {
     let mut script = Script::start_for_migration();
     let bucket = script.bucket;
     script.run_for(2 * SECOND_US);
-    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    script.drop_packets(is_peer_packet_of_a);
     // Only the simulator's delete entries have a time in their write ID.
     let signed = script.create_delete_entry(bucket, 0..1);
     let options = WriteOptions { first_provider: Some(A), is_receipt_final: true, ..Default::default() };
@@ -104,16 +108,26 @@ fn former_primary_keeps_its_receipt_whatever_its_last_limits_were() {
 fn rejoining_providers_do_not_apply_the_limits_of_their_earlier_membership() {
     let mut script = Script::start_for_migration();
     let bucket = script.bucket;
-    script.save_entry_at(A);
-    [X, A, B].into_iter().for_each(|provider| script.set_limits(provider, bucket, OUTDATED_LIMITS));
-    for members in [[C, D, E], [X, A, B]] {
-        script.start_migration(members);
-        script.wait_for_members(members);
-        script.run_for(5 * SECOND_US);
+    script.run_for(2 * SECOND_US);
+    script.drop_packets(is_peer_packet_of_a);
+    let candidate = script.propose_at(A);
+    script.start_migration([C, D, E]);
+    while ![D, E].iter().all(|index| script.providers[*index].disk.0.borrow().current.buckets.contains_key(&bucket)) {
+        script.run_for(100);
     }
-    let request_index = script.start_write_at(A, false);
-    let outcome = script.wait_for_outcome(request_index);
-    assert!(matches!(outcome, Outcome::Saved { .. }), "{outcome:?}");
+    // They have kept these limits since an earlier epoch, and their feeds lack the activation.
+    script.set_feed_state(&[D, E], OUTDATED_LIMITS, false);
+    let is_feed = |envelope: &Envelope| {
+        envelope.sender == Node::Ledger && [D, E].map(Node::Provider).contains(&envelope.recipient)
+    };
+    script.drop_packets(move |envelope| is_feed(envelope) || is_peer_packet_of_a(envelope));
+    script.wait_for_members([C, D, E]);
+    script.cut_power(C);
+    script.drop_packets(is_feed);
+    script.run_for(5 * SECOND_US);
+    script.power_on(C);
+    script.check_final_state();
+    assert!(script.find_candidate(&candidate).is_some());
 }
 
 #[test]
@@ -131,7 +145,7 @@ fn primaries_whose_feed_is_behind_do_not_cancel_the_receipt_of_a_former_primary(
 fn primary_whose_feed_is_behind_keeps_the_entries_of_its_lost_proposal() {
     let mut script = Script::start_for_migration();
     script.run_for(2 * SECOND_US);
-    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    script.drop_packets(is_peer_packet_of_a);
     let candidate = script.propose_at(A);
     script.set_feed_state(&[A], OUTDATED_LIMITS, true);
     script.save_entry_at(B);

@@ -113,9 +113,11 @@ pub async fn run_file_command(context: &Context, command: FileCommand) -> Result
 }
 
 async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
+    let mut opened_archive = None;
     let vault = match &context.archive {
         Some(path) => {
             let ArchiveSession { archive, access, phrase } = open_archive(context, path)?;
+            let archive = opened_archive.insert(archive.allow_damage()).clone();
             Vault::open(archive, &Keys::derive(&phrase), &access, VaultOptions::default())
                 .await
                 .map_err(convert_error)?
@@ -131,6 +133,13 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
         ));
     }
     tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
+    if let [first, others @ ..] = &opened_archive.map(|archive| archive.list_skipped_entries()).unwrap_or_default()[..]
+    {
+        result.unwrap_or_else(|error| print_diagnostic(&format!("error: {error:#}")));
+        let count = format_count(others.len() + 1, "damaged blob");
+        let message = format!("files may be missing or outdated, because {count} of the archive may be file metadata");
+        return Err(anyhow::Error::from(bucketlog_client::Error::EntryLost { sequence: *first }).context(message));
+    }
     result.or_else(|error| if ends_by_signal && error.is::<super::Interrupted>() { Ok(()) } else { Err(error) })
 }
 

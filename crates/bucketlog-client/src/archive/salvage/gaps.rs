@@ -1,0 +1,59 @@
+//! Finds out how many entries are known to be saved, whether or not a copy returns them.
+
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
+use bucketlog_proof::{Checkpoint, Digest, MigrationRecord, Proposal, Record, RoundValue};
+
+use super::Copies;
+use crate::Error;
+
+/// The latest evidence of saved rounds.
+pub(super) struct SavedRounds {
+    pub checkpoint: Checkpoint,
+    decision: Option<RoundValue>,
+    /// True if `decision` may be that of a seal, which has no entries.
+    is_migrating: bool,
+}
+
+impl SavedRounds {
+    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.checkpoint = std::cmp::max_by_key(checkpoint, self.checkpoint, |checkpoint| checkpoint.round);
+    }
+
+    /// Returns a lower bound on the size of the log.
+    pub fn get_min_size(&self) -> u64 {
+        // Only an epoch's first and last round can be empty, and `checkpoint` is not before the first.
+        let last_round = self.decision.map_or(0, |decision| decision.round.saturating_sub(self.is_migrating.into()));
+        self.checkpoint.size.saturating_add(last_round.saturating_sub(self.checkpoint.round))
+    }
+
+    /// Returns whether `proposal`, which gives the log `root`, has won its round, or `None` if that is unknown.
+    pub fn is_winner(&self, proposal: &Proposal, root: &Digest) -> Option<bool> {
+        if self.checkpoint.root == *root || self.checkpoint.round == proposal.round {
+            return Some(self.checkpoint.root == *root);
+        }
+        self.decision
+            .filter(|decision| decision.round == proposal.round)
+            .map(|decision| decision == proposal.to_value())
+    }
+}
+
+impl Copies {
+    /// Combines `head` with the client's known checkpoint, and the ledger's activation, posted checkpoint and decision.
+    pub(super) async fn find_saved_rounds(&self, head: Checkpoint) -> Result<SavedRounds, Error> {
+        let mut saved = SavedRounds { checkpoint: head, decision: None, is_migrating: false };
+        saved.add_checkpoint(self.bucket.get_known_checkpoint());
+        let (Some(entry), ledger) = (self.ledger_entry, self.bucket.client.ledger()) else { return Ok(saved) };
+        (saved.decision, saved.is_migrating) = (entry.decision, entry.migration.target.is_some());
+        if entry.record.epoch > saved.checkpoint.epoch
+            && let Some(proof) = ledger.prove_record(entry.record_index + 1).await?
+            && let Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) = proof.record
+        {
+            saved.add_checkpoint(first_checkpoint.checkpoint);
+        }
+        let answer = ledger.query_market(&MarketQuery::PostedCheckpoint(head.bucket)).await?;
+        if let MarketAnswer::PostedCheckpoint(Some(checkpoint)) = answer {
+            saved.add_checkpoint(checkpoint);
+        }
+        Ok(saved)
+    }
+}

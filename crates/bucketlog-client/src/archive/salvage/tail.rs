@@ -1,0 +1,233 @@
+//! Salvages the round after the copies' latest checkpoint.
+//!
+//! A client learns that a round is saved before the primaries have stored its checkpoint, so a lone primary often holds
+//! the last saved write only as a proposal. A faulty one may invent proposals, so they pass the checks of a voter.
+
+use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::error::{check_field, check_limit};
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::mmr::check_root;
+use bucketlog_proof::salvage::{PendingRequest, PendingResponse};
+use bucketlog_proof::{
+    Canonical, Checkpoint, Deletion, Digest, DirectVerifier, Entry, EntryHeader, EntryKind, Horizon, NetworkId, Policy,
+    Proposal, PublicKey, SignatureVerifier, SignedEntry, VerifyError, decode,
+};
+use bucketlog_rpc::proto::Payload;
+use bucketlog_rpc::proto::salvage_client::SalvageClient;
+use bucketlog_rpc::{Channel, describe_status, encode_bytes};
+use foldhash::HashSet;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::gaps::SavedRounds;
+use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
+use crate::archive::partial::{PartialArchive, WrittenEntry};
+use crate::archive::run_blocking;
+use crate::{Error, Failure, ProviderFailures, UnavailableCause};
+
+/// An honest primary holds fewer proposals for one round.
+const MAX_CANDIDATE_COUNT: u8 = 16;
+
+type Candidate = (Proposal, Vec<SignedEntry>);
+
+/// What lay beyond the copies' latest checkpoint when it was read.
+pub(in crate::archive) struct OpenRound {
+    candidates: Vec<Candidate>,
+    saved: SavedRounds,
+    head: Checkpoint,
+    owner: PublicKey,
+}
+
+/// The end of a salvaged archive.
+#[derive(Default)]
+pub(in crate::archive) struct Tail {
+    pub entries: Vec<Entry>,
+    /// The lowest size that the log is known to have reached, or 0 if no saved entry is known to be missing.
+    pub unavailable_size: u64,
+}
+
+impl Copies {
+    /// Returns the valid proposals that extend `head`, and the evidence of later rounds.
+    pub(in crate::archive) async fn read_open_round(&self, head: Checkpoint) -> Result<OpenRound, Error> {
+        let (saved, owner) = (self.find_saved_rounds(head).await?, self.bucket.record().owner);
+        let (mut round, mut failures) = (OpenRound { candidates: Vec::new(), saved, head, owner }, Vec::new());
+        let results = join_all(self.connections.iter().map(|(_, connection)| self.read_pending(connection))).await;
+        for ((provider, _), result) in self.connections.iter().zip(results) {
+            for response in result.map_err(|failure| failures.push((*provider, failure))).unwrap_or_default() {
+                if let Some(target) = response.target
+                    && let Ok(target) = self.verify_checkpoint(target).await
+                {
+                    round.saved.add_checkpoint(*target.checkpoint());
+                }
+                let network = self.bucket.client.network_id();
+                round
+                    .candidates
+                    .extend(response.candidate.filter(|item| verify_candidate(item, &head, network).is_ok()));
+            }
+        }
+        if !failures.is_empty() && failures.len() == self.connections.len() {
+            return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
+        }
+        Ok(round)
+    }
+
+    async fn read_pending(&self, connection: &SalvageClient<Channel>) -> Result<Vec<PendingResponse>, Failure> {
+        let (mut connection, mut responses) = (connection.clone(), Vec::<PendingResponse>::new());
+        let duration = self.bucket.client.shared().config.read_timeout * PAGE_TIMEOUT_FACTOR;
+        for candidate_index in 0..MAX_CANDIDATE_COUNT {
+            let data = encode_bytes(&PendingRequest { bucket: self.bucket.id(), candidate_index });
+            let response =
+                timeout(duration, connection.read_pending(Payload { data })).await.map_err(to_unreachable)?;
+            let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
+            if responses.push_mut(decode(&payload.data)?).candidate.is_none() {
+                break;
+            }
+        }
+        Ok(responses)
+    }
+}
+
+impl OpenRound {
+    /// Selects the entries that follow `partial`, which ends at the head.
+    ///
+    /// They are those of the round's winner. While that is unknown, they are those of every proposal that may have won.
+    pub async fn select_tail(mut self, mut partial: PartialArchive) -> Result<(PartialArchive, Tail), Error> {
+        run_blocking(move || {
+            let mut rules = AppendRules::new(self.owner, &self.candidates);
+            if !self.candidates.is_empty() {
+                partial.visit_entries(|entry| rules.apply_entry(entry))?;
+            }
+            let (mut entries, mut held_size) = (Vec::new(), self.head.size);
+            for (proposal, signed_entries) in self.candidates {
+                let candidate: Vec<Entry> = signed_entries.into_iter().map(|signed| signed.entry).collect();
+                let root = partial.writer.log().compute_root_after(candidate.iter().map(|entry| &entry.header));
+                match self.saved.is_winner(&proposal, &root) {
+                    // An honest primary has checked the winner's entries.
+                    Some(true) => {
+                        (held_size, entries) = (held_size + candidate.len() as u64, candidate);
+                        self.saved.add_checkpoint(Checkpoint {
+                            round: proposal.round,
+                            size: held_size,
+                            root,
+                            ..self.head
+                        });
+                        break;
+                    }
+                    Some(false) => {}
+                    None => entries.extend(candidate.into_iter().filter(|entry| rules.admit_entry(entry))),
+                }
+            }
+            let unavailable_size = Some(self.saved.get_min_size()).filter(|size| *size > held_size).unwrap_or(0);
+            Ok((partial, Tail { entries, unavailable_size }))
+        })
+        .await
+    }
+}
+
+/// Checks what does not depend on the log's entries.
+fn verify_candidate(
+    (proposal, entries): &Candidate,
+    head: &Checkpoint,
+    network: &NetworkId,
+) -> Result<(), VerifyError> {
+    check_field("parent", head.digest(), proposal.parent)?;
+    check_field("round", head.round.saturating_add(1), proposal.round)?;
+    check_field("entry count", (proposal.entry_count as usize).max(1), entries.len())?;
+    check_root(&proposal.entries_root, build_entry_tree(entries.iter().map(|signed| signed.entry.header.id())).root())?;
+    entries.iter().try_for_each(|signed| {
+        check_field("bucket", head.bucket, signed.entry.header.bucket)?;
+        check_limit("blob length", signed.entry.blob.len(), MAX_BLOB_BYTES)?;
+        signed.entry.verify_blob()?;
+        DirectVerifier.verify_signature(&signed.to_signed_digest(network)?)
+    })
+}
+
+/// Decides which of the proposed entries may follow a log.
+struct AppendRules {
+    owner: PublicKey,
+    policy: Policy,
+    policy_version: u64,
+    horizon: Horizon,
+    /// The IDs of the proposed entries that are neither in the log nor admitted yet.
+    new_ids: HashSet<Digest>,
+}
+
+impl AppendRules {
+    fn new(owner: PublicKey, candidates: &[Candidate]) -> Self {
+        let new_ids =
+            candidates.iter().flat_map(|(_, entries)| entries).map(|signed| signed.entry.header.id()).collect();
+        Self { owner, policy: Policy::default(), policy_version: 0, horizon: Horizon::default(), new_ids }
+    }
+
+    fn apply_entry(&mut self, entry: WrittenEntry<'_>) {
+        match entry {
+            // It may have been a revocation.
+            WrittenEntry::Lost => self.policy = Policy::default(),
+            WrittenEntry::Policy(header, blob) => {
+                (self.policy, self.policy_version) =
+                    (Policy::from_blob(blob).unwrap_or_default(), header.get_policy_version());
+                self.apply_header(header);
+            }
+            WrittenEntry::Other(header) => self.apply_header(header),
+        }
+    }
+
+    fn apply_header(&mut self, header: &EntryHeader) {
+        self.horizon = Horizon::from_header(header).unwrap_or(self.horizon);
+        self.new_ids.remove(&header.id());
+    }
+
+    fn admit_entry(&mut self, Entry { header, blob }: &Entry) -> bool {
+        let is_well_formed = match header.kind {
+            EntryKind::Policy => Policy::from_blob(blob).is_ok(),
+            EntryKind::Delete => Deletion::from_blob(blob).is_ok(),
+            EntryKind::Blob | EntryKind::Collapse => true,
+        };
+        is_well_formed
+            && self.policy.may_append(&self.owner, header)
+            && !header.is_outdated_policy(self.policy_version)
+            && !self.horizon.covers(header)
+            && self.new_ids.remove(&header.id())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{BucketId, SigningKey, WriteId, encode};
+
+    use super::*;
+
+    #[test]
+    fn faulty_primary_cannot_add_a_repeated_outdated_or_unauthorized_entry() {
+        let [owner, guest, revoked] = [(); 3].map(|()| SigningKey::generate().public_key());
+        let create_entry = |kind, writer, time_us, blob: Vec<u8>| {
+            Entry::new(BucketId([1; 32]), kind, WriteId::from_time(time_us, [0; 5]), writer, blob.into()).unwrap()
+        };
+        let create_blob = |writer, time_us| create_entry(EntryKind::Blob, writer, time_us, vec![1]);
+        let create_policy = |writer, time_us| {
+            create_entry(
+                EntryKind::Policy,
+                owner,
+                time_us,
+                encode(&Policy { writers: vec![writer], ..Policy::default() }),
+            )
+        };
+        let (saved, policy) = (create_blob(owner, 1), create_policy(guest, 5));
+        let cases = [
+            (saved.clone(), false),
+            (create_policy(revoked, 4), false),
+            (create_blob(revoked, 6), false),
+            (create_entry(EntryKind::Delete, guest, 6, Deletion::default().to_blob().into()), false),
+            (create_blob(guest, 7), true),
+            (create_blob(guest, 7), false),
+            (create_blob(owner, 8), true),
+        ];
+        let mut rules = AppendRules::new(owner, &[]);
+        rules.new_ids.extend(cases.iter().map(|(entry, _)| entry.header.id()));
+        rules.apply_entry(WrittenEntry::Other(&saved.header));
+        rules.apply_entry(WrittenEntry::Policy(&policy.header, &policy.blob));
+        for (index, (entry, expected)) in cases.iter().enumerate() {
+            assert_eq!(rules.admit_entry(entry), *expected, "case {index}");
+        }
+    }
+}
