@@ -88,6 +88,9 @@ impl TestCluster {
             ledger_settings: options.ledger_setting.iter().flat_map(Clone::clone).collect(),
             ..ClusterOptions::default()
         };
+        if let Some(period) = options.unbonding_period {
+            cluster_options.market.unbonding_period_ms = period.as_millis() as u64;
+        }
         if let Some(delay) = options.repair_delay {
             cluster_options.market.repair_delay_ms = delay.as_millis() as u64;
         }

@@ -66,6 +66,9 @@ pub struct CommonOptions {
     /// Time offline after which the ledger moves a provider's buckets [default: 5m, and 10s in scenario repair]
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     pub repair_delay: Option<Duration>,
+    /// Overrides the test network's `unbonding_period_ms`. Only scenarios set it.
+    #[arg(skip)]
+    pub unbonding_period: Option<Duration>,
     /// End the load when the cluster occupies this much disk, such as 20GB [default: 70% of the free space]
     #[arg(long, value_name = "SIZE")]
     pub max_disk: Option<bytesize::ByteSize>,

@@ -275,6 +275,7 @@ impl ScenarioOptions {
             Misbehavior::Outsource => self.list_discard_actions(pass_ms, Some((pass_ms, Action::Outsource))),
             Misbehavior::SkipCosigning => self.list_discard_actions(pass_ms, Some((0, Action::SkipCosigning))),
         };
+        let awaits_eviction = actions.iter().any(|(_, action)| matches!(action, Action::AwaitEviction { .. }));
         let faults =
             actions.into_iter().map(|(time_ms, action)| Fault::new(time_ms, action, NodeName::Provider(0))).collect();
         let placement = self.place_on_first_provider(bucket_count, &mut random);
@@ -284,7 +285,15 @@ impl ScenarioOptions {
                 duration: Duration::from_millis(pass_ms / 2),
             });
         let window = create_window(Duration::from_millis(pass_ms), false);
-        Plan { placement, abandoned_writes, ..self.assemble_plan(window, bucket_count, arrivals, faults) }
+        let mut plan = self.assemble_plan(window, bucket_count, arrivals, faults);
+        if awaits_eviction {
+            // The network allows no late answer, so the slash comes at the challenge's deadline.
+            plan.common
+                .repair_delay
+                .get_or_insert(Duration::from_millis(bucketlog_proof::audit::CHALLENGE_DEADLINE_MS));
+            plan.common.unbonding_period = Some(Duration::ZERO);
+        }
+        Plan { placement, abandoned_writes, ..plan }
     }
 
     /// Drops blobs once every bucket has some, and waits for as long as the default audits may take to find that.

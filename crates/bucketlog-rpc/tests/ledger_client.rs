@@ -203,6 +203,14 @@ async fn slow_leader_gets_one_call_and_the_timeout_is_reported() {
 }
 
 #[tokio::test]
+async fn slow_upload_is_sent_to_one_node_only() {
+    let (client, nodes) = start_nodes(&[Behavior::Silent, Behavior::Redirect(0)]);
+    let client = client.with_timeout(Duration::from_secs(1)).with_upload_time(Duration::from_secs(3600));
+    let result = tokio::time::timeout(Duration::from_secs(2), client.submit(&sign_transaction())).await;
+    assert_eq!((result.ok(), nodes[1].call_count.load(Ordering::Relaxed)), (None, 0));
+}
+
+#[tokio::test]
 async fn rejection_is_final_and_printable() {
     let (client, nodes) = start_nodes(&[Behavior::Reject]);
     assert_eq!(client.prove_record(0).await, Err(LedgerError::Rejected("invalid request".into())));

@@ -26,7 +26,13 @@ pub struct BucketStatus {
 impl Client {
     /// Returns the IDs of the buckets that match `filter`, in ascending order.
     pub async fn list_bucket_ids(&self, filter: BucketFilter) -> Result<Vec<BucketId>, Error> {
-        self.stream_id_pages(filter).try_concat().await
+        self.stream_id_pages(filter, MarketQuery::AccountBuckets).try_concat().await
+    }
+
+    /// Like [`Self::list_bucket_ids`], but only the buckets that the account has created, or has named in a purchase as
+    /// their manager. Renew this list: anyone can add a bucket to the other by delegating it to the account.
+    pub async fn list_accepted_bucket_ids(&self, filter: BucketFilter) -> Result<Vec<BucketId>, Error> {
+        self.stream_id_pages(filter, MarketQuery::AcceptedBuckets).try_concat().await
     }
 
     /// Streams the buckets that match `filter`, in the order of their IDs, with bounded memory.
@@ -35,7 +41,7 @@ impl Client {
             let chunks = page.chunks(MAX_SUMMARIES_PER_QUERY).map(|chunk| Ok::<_, Error>(chunk.to_vec()));
             stream::iter(chunks.collect::<Vec<_>>())
         };
-        let chunks = self.stream_id_pages(filter).map_ok(split_page).try_flatten();
+        let chunks = self.stream_id_pages(filter, MarketQuery::AccountBuckets).map_ok(split_page).try_flatten();
         let queries = chunks.map_ok(move |buckets| async move { self.get_bucket_statuses(&buckets).await });
         let to_stream = |statuses: Vec<Option<BucketStatus>>| stream::iter(statuses.into_iter().flatten().map(Ok));
         Box::pin(queries.try_buffered(QUERY_PIPELINE_DEPTH).map_ok(to_stream).try_flatten())
@@ -64,10 +70,14 @@ impl Client {
         Ok(statuses)
     }
 
-    fn stream_id_pages(&self, filter: BucketFilter) -> impl Stream<Item = Result<Vec<BucketId>, Error>> + '_ {
+    fn stream_id_pages(
+        &self,
+        filter: BucketFilter,
+        build_query: fn(BucketFilter, BucketId) -> MarketQuery,
+    ) -> impl Stream<Item = Result<Vec<BucketId>, Error>> + '_ {
         stream::try_unfold(Some(BucketId([0; 32])), move |first_bucket| async move {
             let Some(first_bucket) = first_bucket else { return Ok(None) };
-            match self.ledger().query_market(&MarketQuery::AccountBuckets(filter, first_bucket)).await? {
+            match self.ledger().query_market(&build_query(filter, first_bucket)).await? {
                 MarketAnswer::AccountBuckets(page) => Ok(Some((page.buckets, page.next_bucket))),
                 _ => Err(report_mismatch()),
             }

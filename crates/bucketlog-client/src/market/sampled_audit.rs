@@ -125,7 +125,7 @@ impl Client {
         errors: &mut Vec<(BucketId, String)>,
     ) -> Result<Vec<SignedCheckpoint>, Error> {
         let summaries = self.get_bucket_statuses(buckets).await?.into_iter().flatten().map(|status| status.summary);
-        let records: Vec<_> = summaries.filter(|item| item.agreement.is_kept()).map(|item| item.record).collect();
+        let records: Vec<_> = summaries.filter(|item| !item.agreement.is_closed).map(|item| item.record).collect();
         let read_head = async |record: BucketRecord| {
             let bucket = self.attach_bucket(record, account.clone(), None);
             (bucket.head().await, bucket)

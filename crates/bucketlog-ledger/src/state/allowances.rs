@@ -24,6 +24,11 @@ pub(super) enum Allowance {
     MarketOperations = 6,
     /// For the whole network.
     NewAccounts = 7,
+    /// Per provider: the damage that liable challenges find before it does. The unit is a byte.
+    DamagedBytes = 8,
+    LagPeriods = 9,
+    /// Per bucket.
+    ManagerMigrations = 10,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -45,6 +50,9 @@ impl Allowance {
             Self::UnstakedAnchors => ("anchors of a provider without a stake or a bucket", 256, HOUR_MS),
             Self::MarketOperations => ("operations of this account", 256, HOUR_MS),
             Self::NewAccounts => ("new accounts", 4096, 10_000),
+            Self::DamagedBytes => ("damaged bytes of this provider", 64 << 10, 40_000),
+            Self::LagPeriods => ("lag periods of this provider", 256, 3_000),
+            Self::ManagerMigrations => ("migrations of this bucket by its manager", 256, 6 * HOUR_MS),
         }
     }
 }
@@ -56,9 +64,23 @@ impl<S: Store> Ledger<S> {
         allowance: Allowance,
         holder: [u8; 32],
     ) -> Result<Result<AllowanceUnit, Rejection>, StoreError> {
+        self.check_allowance_units(allowance, holder, 1)
+    }
+
+    /// Like [`Self::check_allowance`], for `unit_count` units at once.
+    pub(super) fn check_allowance_units(
+        &self,
+        allowance: Allowance,
+        holder: [u8; 32],
+        unit_count: u64,
+    ) -> Result<Result<AllowanceUnit, Rejection>, StoreError> {
         let ((name, max_count, interval_ms), uptime_ms) = (allowance.get_limit(), self.summary.clock.uptime_ms);
         let key = (allowance as u8, holder);
-        let full_uptime_ms = ALLOWANCES.get(&self.store, &key)?.unwrap_or(0).max(uptime_ms) + interval_ms;
+        let full_uptime_ms = ALLOWANCES
+            .get(&self.store, &key)?
+            .unwrap_or(0)
+            .max(uptime_ms)
+            .saturating_add(interval_ms.saturating_mul(unit_count));
         Ok(match full_uptime_ms.saturating_sub(uptime_ms + max_count * interval_ms) {
             0 => Ok(AllowanceUnit { key, full_uptime_ms }),
             delay_ms => Err(Rejection::RateLimited { name, retry_after_seconds: delay_ms.div_ceil(1000) }),

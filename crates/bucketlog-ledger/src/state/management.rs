@@ -16,7 +16,8 @@ use bucketlog_proof::{BucketId, Digest, NetworkId, PublicKey, VerifyError};
 use super::command::verify_owner_requests;
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, InvalidOwner, Ledger, MarketRejection, Outcome, Rejection, Store, StoreError, View, split_error,
+    ApplyError, InvalidOwner, Ledger, MarketRejection, Outcome, Rejection, RulesVersion, Store, StoreError, View,
+    split_error,
 };
 
 /// The agreements that one page of a listing examines.
@@ -26,6 +27,8 @@ const PAGE_BUCKET_COUNT: usize = 16_384;
 const MANAGERS: Table<BucketId, ManagerRow> = Table::new(TableId::Managers);
 /// Each delegation in use, with the number of its buckets. An application's users share a few lists of operators.
 const DELEGATIONS: Table<Digest, (Delegation, u64)> = Table::new(TableId::Delegations);
+/// The buckets whose manager is not their payer, and has not named them in a purchase. Anyone can delegate to anyone.
+const UNACCEPTED: Table<BucketId, ()> = Table::new(TableId::UnacceptedDelegations);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct ManagerRow {
@@ -100,11 +103,12 @@ impl<S: Store> Ledger<S> {
         delegation: Option<&Delegation>,
         requests: &[Result<VerifiedDelegationRequest, InvalidOwner>],
     ) -> Result<Outcome, StoreError> {
-        let digest = delegation.map(Delegation::digest);
+        let (digest, manager) = (delegation.map(Delegation::digest), delegation.map(|delegation| delegation.manager));
+        let manager = manager.map(|manager| self.view().get_current_key(&manager)).transpose()?;
         let (mut results, mut count_changes) = (Vec::with_capacity(requests.len()), BTreeMap::<_, i64>::new());
         for request in requests {
             let result = match request {
-                Ok(request) => split_error(self.replace_delegation(request, digest))?,
+                Ok(request) => split_error(self.replace_delegation(request, digest, manager))?,
                 Err(InvalidOwner(signer)) => Err(VerifyError::InvalidSignature { signer: *signer }.into()),
             };
             if let Ok(previous_digest) = result {
@@ -129,6 +133,7 @@ impl<S: Store> Ledger<S> {
         &mut self,
         &VerifiedDelegationRequest { owner, bucket, version }: &VerifiedDelegationRequest,
         delegation: Option<Digest>,
+        manager: Option<PublicKey>,
     ) -> Result<Option<Digest>, ApplyError> {
         self.check_owner(&bucket, &owner)?;
         let (previous, row) =
@@ -139,11 +144,25 @@ impl<S: Store> Ledger<S> {
         if version <= previous.version {
             return Err(MarketRejection::OutdatedDelegation { current: previous.version, actual: version }.into());
         }
+        if self.summary.rules >= RulesVersion::V3
+            && previous.delegation != delegation
+            && self.view().get_delegation(&bucket)?.map(|previous| previous.manager) != manager
+        {
+            if manager.is_some() && manager != self.view().get_payer(&bucket)? {
+                UNACCEPTED.put(&mut self.store, &bucket, &());
+            } else if previous.delegation.is_some() {
+                UNACCEPTED.delete(&mut self.store, &bucket);
+            }
+        }
         MANAGERS.put(&mut self.store, &bucket, &row);
         if previous.delegation.is_some() && previous.delegation != delegation {
             self.cancel_managed_migration(&bucket)?;
         }
         Ok(previous.delegation)
+    }
+
+    pub(super) fn accept_delegation(&mut self, bucket: &BucketId) {
+        UNACCEPTED.delete(&mut self.store, bucket);
     }
 
     fn check_owner(&self, bucket: &BucketId, sender: &PublicKey) -> Result<(), ApplyError> {
@@ -162,6 +181,26 @@ impl<S: Store> View<'_, S> {
     fn load_delegation(&self, digest: &Digest) -> Result<Delegation, StoreError> {
         let (delegation, _) = DELEGATIONS.get_required(self.store, digest)?;
         Ok(Delegation { manager: self.get_current_key(&delegation.manager)?, ..delegation })
+    }
+
+    /// Returns true if `account` is the manager of `bucket`, and has not agreed to pay for it.
+    pub(super) fn is_awaiting_acceptance(&self, bucket: &BucketId, account: &PublicKey) -> Result<bool, StoreError> {
+        Ok(UNACCEPTED.get(self.store, bucket)?.is_some()
+            && self.get_delegation(bucket)?.is_some_and(|delegation| delegation.manager == *account)
+            && self.get_payer(bucket)? != Some(*account))
+    }
+
+    /// Like [`Self::list_account_buckets`], without the buckets that the account has not agreed to pay for.
+    pub(super) fn list_accepted_buckets(
+        &self,
+        filter: &BucketFilter,
+        first_bucket: &BucketId,
+    ) -> Result<BucketPage, StoreError> {
+        let mut page = self.list_account_buckets(filter, first_bucket)?;
+        for bucket in std::mem::take(&mut page.buckets) {
+            page.buckets.extend((!self.is_awaiting_acceptance(&bucket, &filter.account)?).then_some(bucket));
+        }
+        Ok(page)
     }
 
     /// Scans the agreements from `first_bucket` on. An index by account would add a row to every bucket, and save

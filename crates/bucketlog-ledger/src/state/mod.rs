@@ -43,7 +43,7 @@ pub use self::feeds::Audience;
 pub use self::history::{AppendedRecord, NodeCache};
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply};
-use self::migration::CustodyTable;
+use self::migration::{CustodyTable, RepairCandidate};
 pub use self::migration::{
     EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
     VerifiedMigrationRequest,
@@ -69,6 +69,8 @@ pub struct Ledger<S> {
     providers: BTreeMap<ProviderId, ProviderRow>,
     deadlines: DeadlineQueue,
     custody: CustodyTable,
+    /// Loaded at most once per command, unless one of them has run out of capacity.
+    repair_candidates: Option<Vec<RepairCandidate>>,
     /// The records of the command in progress.
     appended: Vec<AppendedRecord>,
 }
@@ -136,7 +138,15 @@ impl<S: Store> Ledger<S> {
         let summary =
             Summary { rules, frontier, clock, history_bytes, decision_count, market, pruning, max_recovery_ms };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
-        Ok(Self { providers, deadlines, custody: CustodyTable::load(&store)?, summary, store, appended: Vec::new() })
+        Ok(Self {
+            providers,
+            deadlines,
+            custody: CustodyTable::load(&store)?,
+            summary,
+            store,
+            repair_candidates: None,
+            appended: Vec::new(),
+        })
     }
 
     /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch.
@@ -151,6 +161,7 @@ impl<S: Store> Ledger<S> {
         self.handle_due_deadlines()?;
         self.index_memberships();
         self.advance_repairs()?;
+        self.repair_candidates = None;
         self.index_feeds();
         self.prune_history()?;
         self.save_summary();

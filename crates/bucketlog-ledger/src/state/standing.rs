@@ -5,7 +5,11 @@ use bucketlog_proof::{ProviderId, PublicKey};
 
 use super::deadlines::Deadline;
 use super::providers::ProviderRow;
-use super::{Ledger, Store};
+use super::store::{Table, TableId};
+use super::{Ledger, RulesVersion, Store, StoreError};
+
+/// The providers that are evicted only until they have answered their overdue challenges.
+const PROVISIONAL_EVICTIONS: Table<ProviderId, ()> = Table::new(TableId::ProvisionalEvictions);
 
 /// The length of a first demotion of either kind. Each further one is twice as long.
 pub const SUSPENSION_MS: u64 = 30_000;
@@ -109,7 +113,31 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn evict_provider(&mut self, provider: &ProviderId) {
+        PROVISIONAL_EVICTIONS.delete(&mut self.store, provider);
         self.update_provider_row(provider, |row| row.standing.is_evicted = true);
+    }
+
+    pub(super) fn evict_provisionally(&mut self, provider: &ProviderId) {
+        if !self.is_evicted(provider) {
+            self.evict_provider(provider);
+            PROVISIONAL_EVICTIONS.put(&mut self.store, provider, &());
+        }
+    }
+
+    pub(super) fn end_provisional_eviction(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
+        if PROVISIONAL_EVICTIONS.get(&self.store, provider)?.is_some() {
+            PROVISIONAL_EVICTIONS.delete(&mut self.store, provider);
+            self.update_provider_row(provider, |row| row.standing.is_evicted = false);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_permanently_evicted(&self, provider: &ProviderId) -> Result<bool, StoreError> {
+        Ok(self.is_evicted(provider) && PROVISIONAL_EVICTIONS.get(&self.store, provider)?.is_none())
+    }
+
+    fn is_evicted(&self, provider: &ProviderId) -> bool {
+        self.providers.get(provider).is_some_and(|row| row.standing.is_evicted)
     }
 
     /// Starts a demotion, or extends the current one to its full length from now.
@@ -183,7 +211,7 @@ impl<S: Store> Ledger<S> {
     /// Returns the median over the online providers of the checkpoints that they anchored in the previous interval.
     /// An adversary can inflate its own count, but not the median.
     fn get_median_round_count(&self, interval_index: u64) -> u32 {
-        let rows = self.providers.values().filter(|row| !row.is_offline);
+        let rows = self.list_custodians().filter(|row| !row.is_offline);
         let mut counts: Vec<_> =
             rows.map(|row| row.standing.activity.advance_to(interval_index).previous_checkpoint_count).collect();
         counts.sort_unstable();
@@ -195,6 +223,13 @@ impl<S: Store> Ledger<S> {
     pub(super) fn can_demote(&self, provider: &ProviderId, demotion: Demotion) -> bool {
         let is_demoted = |row: &&ProviderRow| row.standing.is_demoted(demotion);
         self.providers.get(provider).filter(is_demoted).is_some()
-            || 3 * (self.providers.values().filter(is_demoted).count() + 1) <= self.providers.len()
+            || 3 * (self.providers.values().filter(is_demoted).count() + 1) <= self.list_custodians().count()
+    }
+
+    /// Lists the providers that hold a bucket. Any other may have registered for free.
+    fn list_custodians(&self) -> impl Iterator<Item = &ProviderRow> {
+        self.providers.values().filter(|row| {
+            self.summary.rules < RulesVersion::V3 || !self.custody.get_counts(&row.record.provider).is_empty()
+        })
     }
 }

@@ -43,7 +43,8 @@ fn answer_needs_the_bytes_the_seed_and_the_challenged_provider() {
     audits.run_seconds(29);
     assert_eq!(audits.list_failures(), []);
     audits.run_seconds(2);
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
     assert_eq!(audits.harness.get_provider(SIGNER).status, ProviderStatus::Evicted);
     audits.assert_nothing_is_held();
 }
@@ -96,7 +97,8 @@ fn slow_ledger_stretches_the_deadline_and_delivers_the_challenge_with_each_heart
     }
     assert_eq!(audits.list_failures(), []);
     audits.run_seconds(5);
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
 }
 
 #[test]
@@ -111,8 +113,11 @@ fn offline_provider_is_reported_and_slashed_only_if_it_returns_without_an_answer
             assert_eq!(audits.answer_challenges(SIGNER), 1);
         }
         audits.run_seconds(20);
-        let expected = (!is_answered).then_some((ChallengeFailure::Unanswered, true));
+        let expected = (!is_answered).then_some((ChallengeFailure::Unanswered, false));
         assert_eq!(audits.list_failures().get(1).copied(), expected);
+        if !is_answered {
+            audits.expect_deferred_slash();
+        }
         audits.assert_nothing_is_held();
     }
 }
@@ -176,7 +181,8 @@ fn disk_loss_is_not_slashed_until_its_allowance_is_used_up() {
     audits.harness.declare_disk_loss(SIGNER);
     assert_eq!(audits.get_status(SIGNER).recovery, None);
     audits.run_seconds(31);
-    assert_eq!(audits.list_failures()[1..], [(ChallengeFailure::Unanswered, true)]);
+    assert_eq!(audits.list_failures()[1..], [(ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
 }
 
 #[test]
@@ -218,7 +224,8 @@ fn one_open_challenge_does_not_hide_another() {
     }
     audits.run_seconds(31);
     assert!(matches!(audits.get_case_record(&cases[1]), Record::Verdict(_)));
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
 }
 
 #[test]
@@ -227,14 +234,15 @@ fn schedule_13_primary_that_never_cosigns_is_slashed_once() {
     let requests = [(); 2].map(|()| audits.build_request_with_vote(NON_SIGNER, 2));
     assert!(audits.submit_requests(requests.into()).iter().all(Result::is_ok));
     audits.run_seconds(31);
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, true), (ChallengeFailure::Unanswered, false)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Unanswered, false), (ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
     audits.assert_nothing_is_held();
 }
 
 #[test]
 fn declared_lag_delays_no_challenge() {
     for (index, expected) in
-        [(SIGNER, (ChallengeFailure::Unanswered, true)), (NON_SIGNER, (ChallengeFailure::Uncommitted, false))]
+        [(SIGNER, (ChallengeFailure::Unanswered, false)), (NON_SIGNER, (ChallengeFailure::Uncommitted, false))]
     {
         let mut audits = AuditHarness::new();
         audits.open_challenge(index);
@@ -244,6 +252,9 @@ fn declared_lag_delays_no_challenge() {
         assert_eq!(audits.list_failures(), []);
         audits.run_seconds(2);
         assert_eq!(audits.list_failures(), [expected]);
+        if index == SIGNER {
+            audits.expect_deferred_slash();
+        }
     }
 }
 
@@ -252,7 +263,9 @@ fn schedule_14_loss_declaration_after_a_challenge_fails_it() {
     let mut audits = AuditHarness::new();
     audits.open_challenge(SIGNER);
     audits.declare_loss(SIGNER, ALL_BYTES);
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::DeclaredLoss, true)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::DeclaredLoss, false)]);
+    audits.run_seconds(311);
+    assert_eq!(audits.list_failures()[1..], [(ChallengeFailure::Unanswered, true)]);
     audits.assert_nothing_is_held();
 }
 
@@ -291,7 +304,8 @@ fn restarts_do_not_evade_the_slash_once_the_provider_stays_up() {
     audits.open_challenge(SIGNER);
     audits.run_with_restarts(25, 100);
     audits.run_seconds(6);
-    assert_eq!(audits.list_failures(), [(ChallengeFailure::Offline, false), (ChallengeFailure::Unanswered, true)]);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::Offline, false), (ChallengeFailure::Unanswered, false)]);
+    audits.expect_deferred_slash();
 }
 
 #[test]

@@ -14,6 +14,13 @@ use crate::harness::{ACCUSED, Harness};
 const UNCOMMITTED: (ChallengeFailure, bool) = (ChallengeFailure::Uncommitted, false);
 const SLASHED: (ChallengeFailure, bool) = (ChallengeFailure::Unanswered, true);
 
+fn expect_outcome(audits: &mut AuditHarness, (failure, is_slashed): (ChallengeFailure, bool)) {
+    assert_eq!(audits.list_failures(), [(failure, false)]);
+    if is_slashed {
+        audits.expect_deferred_slash();
+    }
+}
+
 fn assert_unpenalized(harness: &Harness, index: u32) {
     let listing = harness.get_listing(index);
     assert!(listing.record.status.accepts_buckets(), "{listing:?}");
@@ -62,7 +69,7 @@ fn vote_binds_only_for_the_rounds_before_it() {
         let build = |_: &_, _: &_| Exoneration { checkpoint: None, ground: ExonerationGround::Samples(Vec::new()) };
         assert_eq!(exonerate(&mut audits, NON_SIGNER, request, build), expected == UNCOMMITTED);
         audits.run_seconds(31);
-        assert_eq!(audits.list_failures(), [expected]);
+        expect_outcome(&mut audits, expected);
     }
 }
 
@@ -80,7 +87,7 @@ fn challenge_on_a_fork_is_met_from_the_own_log_but_only_with_its_bytes() {
         };
         assert_eq!(exonerate(&mut audits, NON_SIGNER, request, build), has_blob);
         audits.run_seconds(31);
-        assert_eq!(audits.list_failures(), [expected]);
+        expect_outcome(&mut audits, expected);
     }
 }
 
@@ -99,7 +106,7 @@ fn later_deletion_exonerates_only_with_a_majority_and_more_dead_bytes() {
         };
         assert_eq!(exonerate(&mut audits, NON_SIGNER, request, build), expected == UNCOMMITTED);
         audits.run_seconds(31);
-        assert_eq!(audits.list_failures(), [expected]);
+        expect_outcome(&mut audits, expected);
     }
 }
 
@@ -159,7 +166,7 @@ fn report_of_undelivered_bytes_does_not_let_an_adversary_outwait_a_challenge() {
     audits.run_seconds(5);
     audits.open_challenge(SIGNER);
     audits.run_seconds(31);
-    assert_eq!(audits.list_failures(), [SLASHED]);
+    expect_outcome(&mut audits, SLASHED);
 }
 
 #[test]

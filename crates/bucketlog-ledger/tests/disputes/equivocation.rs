@@ -76,3 +76,15 @@ fn votes_around_an_undetected_rollback_deprioritize_once_and_slash_nothing() {
         harness.run_ticks(SUSPENSION_MS);
     }
 }
+
+#[test]
+fn provider_that_a_challenge_has_evicted_loses_the_rest_of_its_stake_for_an_equivocation() {
+    let mut audits = crate::audit_harness::AuditHarness::new();
+    audits.open_challenge(ACCUSED);
+    audits.run_seconds(311);
+    let mut harness = audits.harness;
+    assert_eq!(harness.get_provider(ACCUSED).status, ProviderStatus::Evicted);
+    let statements = sign_votes(&harness, [(1, 1); 2]);
+    report_equivocation(&mut harness, &statements).unwrap();
+    assert_eq!(harness.get_stake(ACCUSED), Credits::ZERO);
+}

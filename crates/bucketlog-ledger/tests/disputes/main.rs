@@ -8,6 +8,7 @@ mod equivocation;
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
 mod harness;
+mod overdue;
 mod receipts;
 mod suspension;
 mod track_record;

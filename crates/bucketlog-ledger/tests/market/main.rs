@@ -3,12 +3,16 @@
 mod accounts;
 mod agreements;
 mod cases;
+mod consent;
 mod conservation;
 mod framing;
 mod growth;
 mod harness;
 mod management;
 mod migration;
+mod overdue;
 mod payer;
+mod repair_choice;
 mod repair_timeouts;
+mod retention;
 mod rotation;

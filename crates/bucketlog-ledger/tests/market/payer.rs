@@ -29,7 +29,7 @@ impl Harness {
     }
 
     /// Returns what the payer pays to extend bucket 0 until `end_day`.
-    fn pay_until(&mut self, end_day: u64) -> Result<Credits, MarketRejection> {
+    pub fn pay_until(&mut self, end_day: u64) -> Result<Credits, MarketRejection> {
         let balance = self.get_balance(PAYER);
         self.execute_action(PAYER, MarketAction::Purchase(create_purchase(0, 0, end_day)))?;
         Ok(balance.saturating_sub(self.get_balance(PAYER)))
@@ -39,7 +39,7 @@ impl Harness {
         (self.get_agreement(bucket_index).limits.paid_until_ms - START_TIME_MS) / DAY_MS
     }
 
-    fn move_as_owner(&mut self, indexes: [u8; 3]) {
+    pub fn move_as_owner(&mut self, indexes: [u8; 3]) {
         let (epoch, primaries) = (self.get_entry(0).migration.latest_epoch + 1, Some(get_primaries(indexes)));
         if self
             .submit_request(VerifiedMigrationRequest { owner: OWNER, bucket: get_bucket_id(0), epoch, primaries })
@@ -53,9 +53,9 @@ impl Harness {
 #[test]
 fn owners_larger_plan_shortens_the_renewed_term_and_does_not_raise_its_cost() {
     let mut harness = Harness::with_bucket();
-    harness.advance_days(30);
     // This plan costs 5 times as much.
     harness.execute_action(OWNER, MarketAction::Purchase(create_purchase(0, 7, 0))).unwrap();
+    harness.advance_days(30);
     assert_eq!((harness.pay_until(61), harness.get_end_day(0)), (Ok(MONTHLY_COST), 31 + 6));
     assert_eq!(harness.pay_until(61), Ok(Credits::ZERO), "a repeated purchase buys nothing more");
 

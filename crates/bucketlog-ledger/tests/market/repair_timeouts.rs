@@ -61,12 +61,3 @@ fn only_a_checkpoint_of_the_active_primaries_extends_a_repair() {
         assert!(harness.get_destination().0 > 1);
     }
 }
-
-#[test]
-fn expired_bucket_releases_its_former_primaries_without_a_challenge() {
-    let mut harness = Harness::with_bucket();
-    harness.migrate_blobs();
-    harness.advance_days(400);
-    harness.run_heartbeats(10_000, &[]);
-    assert_eq!(harness.get_entry(0).migration.retained_count, 0);
-}

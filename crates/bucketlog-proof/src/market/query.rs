@@ -36,6 +36,8 @@ pub enum MarketQuery {
     MissedRecords(ProviderId, Vec<BucketId>),
     /// The latest checkpoint of the bucket that was posted individually.
     PostedCheckpoint(BucketId),
+    /// Like `AccountBuckets`, and with its answer, but only the buckets that the account has agreed to pay for.
+    AcceptedBuckets(BucketFilter, BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.

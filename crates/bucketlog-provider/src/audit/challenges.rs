@@ -4,29 +4,44 @@
 //! no read of the ledger, and works whenever the heartbeats that advance the deadline do.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bucketlog_proof::Digest;
 use bucketlog_proof::audit::{AuditOperation, Challenge, ChallengeAnswer, Commitment};
+use bucketlog_proof::{Digest, DirectVerifier, Operation, Transaction, encode};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::answer::build_exoneration;
-use super::{build_answer, read_at_round, submit_audit};
+use super::{build_answer, read_at_round};
 use crate::reader::ReadError;
 use crate::session::Session;
 
 /// Several times the challenges that the ledger runs at once.
 const MAX_ATTEMPT_COUNT: usize = 128;
 
-/// The cases that are being answered.
-#[derive(Default)]
-pub(super) struct Attempts(Mutex<HashSet<Digest>>);
+/// The most bytes of answers in flight, so that a slow link completes one after another.
+const MAX_UPLOAD_BYTES: u32 = 128 << 10;
+/// The slowest link on which answers do not time out.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 1 << 10;
+
+pub(super) struct Attempts {
+    /// The cases that are being answered.
+    cases: Mutex<HashSet<Digest>>,
+    upload_bytes: Semaphore,
+}
+
+impl Default for Attempts {
+    fn default() -> Self {
+        Self { cases: Mutex::default(), upload_bytes: Semaphore::new(MAX_UPLOAD_BYTES as usize) }
+    }
+}
 
 /// Makes one attempt to answer `challenge`, unless one is in progress.
 pub(crate) fn start_answer(session: &Arc<Session>, case: Digest, challenge: &Challenge) {
-    let mut attempts = session.audits.attempts.0.lock();
+    let mut attempts = session.audits.attempts.cases.lock();
     if attempts.len() >= MAX_ATTEMPT_COUNT || !attempts.insert(case) {
         return;
     }
@@ -35,7 +50,7 @@ pub(crate) fn start_answer(session: &Arc<Session>, case: Digest, challenge: &Cha
         if let Err(error) = answer_challenge(&task_session, case, challenge).await {
             tracing::warn!(%case, error, "cannot answer a storage challenge");
         }
-        task_session.audits.attempts.0.lock().remove(&case);
+        task_session.audits.attempts.cases.lock().remove(&case);
         Ok(())
     });
 }
@@ -82,8 +97,15 @@ async fn submit_exoneration(
         session.report_error(error);
     }
     let exoneration = result.map_err(|error| error.to_string())?;
+    // That read may have repaired the damage. An exoneration would then end the challenge without its answer.
+    let terms = challenge.clone();
+    let read = move |session: &Session, _| build_answer(session, &terms);
+    let answer = session.reader.challenge_threads.read_bucket(session, bucket, read).await;
+    if answer.is_ok_and(|answer| answer.verify(&challenge, &session.identity.network, &DirectVerifier).is_ok()) {
+        return Ok(());
+    }
     let operation = AuditOperation::Exonerate { case, challenge, exoneration };
-    submit_audit(session, operation).await.map(drop).map_err(|error| error.to_string())
+    upload_samples(session, operation).await
 }
 
 async fn submit_answer(
@@ -93,7 +115,16 @@ async fn submit_answer(
     answer: ChallengeAnswer,
 ) -> Result<(), String> {
     let operation = AuditOperation::AnswerChallenge { case, challenge, answer: Box::new(answer) };
-    submit_audit(session, operation).await.map_err(|error| error.to_string())?;
+    upload_samples(session, operation).await?;
     session.audits.counters.answered_challenges.add(1);
     Ok(())
+}
+
+async fn upload_samples(session: &Session, operation: AuditOperation) -> Result<(), String> {
+    let node = &session.node;
+    let transaction = Transaction::sign(Operation::Audit(operation), &node.key, &node.tls.network());
+    let length = u32::try_from(encode(&transaction).len()).unwrap_or(u32::MAX);
+    let _permit = session.audits.attempts.upload_bytes.acquire_many(length.min(MAX_UPLOAD_BYTES)).await;
+    let upload_time = Duration::from_secs(u64::from(length) / MIN_UPLOAD_BYTES_PER_SECOND);
+    node.ledger.with_upload_time(upload_time).submit(&transaction).await.map(drop).map_err(|error| error.to_string())
 }

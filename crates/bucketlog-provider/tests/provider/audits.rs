@@ -48,6 +48,8 @@ pub async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Clust
     for config in &mut cluster.configs {
         (config.audit_samples_per_second, config.scrub_interval) = (0, Duration::ZERO);
     }
+    // The network allows no late answer, so a slash comes at the challenge's deadline.
+    (cluster.genesis.market.repair_delay_ms, cluster.genesis.market.unbonding_period_ms) = (CHALLENGE_DEADLINE_MS, 0);
     configure(&mut cluster);
     cluster.start_all().await;
     cluster
@@ -243,7 +245,7 @@ async fn schedule_14_adversary_that_fetches_on_demand_is_refused_and_evicted_by_
 }
 
 #[tokio::test]
-async fn schedule_14_adversary_that_declares_a_challenged_loss_is_evicted() {
+async fn schedule_14_primary_that_declares_one_challenged_loss_gets_a_verdict_and_keeps_its_stake() {
     let (cluster, bucket, _) = start_with_adversary(RepairMode::DeclareAndFetch, [0, 0]).await;
     let mut request = build_request(&cluster, &bucket, 0).await;
     // The adversary's vote makes it liable, whichever two primaries have co-signed the checkpoint.
@@ -254,8 +256,13 @@ async fn schedule_14_adversary_that_declares_a_challenged_loss_is_evicted() {
     let signature =
         StatementSignature::sign_statements(statements.iter(), &cluster.keys[0], &network, position).remove(0);
     (request.bytes.end, request.vote) = (3000, Some(Box::new(SignedVote { value, signature })));
-    open_challenges(&cluster, vec![request]).await;
-    assert_eq!(wait_for_eviction(&cluster).await, ChallengeFailure::DeclaredLoss);
+    let provider = request.provider;
+    let case = open_challenges(&cluster, vec![request]).await[0];
+    cluster.wait_for_metric(0, "answered_challenges_total", 1).await;
+    assert_eq!(cluster.ledger.get_audit_status(provider, None).await.unwrap().challenges, []);
+    let record = cluster.ledger.prove_case(case).await.unwrap().unwrap().record;
+    let Record::Verdict(verdict) = record else { panic!("unexpected record {record:?}") };
+    assert_eq!((verdict.get_cause(), verdict.is_penalty()), (Some(market::Cause::DeclaredLoss), false));
 }
 
 /// Discards each input by which one peer could disclose its co-signature.

@@ -51,6 +51,7 @@ pub struct LedgerClient {
     preferred_indexes: Arc<[AtomicUsize; 2]>,
     has_answer: Arc<AtomicBool>,
     timeout: Duration,
+    upload_time: Duration,
 }
 
 impl LedgerClient {
@@ -68,12 +69,24 @@ impl LedgerClient {
         let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
         // Clients read from different nodes.
         let preferred_indexes = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
-        Self { nodes: nodes.collect(), preferred_indexes, has_answer: Arc::default(), timeout: DEFAULT_TIMEOUT }
+        Self {
+            nodes: nodes.collect(),
+            preferred_indexes,
+            has_answer: Arc::default(),
+            timeout: DEFAULT_TIMEOUT,
+            upload_time: Duration::ZERO,
+        }
     }
 
     /// Returns a client whose calls, including their retries, fail after `timeout` instead of 10 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a client that waits `upload_time` longer before a call fails, or is also sent to another node. On a slow
+    /// link, the copies of a large request would otherwise keep each other from arriving.
+    pub fn with_upload_time(&self, upload_time: Duration) -> Self {
+        Self { upload_time, ..self.with_timeout(self.timeout + upload_time) }
     }
 
     pub async fn submit(&self, transaction: &Transaction) -> Result<Outcome, LedgerError> {
@@ -249,7 +262,7 @@ impl LedgerClient {
                     calls.push(async move { (index, call.await) });
                 }
                 let delay = if self.has_answer.load(Ordering::Relaxed) { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
-                next_call_time = schedule_call(delay * calls.len() as u32);
+                next_call_time = schedule_call(self.upload_time + delay * calls.len() as u32);
             }
             let (index, result) = tokio::select! {
                 biased;

@@ -83,7 +83,7 @@ impl RunningChallenge {
         }
     }
 
-    fn is_liable(&self) -> bool {
+    pub fn is_liable(&self) -> bool {
         matches!(self.liability, Liability::Signed | Liability::Restarted { is_signed: true, .. })
     }
 
@@ -115,11 +115,19 @@ impl<S: Store> Ledger<S> {
         }
     }
 
-    pub(super) fn schedule_sweep(&mut self, ProviderAudits { provider, row }: &mut ProviderAudits) {
-        if !row.is_sweep_scheduled && (!row.running.is_empty() || row.count_queued() > 0) {
+    pub(super) fn schedule_sweep(
+        &mut self,
+        ProviderAudits { provider, row }: &mut ProviderAudits,
+    ) -> Result<(), StoreError> {
+        if !row.is_sweep_scheduled
+            && (!row.running.is_empty()
+                || row.count_queued() > 0
+                || !self.view().list_overdue_challenges(provider)?.is_empty())
+        {
             row.is_sweep_scheduled = true;
             self.schedule_deadline(self.summary.clock.uptime_ms + SWEEP_INTERVAL_MS, Deadline::AuditSweep(*provider));
         }
+        Ok(())
     }
 
     /// Closes the challenges whose custody or deadline has ended.
@@ -142,10 +150,10 @@ impl<S: Store> Ledger<S> {
             } else if is_overdue && (is_offline || extension_ms.is_some()) && reported_count < MAX_RUNNING_CHALLENGES {
                 // The challenge stays open, so that neither going offline nor restarting evades the penalty.
                 reported_count += 1;
-                self.fail_challenge(&running, ChallengeFailure::Offline)?;
+                self.fail_challenge(audits, &running, ChallengeFailure::Offline)?;
                 audits.row.running.push(RunningChallenge { is_reported: true, ..running });
             } else if is_overdue && is_offline {
-                self.fail_challenge(&running, ChallengeFailure::Offline)?;
+                self.fail_challenge(audits, &running, ChallengeFailure::Offline)?;
             } else {
                 audits.row.running.push(running);
             }
@@ -160,6 +168,10 @@ impl<S: Store> Ledger<S> {
         case: &Digest,
         challenge_digest: &Digest,
     ) -> Result<(), ApplyError> {
+        if let Some(overdue) = self.view().find_overdue_challenge(&audits.provider, case)? {
+            self.check_challenge_digest(case, challenge_digest)?;
+            return Ok(self.pass_overdue_challenge(&overdue)?);
+        }
         let Some(index) = self.find_running_index(audits, case, challenge_digest)? else { return Ok(()) };
         let (provider, running) = (audits.provider, audits.row.running.remove(index));
         let record = AuditRecord::ChallengePassed { case: *case, provider, bucket: running.bucket };
@@ -182,7 +194,11 @@ impl<S: Store> Ledger<S> {
         case: &Digest,
         challenge_digest: &Digest,
     ) -> Result<(), ApplyError> {
-        if let Some(index) = self.find_running_index(audits, case, challenge_digest)? {
+        if let Some(overdue) = self.view().find_overdue_challenge(&audits.provider, case)? {
+            self.check_challenge_digest(case, challenge_digest)?;
+            self.fail_challenge(audits, &overdue.running, ChallengeFailure::Uncommitted)?;
+            self.close_overdue_challenge(&overdue)?;
+        } else if let Some(index) = self.find_running_index(audits, case, challenge_digest)? {
             match &mut audits.row.running[index].liability {
                 Liability::Restarted { is_signed, .. } => *is_signed = false,
                 liability => *liability = Liability::None,
@@ -199,9 +215,12 @@ impl<S: Store> Ledger<S> {
         challenge_digest: &Digest,
     ) -> Result<Option<usize>, ApplyError> {
         let Some(index) = audits.row.running.iter().position(|running| running.case == *case) else { return Ok(None) };
+        self.check_challenge_digest(case, challenge_digest).map(|()| Some(index))
+    }
+
+    fn check_challenge_digest(&self, case: &Digest, challenge_digest: &Digest) -> Result<(), ApplyError> {
         let expected_digest = STARTED.get_required(&self.store, case)?.digest();
-        check_field("digest of the answered challenge", &expected_digest, challenge_digest)?;
-        Ok(Some(index))
+        Ok(check_field("digest of the answered challenge", &expected_digest, challenge_digest)?)
     }
 
     pub(super) fn schedule_replacement(&mut self, provider: ProviderId, bucket: BucketId, epoch: u32) {
@@ -222,12 +241,11 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn fail_challenge(
         &mut self,
+        audits: &ProviderAudits,
         running: &RunningChallenge,
         failure: ChallengeFailure,
     ) -> Result<(), StoreError> {
-        self.refund_deposit(running)?;
-        let challenge = STARTED.get_required(&self.store, &running.case)?;
-        let provider = challenge.request.provider;
+        let provider = audits.provider;
         if matches!(failure, ChallengeFailure::Uncommitted | ChallengeFailure::Interrupted) {
             self.schedule_replacement(provider, running.bucket, running.epoch);
         }
@@ -236,8 +254,25 @@ impl<S: Store> Ledger<S> {
             ChallengeFailure::DeclaredLoss => running.is_liable() || self.summary.rules < RulesVersion::V2,
             _ => false,
         };
+        let is_deferred = is_proven && self.summary.rules >= RulesVersion::V3;
+        if is_deferred {
+            self.add_overdue_challenge(audits, running);
+        }
+        self.issue_challenge_verdict(running, failure, is_proven && !is_deferred)
+    }
+
+    /// Slashes and evicts the provider if `is_proven`.
+    pub(super) fn issue_challenge_verdict(
+        &mut self,
+        running: &RunningChallenge,
+        failure: ChallengeFailure,
+        is_proven: bool,
+    ) -> Result<(), StoreError> {
+        self.refund_deposit(running)?;
+        let challenge = STARTED.get_required(&self.store, &running.case)?;
+        let provider = challenge.request.provider;
         // One loss of data is punished once, however many challenges find it.
-        let is_evicted = self.get_provider_row(&provider).is_ok_and(|row| row.standing.is_evicted);
+        let is_evicted = self.is_permanently_evicted(&provider)?;
         let slash = self.summary.market.config.min_stake / SLASH_DIVISOR;
         let (amount, sanction) = match is_proven && !is_evicted {
             true => (self.slash_stake(&provider, slash)?, Sanction::Eviction),
@@ -249,6 +284,8 @@ impl<S: Store> Ledger<S> {
         let counts_toward_avoidance = match failure {
             // Anyone can open challenges in many buckets of a provider that is down.
             ChallengeFailure::Offline => false,
+            // So can they while its disk stalls. The challenge stays open, and ends in an answer or an eviction.
+            ChallengeFailure::Unanswered | ChallengeFailure::DeclaredLoss if running.is_liable() && !is_proven => false,
             // Only the first verdict of a disk loss counts, for the same reason.
             ChallengeFailure::DiskLoss => {
                 !self.appended.iter().any(|item| matches!(item.record.record, Record::Verdict(_)))
@@ -291,8 +328,10 @@ impl<S: Store> Ledger<S> {
             && self.is_bucket_kept(bucket)?)
     }
 
-    /// Returns true until the bucket's paid term and its grace period have ended.
+    /// Returns true until the bucket is closed. Up to then it can be renewed, so its primaries must hold it.
     pub(in crate::state) fn is_bucket_kept(&self, bucket: &BucketId) -> Result<bool, StoreError> {
-        Ok(self.view().get_agreement(bucket)?.is_some_and(|agreement| agreement.is_kept()))
+        Ok(self.view().get_agreement(bucket)?.is_some_and(|agreement| {
+            if self.summary.rules < RulesVersion::V3 { agreement.is_kept() } else { !agreement.is_closed }
+        }))
     }
 }

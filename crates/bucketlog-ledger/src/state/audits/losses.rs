@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, RecoveryKind};
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::market::{Cause, GIB};
 use bucketlog_proof::{BucketRecord, Credits, ProviderId, Record};
 use bucketlog_rpc::ledger::Recovery;
 
 use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
+use crate::state::allowances::Allowance;
 use crate::state::faults::FaultContext;
 use crate::state::{
     ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, RulesVersion, Store, StoreError,
@@ -29,6 +31,9 @@ const LOSS_FEE: Credits = Credits::from_millis(10);
 const LOSS_FEE_PER_GIB: Credits = Credits::from_millis(120);
 /// A declaration costs at most this fraction of the minimum stake, which is less than a failed challenge.
 const MAX_LOSS_FEE_DIVISOR: u64 = 20;
+const DISK_BLOCK_BYTES: u64 = 4096;
+/// The most overdue challenges that one declaration is compared with.
+const MAX_EXAMINED_CHALLENGES: usize = 256;
 
 const MAX_LAG_PERIOD_MS: u64 = HOUR_MS;
 /// A declared lag is taken to have begun this long before its declaration.
@@ -157,6 +162,24 @@ impl<S: Store> Ledger<S> {
                 audits.row.running.push(running);
             }
         }
+        Ok(self.count_challenged_loss(&provider, loss)?)
+    }
+
+    /// Slashes `provider` if a liable challenge has found `loss`, and a few bad blocks cannot explain all such losses.
+    fn count_challenged_loss(&mut self, provider: &ProviderId, loss: &Loss) -> Result<(), StoreError> {
+        for overdue in self.view().list_overdue_in_bucket(provider, &loss.bucket, MAX_EXAMINED_CHALLENGES)? {
+            if !is_overlapping(&STARTED.get_required(&self.store, &overdue.running.case)?, loss) {
+                continue;
+            }
+            // One block destroys a whole blob, and each declaration of damage covers one blob.
+            let length = loss.bytes.get_length();
+            let damaged_bytes = if length > MAX_BLOB_BYTES as u64 { length } else { length.min(DISK_BLOCK_BYTES) };
+            match self.check_allowance_units(Allowance::DamagedBytes, provider.0, damaged_bytes)? {
+                Ok(units) => self.spend_allowance(units),
+                Err(_) => self.issue_challenge_verdict(&overdue.running, ChallengeFailure::DeclaredLoss, true)?,
+            }
+            break;
+        }
         Ok(())
     }
 
@@ -166,7 +189,8 @@ impl<S: Store> Ledger<S> {
         let provider = audits.provider;
         let Some(BucketRecord { epoch, primaries, .. }) = self.check_new_loss(audits, loss)? else { return Ok(()) };
         // The provider must not fetch the answer to a challenge that is already running.
-        if let Some(running) = audits.row.running.iter().find(|running| running.bucket == loss.bucket) {
+        let overdue = self.view().list_overdue_in_bucket(&provider, &loss.bucket, 1)?.pop().map(|row| row.running);
+        if let Some(running) = audits.row.running.iter().chain(&overdue).find(|running| running.bucket == loss.bucket) {
             return Err(Rejection::ChallengeRunning { case: running.case }.into());
         }
         audits.row.declarations.add_loss(*loss, false, &self.summary.clock);
@@ -201,11 +225,18 @@ impl<S: Store> Ledger<S> {
         Ok(self.burn_credits(from_balance + from_stake)?)
     }
 
-    pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) {
+    pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) -> Result<(), ApplyError> {
         if audits.row.declarations.get_period(&self.summary.clock).is_none() {
+            if self.summary.rules >= RulesVersion::V3 {
+                if self.custody.get_counts(&audits.provider).is_empty() {
+                    return Ok(());
+                }
+                self.spend_allowance(self.check_allowance(Allowance::LagPeriods, audits.provider.0)??);
+            }
             let since_time_ms = self.summary.clock.time_ms.saturating_sub(LAG_BACKDATE_MS);
             self.start_period(audits, RecoveryKind::Lag, since_time_ms, MAX_LAG_PERIOD_MS);
         }
+        Ok(())
     }
 
     /// A provider that was offline during its recovery from a disk loss may still lag in the buckets that it had
@@ -310,6 +341,10 @@ impl<S: Store> Ledger<S> {
                     true => ledger.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,
                     false => ledger.cancel_challenge(provider, &running)?,
                 }
+            }
+            // The next sweeps close the overdue challenges. One verdict records why.
+            if let Some(overdue) = ledger.view().list_overdue_challenges(provider)?.first() {
+                ledger.fail_challenge(audits, &overdue.running, ChallengeFailure::DiskLoss)?;
             }
             Ok(())
         })

@@ -5,6 +5,7 @@
 mod challenges;
 mod command;
 mod losses;
+mod overdue;
 mod queue;
 mod release;
 
@@ -44,10 +45,6 @@ impl AuditRow {
     fn count_queued(&self) -> u64 {
         self.queues.iter().map(QueueState::get_length).sum()
     }
-
-    fn load_challenges(&self, store: &impl Store) -> Result<Vec<(Digest, Challenge)>, StoreError> {
-        self.running.iter().map(|running| Ok((running.case, STARTED.get_required(store, &running.case)?))).collect()
-    }
 }
 
 /// One provider's row, during a change.
@@ -71,10 +68,7 @@ impl<S: Store> Ledger<S> {
             AuditAction::DeclareLoss(loss) => ledger.declare_loss(audits, loss),
             AuditAction::Exonerate { case, challenge } => ledger.exonerate_provider(audits, case, challenge),
             AuditAction::ReportUndelivered(loss) => ledger.report_undelivered(audits, loss),
-            AuditAction::DeclareLag => {
-                ledger.declare_lag(audits);
-                Ok(())
-            }
+            AuditAction::DeclareLag => ledger.declare_lag(audits),
             AuditAction::FinishRecovery { record_index } => {
                 ledger.finish_recovery(audits, *record_index);
                 Ok(())
@@ -91,13 +85,16 @@ impl<S: Store> Ledger<S> {
 
     /// Returns the outcome of a heartbeat, which tells `provider` of its running challenges.
     pub(super) fn acknowledge_heartbeat(&self, provider: &ProviderId) -> Result<Outcome, StoreError> {
-        let challenges = AUDITS.get(&self.store, provider)?.unwrap_or_default().load_challenges(&self.store)?;
+        let challenges =
+            self.view().load_challenges(provider, &AUDITS.get(&self.store, provider)?.unwrap_or_default())?;
         Ok(if challenges.is_empty() { Outcome::Applied } else { Outcome::Challenges(challenges) })
     }
 
-    /// Deletes the rows of challenge `case`, unless it is still running.
+    /// Deletes the rows of challenge `case`, unless it is still open.
     pub(super) fn delete_closed_challenge(&mut self, provider: &ProviderId, case: &Digest) -> Result<(), StoreError> {
-        if AUDITS.get(&self.store, provider)?.unwrap_or_default().running.iter().all(|running| running.case != *case) {
+        if AUDITS.get(&self.store, provider)?.unwrap_or_default().running.iter().all(|running| running.case != *case)
+            && self.view().find_overdue_challenge(provider, case)?.is_none()
+        {
             STARTED.delete(&mut self.store, case);
             queue::CASES.delete(&mut self.store, case);
         }
@@ -108,7 +105,8 @@ impl<S: Store> Ledger<S> {
     pub(super) fn sweep_audits(&mut self, provider: &ProviderId) -> Result<(), StoreError> {
         self.update_audits(provider, |ledger, audits| {
             audits.row.is_sweep_scheduled = false;
-            ledger.expire_challenges(audits)
+            ledger.expire_challenges(audits)?;
+            ledger.review_overdue_challenges(audits)
         })
     }
 
@@ -124,7 +122,7 @@ impl<S: Store> Ledger<S> {
         self.advance_challenge_clocks(&mut audits);
         update(self, &mut audits)?;
         self.start_queued_challenges(&mut audits)?;
-        self.schedule_sweep(&mut audits);
+        self.schedule_sweep(&mut audits)?;
         AUDITS.put(&mut self.store, provider, &audits.row);
         Ok(())
     }
@@ -137,13 +135,19 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    fn load_challenges(&self, provider: &ProviderId, row: &AuditRow) -> Result<Vec<(Digest, Challenge)>, StoreError> {
+        let overdue_cases = self.list_overdue_challenges(provider)?.into_iter().map(|overdue| overdue.running.case);
+        let cases = overdue_cases.chain(row.running.iter().map(|running| running.case));
+        cases.map(|case| Ok((case, STARTED.get_required(self.store, &case)?))).collect()
+    }
+
     /// Returns what `provider` must answer and what it may copy, with the declared losses of `bucket` only.
     pub fn get_audit_status(&self, provider: &ProviderId, bucket: Option<BucketId>) -> Result<AuditStatus, StoreError> {
         let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
         let clock = &self.summary.clock;
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
         Ok(AuditStatus {
-            challenges: row.load_challenges(self.store)?,
+            challenges: self.load_challenges(provider, &row)?,
             queued_count: row.count_queued(),
             losses: losses.map(|declared| declared.loss.bytes).collect(),
             recovery: row.declarations.describe_recovery(clock),

@@ -43,7 +43,7 @@ impl<S: Store> Ledger<S> {
         // A release challenge's nonce counts its attempts.
         let nonce = request.nonce.saturating_add(1);
         if running.challenger.is_some() || (nonce >= MAX_RELEASE_ATTEMPTS && failure != ChallengeFailure::DiskLoss) {
-            return self.fail_challenge(running, failure);
+            return self.fail_challenge(audits, running, failure);
         }
         self.cancel_challenge(&audits.provider, running)?;
         self.enqueue_release_challenge(audits, ChallengeRequest { nonce, ..request });

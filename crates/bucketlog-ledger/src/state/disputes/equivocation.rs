@@ -2,10 +2,11 @@
 
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::{Fault, Sanction};
-use bucketlog_proof::{Credits, ProviderId, ProviderStatus};
+use bucketlog_proof::{Credits, Digest, ProviderId, ProviderStatus, Record};
 
 use crate::state::allowances::Allowance;
 use crate::state::faults::FaultContext;
+use crate::state::history::get_record;
 use crate::state::standing::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
@@ -19,7 +20,9 @@ impl<S: Store> Ledger<S> {
     pub(super) fn convict_equivocation(&mut self, statements: &Equivocation) -> Result<(), ApplyError> {
         let provider = statements.provider();
         let case = Equivocation::get_case_id(&provider);
-        if self.get_provider_row(&provider)?.record.status == ProviderStatus::Evicted {
+        if self.get_provider_row(&provider)?.record.status == ProviderStatus::Evicted
+            && (self.summary.rules < RulesVersion::V3 || self.has_eviction_verdict(&case)?)
+        {
             return Ok(());
         }
         let mut boot_ids = statements.signatures().each_ref().map(|signature| signature.position.boot_id);
@@ -46,6 +49,12 @@ impl<S: Store> Ledger<S> {
         let context = self.find_fault_context(statements)?;
         self.issue_verdict(Ruling { case, provider, fault, amount, reward: None, sanction, audience, context })?;
         Ok(())
+    }
+
+    fn has_eviction_verdict(&self, case: &Digest) -> Result<bool, StoreError> {
+        let Some(index) = self.view().find_case(case)? else { return Ok(false) };
+        let record = get_record(&self.store, index)?.record;
+        Ok(matches!(record, Record::Verdict(verdict) if verdict.sanction == Sanction::Eviction))
     }
 
     /// Returns the later epoch of `statements`. They count toward avoidance only if both follow its first checkpoint,

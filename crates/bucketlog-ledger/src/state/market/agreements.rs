@@ -47,7 +47,7 @@ pub(super) struct AgreementRow {
     pub prices: [Prices; 3],
     /// The target of the open migration, with its prices when the migration opened.
     target: Option<Box<(Primaries, [Prices; 3])>>,
-    is_closed: bool,
+    pub is_closed: bool,
 }
 
 /// A current or retired key of a bucket's payer, and the ledger time at which its paid term ends.
@@ -184,7 +184,7 @@ impl<S: Store> Ledger<S> {
         row.check_open(source.bucket)?;
         batch.is_silent = true;
         let get_cost = |prices: &Prices| prices.get_monthly_cost(&row.plan);
-        let max_cost = row.prices.iter().map(get_cost).max().unwrap_or_default() * MAX_PRICE_FACTOR;
+        let max_cost = get_max_repair_cost(&row.prices, &row.plan);
         let get_prices = |provider: &ProviderId| {
             if let Ok(index) = source.primaries.get_index(provider) {
                 return Ok(row.prices[index]);
@@ -212,7 +212,7 @@ impl<S: Store> Ledger<S> {
     /// Ends the migration from `source`, after which the bucket is on `primaries`.
     ///
     /// If those are the target, the escrow now pays them, for as many periods as it covers at their prices. If
-    /// `requester` is the payer, it has accepted those prices for its renewals too.
+    /// `requester` is the payer, it has accepted the joining primaries' prices for its renewals too.
     pub(in crate::state) fn move_agreement(
         &mut self,
         source: &BucketRecord,
@@ -220,12 +220,12 @@ impl<S: Store> Ledger<S> {
         requester: Option<PublicKey>,
     ) -> Result<(), StoreError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
-        if let Some(target) = row.target.as_ref().filter(|target| target.0 == *primaries) {
-            self.reprice_payer_terms(&source.bucket, &row, target.1, requester == Some(row.payer))?;
-        }
-        let (view, config, old_end_period) = (self.view(), &self.summary.market.config, row.end_period);
+        let old_row = row.clone();
         if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
-            row.prices = target.1;
+            // A purchase during the migration may have changed the continuing primaries' prices.
+            row.prices = self.merge_prices(source, &row.prices, &target);
+            self.reprice_payer_terms(source, &old_row, &(*primaries, row.prices), requester == Some(row.payer))?;
+            let (view, config) = (self.view(), &self.summary.market.config);
             let max_period_count = count_periods(config, MAX_TERM_MS);
             let period_count = match escrow.0.checked_div(row.get_rate(config).0) {
                 Some(count) => u64::try_from(count).unwrap_or(u64::MAX).min(max_period_count),
@@ -233,14 +233,17 @@ impl<S: Store> Ledger<S> {
             };
             row.set_term(view.summary, row.plan, period_count);
         }
+        let view = self.view();
         for provider in source.primaries.0.iter().filter(|provider| !primaries.0.contains(provider)) {
             batch.load_listing(&view, provider)?.unbonding_start_ms = view.summary.clock.time_ms;
         }
-        // The bound keeps a long term at free providers from binding others for as long.
-        let retention_period =
-            old_end_period.min(row.end_period + row.count_paid_periods(view.summary) * (MAX_PRICE_FACTOR - 1));
+        let mut retention_period = old_row.end_period;
+        if self.summary.rules < RulesVersion::V3 {
+            retention_period =
+                retention_period.min(row.end_period + row.count_paid_periods(view.summary) * (MAX_PRICE_FACTOR - 1));
+        }
         let is_shortened = retention_period > row.end_period && requester != Some(source.owner);
-        batch.add_agreement(&view, source.bucket, *primaries, row, escrow)?;
+        batch.replace_agreement(&view, (source, &old_row), (*primaries, row), old_row.payer)?;
         if is_shortened && self.summary.rules >= RulesVersion::V2 {
             let stored_period = RETENTION_PERIODS.get(&self.store, &source.bucket)?.unwrap_or(0);
             RETENTION_PERIODS.put(&mut self.store, &source.bucket, &stored_period.max(retention_period));
@@ -248,16 +251,34 @@ impl<S: Store> Ledger<S> {
         self.commit_escrow(batch)
     }
 
+    /// Returns the prices of `target`, in which each primary of `source` keeps its item of `source_prices`.
+    pub(super) fn merge_prices(
+        &self,
+        source: &BucketRecord,
+        source_prices: &[Prices; 3],
+        (target, target_prices): &(Primaries, [Prices; 3]),
+    ) -> [Prices; 3] {
+        std::array::from_fn(|index| match source.primaries.get_index(&target.0[index]) {
+            Ok(source_index) if self.summary.rules >= RulesVersion::V3 => source_prices[source_index],
+            _ => target_prices[index],
+        })
+    }
+
     /// Frees the capacity of the bucket of `record`, and returns its escrow to those who paid it.
     pub(in crate::state) fn close_agreement(&mut self, record: &BucketRecord) -> Result<(), StoreError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(record)?;
-        let prepaid = self.load_payer_terms(&record.bucket, &row)?.get_prepaid(&self.summary);
+        let old_row = row.clone();
         let notice_count = count_periods(&self.summary.market.config, DELETION_NOTICE_MS);
         row.end_period = row.end_period.min(self.summary.get_billing_period() + notice_count);
         (row.is_closed, batch.is_silent) = (true, true);
-        let owner_refund = escrow.saturating_sub(prepaid.max(row.get_escrow(&self.summary)));
-        batch.add_refund(record.owner, owner_refund);
-        batch.add_agreement(&self.view(), record.bucket, record.primaries, row, escrow - owner_refund)?;
+        if self.summary.rules < RulesVersion::V3 {
+            let prepaid = self.load_payer_terms(&record.bucket, &old_row)?.get_prepaid(&self.summary);
+            let owner_refund = escrow.saturating_sub(prepaid.max(row.get_escrow(&self.summary)));
+            batch.add_refund(record.owner, owner_refund);
+            batch.add_agreement(&self.view(), record.bucket, record.primaries, row, escrow - owner_refund)?;
+        } else {
+            batch.replace_agreement(&self.view(), (record, &old_row), (record.primaries, row), old_row.payer)?;
+        }
         PAYER_TERMS.delete(&mut self.store, &record.bucket);
         RETENTION_PERIODS.delete(&mut self.store, &record.bucket);
         self.commit_escrow(batch)
@@ -341,6 +362,11 @@ impl<S: Store> View<'_, S> {
 
 pub(in crate::state) fn encode_agreement_key(bucket: &BucketId) -> Vec<u8> {
     AGREEMENTS.encode_key(bucket)
+}
+
+/// Returns the highest monthly cost of a joining provider under [`PriceLimit::Repair`].
+pub(in crate::state) fn get_max_repair_cost(prices: &[Prices; 3], plan: &Plan) -> Credits {
+    prices.iter().map(|prices| prices.get_monthly_cost(plan)).max().unwrap_or_default() * MAX_PRICE_FACTOR
 }
 
 pub(super) fn count_periods(config: &MarketConfig, duration_ms: u64) -> u64 {

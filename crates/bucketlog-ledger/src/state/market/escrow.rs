@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, PublicKey};
 
 use super::agreements::{AGREEMENTS, AgreementRow};
 use super::listings::{EXPIRIES, ListingRow, Load, SettledListing};
-use crate::state::{Ledger, Store, StoreError, View};
+use super::shares::Shares;
+use crate::state::{Ledger, RulesVersion, Store, StoreError, View};
 
 /// Changes that take effect in [`Ledger::commit_escrow`]. Dropping the batch discards them.
 ///
@@ -18,7 +19,8 @@ pub(in crate::state) struct EscrowBatch {
     /// What to add to each row of [`EXPIRIES`], and what to subtract. A quote reads none of those rows.
     expiries: BTreeMap<(ProviderId, u64), [Load; 2]>,
     agreements: Vec<(BucketId, Primaries, AgreementRow)>,
-    /// What each payer gets back from agreements whose escrow shrank.
+    shares: BTreeMap<BucketId, Shares>,
+    /// What each account gets back from agreements whose escrow shrank.
     refunds: BTreeMap<PublicKey, Credits>,
     /// The growth of the other agreements' escrow, which the caller takes from an account.
     pub(super) cost: Credits,
@@ -54,6 +56,27 @@ impl EscrowBatch {
         self.add_refund(row.payer, old_escrow.saturating_sub(escrow));
         self.agreements.push((bucket, primaries, row));
         Ok(())
+    }
+
+    /// Starts the payments of `row` to `primaries`. It replaces `old_row`, the removed agreement of `record`.
+    ///
+    /// `sender` pays for any growth of the escrow, and any decrease returns to the accounts that paid it.
+    pub(super) fn replace_agreement(
+        &mut self,
+        view: &View<'_, impl Store>,
+        (record, old_row): (&BucketRecord, &AgreementRow),
+        (primaries, row): (Primaries, AgreementRow),
+        sender: PublicKey,
+    ) -> Result<(), StoreError> {
+        let (old_escrow, escrow) = (old_row.get_escrow(view.summary), row.get_escrow(view.summary));
+        if view.summary.rules < RulesVersion::V3 {
+            return self.add_agreement(view, record.bucket, primaries, row, old_escrow);
+        }
+        let mut shares = view.load_shares(record, old_row)?;
+        shares.add_payment(sender, escrow.saturating_sub(old_escrow));
+        shares.reduce_to(escrow).into_iter().for_each(|(account, amount)| self.add_refund(account, amount));
+        self.shares.insert(record.bucket, shares);
+        self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
     }
 
     /// Returns `amount` of escrow to `account`.
@@ -120,6 +143,9 @@ impl<S: Store> Ledger<S> {
         }
         for (bucket, primaries, row) in batch.agreements {
             AGREEMENTS.put(&mut self.store, &bucket, &row);
+            if let Some(shares) = batch.shares.get(&bucket) {
+                self.save_shares(&bucket, &row, shares)?;
+            }
             if batch.is_silent {
                 continue;
             }

@@ -236,6 +236,12 @@ impl<S: Store> View<'_, S> {
         Ok(LISTINGS.get(self.store, provider)?.unwrap_or_default().finances.stake)
     }
 
+    /// Returns the provider's offer, if it has the minimum stake.
+    pub(in crate::state) fn get_staked_offer(&self, provider: &ProviderId) -> Result<Option<Offer>, StoreError> {
+        let row = LISTINGS.get(self.store, provider)?.unwrap_or_default();
+        Ok(row.offer.filter(|_| row.finances.stake >= self.summary.market.config.min_stake))
+    }
+
     /// Returns the sum of the quotas of the provider's buckets.
     pub(in crate::state) fn get_reserved_bytes(&self, provider: &ProviderId) -> Result<u64, StoreError> {
         Ok(self.settle_listing(provider)?.row.load.reserved_bytes)

@@ -8,6 +8,7 @@ mod escrow;
 mod listings;
 mod purchases;
 mod rotation;
+mod shares;
 mod successors;
 
 use std::ops::ControlFlow;
@@ -23,7 +24,7 @@ use bucketlog_proof::{BucketId, Credits, Digest, ProviderId, PublicKey};
 use humantime::format_duration;
 
 pub use self::accounts::Supply;
-pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key};
+pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key, get_max_repair_cost};
 use super::allowances::Allowance;
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
@@ -247,6 +248,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
             MarketQuery::AccountBuckets(filter, first_bucket) => {
                 MarketAnswer::AccountBuckets(self.list_account_buckets(filter, first_bucket)?)
+            }
+            MarketQuery::AcceptedBuckets(filter, first_bucket) => {
+                MarketAnswer::AccountBuckets(self.list_accepted_buckets(filter, first_bucket)?)
             }
             MarketQuery::Buckets(buckets) => MarketAnswer::Buckets(self.summarize_buckets(buckets)?),
             MarketQuery::MissedRecords(provider, buckets) => {

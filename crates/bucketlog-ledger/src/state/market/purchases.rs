@@ -4,6 +4,7 @@
 //! raises what the payer pays per billing period: its payment then buys a shorter term, or the purchase is rejected.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
@@ -11,7 +12,7 @@ use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
     Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase, Renewal, RenewalQuote,
 };
-use bucketlog_proof::{BucketId, BucketRecord, Credits, PublicKey};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, PublicKey};
 
 use super::MarketRejection;
 use super::agreements::{AGREEMENTS, AgreementRow, count_periods};
@@ -50,6 +51,8 @@ struct PurchaseBatch {
     escrow: EscrowBatch,
     /// The changed buckets, each with its former limits and [`Extension::payer_terms`].
     buckets: Vec<(BucketId, Limits, Option<PayerTerms>)>,
+    /// The buckets whose delegations the sender accepts by naming them.
+    accepted_buckets: Vec<BucketId>,
 }
 
 impl PayerTerms {
@@ -64,17 +67,24 @@ impl PayerTerms {
 }
 
 impl PurchaseBatch {
-    fn add_extension(&mut self, view: &View<'_, impl Store>, extension: Extension) -> Result<RenewalQuote, StoreError> {
+    fn add_extension(
+        &mut self,
+        view: &View<'_, impl Store>,
+        sender: &PublicKey,
+        extension: Extension,
+    ) -> Result<RenewalQuote, StoreError> {
         let Extension { record, old_row, row, cost, payer_terms } = extension;
+        let is_accepted = view.is_awaiting_acceptance(&record.bucket, sender)?;
+        self.accepted_buckets.extend(is_accepted.then_some(record.bucket));
         let quote = RenewalQuote {
             cost,
             paid_until_ms: row.get_limits(&view.summary.market.config).paid_until_ms,
             monthly_cost: get_monthly_cost(&row.prices, &row.plan),
-            is_changed: row != old_row || view.summary.rules < RulesVersion::V2,
+            is_changed: row != old_row || is_accepted || view.summary.rules < RulesVersion::V2,
         };
         if quote.is_changed {
-            let old_escrow = self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
-            self.escrow.add_agreement(view, record.bucket, record.primaries, row, old_escrow)?;
+            self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
+            self.escrow.replace_agreement(view, (&record, &old_row), (record.primaries, row), *sender)?;
             self.buckets.push((record.bucket, old_row.get_limits(&view.summary.market.config), payer_terms));
         }
         Ok(quote)
@@ -107,17 +117,19 @@ impl<S: Store> Ledger<S> {
         Ok(Outcome::Items(results.into_iter().map(|result| result.map(drop)).collect()))
     }
 
-    /// Updates the payer's terms of a bucket whose agreement `row` is about to get `prices` in a migration.
+    /// Updates the payer's terms of a bucket whose agreement `row` is about to move from `source` to `target`.
     pub(super) fn reprice_payer_terms(
         &mut self,
-        bucket: &BucketId,
+        source @ BucketRecord { bucket, .. }: &BucketRecord,
         row: &AgreementRow,
-        prices: [Prices; 3],
+        target @ (_, prices): &(Primaries, [Prices; 3]),
         is_accepted: bool,
     ) -> Result<(), StoreError> {
-        let is_rise = get_monthly_cost(&prices, &row.plan) > get_monthly_cost(&row.prices, &row.plan);
+        let is_rise = get_monthly_cost(prices, &row.plan) > get_monthly_cost(&row.prices, &row.plan);
         let terms = match PAYER_TERMS.get(&self.store, bucket)? {
-            Some(terms) if is_accepted => PayerTerms { prices, ..terms },
+            Some(terms) if is_accepted => {
+                PayerTerms { prices: self.merge_prices(source, &terms.prices, target), ..terms }
+            }
             None if is_rise && !is_accepted && self.summary.rules >= RulesVersion::V2 => {
                 PayerTerms::from_agreement(row, &self.summary.market.config)
             }
@@ -140,6 +152,7 @@ impl<S: Store> Ledger<S> {
                 PAYER_TERMS.put(&mut self.store, bucket, terms);
             }
         }
+        batch.accepted_buckets.iter().for_each(|bucket| self.accept_delegation(bucket));
         Ok(self.commit_escrow(batch.escrow)?)
     }
 }
@@ -163,7 +176,7 @@ impl<S: Store> View<'_, S> {
         let mut batch = PurchaseBatch::default();
         for bucket in purchase.buckets.iter().collect::<BTreeSet<_>>() {
             let extension = self.plan_extension(&mut batch.escrow, sender, *bucket, purchase, None)?;
-            batch.add_extension(self, extension)?;
+            batch.add_extension(self, sender, extension)?;
         }
         Ok(batch)
     }
@@ -183,8 +196,14 @@ impl<S: Store> View<'_, S> {
                 return Err(MarketRejection::RepeatedBucket { bucket }.into());
             }
             let extension = self.plan_extension(&mut batch.escrow, sender, bucket, purchase, *max_monthly_cost)?;
+            let Extension { old_row, row, .. } = &extension;
+            // A renewal's `max_cost` comes from its quote, so it is no consent to a price rise.
+            if self.summary.rules >= RulesVersion::V3 && max_monthly_cost.is_none() && *sender != row.payer {
+                let agreed_cost = get_monthly_cost(&old_row.prices, &row.plan);
+                check_monthly_cost(bucket, get_monthly_cost(&row.prices, &row.plan), Some(agreed_cost))?;
+            }
             check_total(batch.escrow.cost + extension.cost)?;
-            Ok(batch.add_extension(self, extension)?)
+            Ok(batch.add_extension(self, sender, extension)?)
         };
         let results = purchase.buckets.iter().map(|bucket| split_error(renew_bucket(*bucket)));
         results.map(|result| Ok(result?.map_err(|rejection| rejection.to_string()))).collect()
@@ -212,7 +231,14 @@ impl<S: Store> View<'_, S> {
         }
         let plan = raise_plan(old_row.plan, purchase.min_plan);
         plan.check_limits()?;
-        let end_period = old_row.end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        // The grace period reserves the plan for free, so a larger plan is first paid for about as long.
+        let (is_version_3, period) = (self.summary.rules >= RulesVersion::V3, self.summary.get_billing_period());
+        let min_end_period = match is_version_3 && plan != old_row.plan {
+            true => period + count_periods(config, config.grace_period_ms.clamp(1, MONTH_MS)),
+            false => 0,
+        };
+        let requested_period = min_end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let end_period = old_row.end_period.max(requested_period);
         let period_count = end_period.saturating_sub(self.summary.get_billing_period());
         if period_count > count_periods(config, MAX_TERM_MS) {
             return Err(MarketRejection::TermTooLong { bucket }.into());
@@ -225,19 +251,24 @@ impl<S: Store> View<'_, S> {
         row.set_term(self.summary, plan, period_count);
         let cost = row.get_escrow(self.summary).saturating_sub(old_row.get_escrow(self.summary));
         let mut extension = Extension { record, old_row, row, cost, payer_terms: None };
-        if self.summary.rules < RulesVersion::V2 || cost == Credits::ZERO {
+        if self.summary.rules < RulesVersion::V2 || (cost == Credits::ZERO && !is_version_3) {
             return Ok(extension);
         }
-        if (plan, end_period) == (extension.old_row.plan, extension.old_row.end_period) {
+        let is_refunded = extension.row.get_escrow(self.summary) < extension.old_row.get_escrow(self.summary);
+        if (plan, end_period) == (extension.old_row.plan, extension.old_row.end_period) && !is_refunded {
             // Nothing is bought, so the prices of the paid term stay.
             return Ok(Extension { row: extension.old_row.clone(), cost: Credits::ZERO, ..extension });
+        }
+        if is_version_3 && is_manager {
+            self.load_shares(&record, &extension.old_row)?.check_capacity(sender)?;
         }
         let stored_terms = PAYER_TERMS.get(self.store, &bucket)?;
         let mut terms = stored_terms.unwrap_or_else(|| PayerTerms::from_agreement(&extension.old_row, config));
         if *sender == record.owner && *sender != extension.row.payer {
             check_monthly_cost(bucket, get_monthly_cost(&extension.row.prices, &plan), max_monthly_cost)?;
         } else {
-            let paid = self.limit_payment(&mut extension, terms, purchase, max_monthly_cost)?;
+            let end_periods = min_end_period..=requested_period;
+            let paid = self.limit_payment(&mut extension, terms, purchase.min_plan, end_periods, max_monthly_cost)?;
             // A manager's choices do not bind the payer.
             terms = if is_manager { PayerTerms { plan: terms.plan, prices: terms.prices, ..paid } } else { paid };
         }
@@ -246,21 +277,24 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Shortens the term of `extension` to what the payer's monthly limit pays for. Returns the payer's new terms.
+    ///
+    /// `end_periods` ranges from the earliest acceptable end of the term to the requested one.
     fn limit_payment(
         &self,
         Extension { record, old_row, row, cost, .. }: &mut Extension,
         terms: PayerTerms,
-        purchase: &Purchase,
+        min_plan: Plan,
+        end_periods: RangeInclusive<u64>,
         max_monthly_cost: Option<Credits>,
     ) -> Result<PayerTerms, MarketRejection> {
         let (config, bucket) = (&self.summary.market.config, record.bucket);
-        let plan = raise_plan(terms.plan, purchase.min_plan);
+        let plan = raise_plan(terms.plan, min_plan);
         let limit = max_monthly_cost.unwrap_or_else(|| get_monthly_cost(&terms.prices, &plan));
         // After a repair or the owner's migration, the agreed prices may be above those that the payer has accepted.
         let max_offered_cost = max_monthly_cost.unwrap_or_else(|| limit.max(get_monthly_cost(&old_row.prices, &plan)));
         check_monthly_cost(bucket, get_monthly_cost(&row.prices, &plan), Some(max_offered_cost))?;
 
-        let end_period = terms.end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let end_period = terms.end_period.max(*end_periods.end());
         let period_count = end_period.saturating_sub(self.summary.get_billing_period());
         let period_ms = config.billing_period_ms.get();
         let max_rate = match max_monthly_cost {
@@ -274,7 +308,7 @@ impl<S: Store> View<'_, S> {
         let old_escrow = old_row.get_escrow(self.summary);
         if *cost > budget {
             let affordable_count = ((old_escrow + budget).0 / row.get_rate(config).0) as u64;
-            if affordable_count < old_row.count_paid_periods(self.summary) {
+            if self.summary.get_billing_period() + affordable_count < old_row.end_period.max(*end_periods.start()) {
                 let monthly_cost = get_monthly_cost(&row.prices, &row.plan);
                 return Err(MarketRejection::MonthlyCostTooHigh { bucket, monthly_cost, limit });
             }
@@ -298,7 +332,8 @@ impl<S: Store> View<'_, S> {
     ) -> Result<(), ApplyError> {
         let config = &self.summary.market.config;
         let is_reserved = self.summary.get_billing_period() < row.get_kept_period(config);
-        if is_reserved && plan.quota_bytes == row.plan.quota_bytes {
+        // The primaries hold the data until the bucket is closed, even if they have sold its capacity again.
+        if (is_reserved || self.summary.rules >= RulesVersion::V3) && plan.quota_bytes == row.plan.quota_bytes {
             return Ok(());
         }
         for (provider, _, load) in row.list_loads(config, &record.primaries).filter(|item| item.2.reserved_bytes > 0) {

@@ -9,7 +9,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, Record};
 
 use crate::state::history::get_record;
-use crate::state::{ApplyError, Audience, Ledger, Store, StoreError, View};
+use crate::state::{ApplyError, Audience, Ledger, RulesVersion, Store, StoreError, View};
 
 impl<S: Store> Ledger<S> {
     /// Closes each of `buckets` that `provider` may close, and skips the others, which may just have been renewed.
@@ -20,8 +20,10 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), ApplyError> {
         check_limit("bucket count", buckets.len(), MAX_BUCKETS_PER_TRANSACTION)?;
         for bucket in buckets {
-            if let Some(record) = self.view().find_closable(provider, bucket)? {
-                self.close_bucket(&record)?;
+            match self.view().find_closable(provider, bucket)? {
+                Some(record) if self.summary.rules < RulesVersion::V3 => self.close_bucket(&record)?,
+                Some(_) => self.delete_bucket(bucket)?,
+                None => {}
             }
         }
         Ok(())
@@ -77,7 +79,7 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the active epoch of `bucket` if its grace period has ended, `provider` is its primary, and no migration
-    /// is unfinished.
+    /// is open.
     fn find_closable(&self, provider: &ProviderId, bucket: &BucketId) -> Result<Option<BucketRecord>, StoreError> {
         if !self.is_expired(bucket)? {
             return Ok(None);
@@ -85,7 +87,7 @@ impl<S: Store> View<'_, S> {
         let migration = self.load_migration(bucket)?.filter(|migration| {
             migration.active.primaries.0.contains(provider)
                 && migration.row.open.is_none()
-                && migration.row.retained.is_empty()
+                && (migration.row.retained.is_empty() || self.summary.rules >= RulesVersion::V3)
         });
         Ok(migration.map(|migration| migration.active))
     }

@@ -43,6 +43,10 @@ impl CustodyTable {
         Ok(Self(rows))
     }
 
+    pub fn get_counts(&self, provider: &ProviderId) -> Custody {
+        self.get_row(provider).counts
+    }
+
     pub(super) fn get_row(&self, provider: &ProviderId) -> CustodyRow {
         self.0.get(provider).copied().unwrap_or_default()
     }

@@ -4,6 +4,7 @@
 //! provider that is leaving. `steps` activates it on the primaries' reports, `timeouts` ends each wait, and
 //! `custody` counts each provider's share.
 
+mod candidates;
 mod causes;
 mod closure;
 mod command;
@@ -20,6 +21,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Primaries, ProviderId, PublicKey, Record};
 use bucketlog_rpc::ledger::MigrationStatus;
 
+pub(super) use self::candidates::RepairCandidate;
 pub use self::causes::EpochCause;
 pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
 pub(super) use self::custody::{CustodyTable, MEMBERSHIPS};
@@ -28,6 +30,8 @@ pub use self::requests::MigrationRejection;
 pub use self::timeouts::{MIN_REPAIR_TIMEOUT_MS, SEAL_TIMEOUT_MS};
 use super::store::{Table, TableId};
 use super::{Audience, Ledger, Outcome, RulesVersion, Store, StoreError, View};
+
+const MAX_SUSPECT_COUNT: usize = 64;
 
 /// Only buckets that have had a migration have a row.
 const MIGRATIONS: Table<BucketId, MigrationRow> = Table::new(TableId::Migrations);
@@ -40,7 +44,7 @@ struct MigrationRow {
     latest_epoch: u32,
     open: Option<OpenMigration>,
     last_abort: Option<(u32, AbortReason)>,
-    /// The destinations that may have caused the latest abort. A repair chooses them last.
+    /// The destinations that may have caused an abort, the latest last. A repair chooses them last, in that order.
     suspects: Vec<ProviderId>,
     /// The migrations from the active epoch whose copies timed out.
     timeout_count: u8,
@@ -149,7 +153,7 @@ impl<S: Store> Ledger<S> {
             let primaries = migration.active.primaries;
             self.open_migration(&mut migration, primaries, Cause::Resumption);
         }
-        self.release_copies(&mut migration);
+        self.release_copies(&mut migration)?;
         if migration.row != previous.row {
             MIGRATIONS.put(&mut self.store, bucket, &migration.row);
             self.custody.replace_shares(&mut self.store, &previous, &migration);
@@ -171,27 +175,39 @@ impl<S: Store> Ledger<S> {
     fn abort_migration(&mut self, migration: &mut Migration, reason: AbortReason) {
         let Some(target) = migration.get_target() else { return };
         migration.row.abandoned = migration.list_joining();
-        migration.row.suspects =
-            reason.get_provider().map_or_else(|| migration.list_joining(), |provider| vec![provider]);
+        let latest = reason.get_provider().map_or_else(|| migration.list_joining(), |provider| vec![provider]);
+        let suspects = &mut migration.row.suspects;
+        suspects.retain(|provider| self.summary.rules >= RulesVersion::V3 && !latest.contains(provider));
+        suspects.extend(latest);
+        suspects.drain(..suspects.len().saturating_sub(MAX_SUSPECT_COUNT));
         (migration.row.open, migration.row.last_abort) = (None, Some((target.epoch, reason)));
         let record = MigrationRecord::Aborted { bucket: target.bucket, epoch: target.epoch, reason };
         self.append_handover_record(record, migration.active, target);
     }
 
-    /// Releases each provider whose copy is no longer needed and that is not joining.
-    fn release_copies(&mut self, migration: &mut Migration) {
+    pub(in crate::state) fn release_unneeded_copies(&mut self, bucket: &BucketId) -> Result<(), StoreError> {
+        self.update_migration(bucket, |_, _| Ok(())).map(drop)
+    }
+
+    /// Releases each provider whose copy is no longer needed, unless it is joining or must still answer a challenge.
+    fn release_copies(&mut self, migration: &mut Migration) -> Result<(), StoreError> {
         let joining = migration.list_joining();
         let row = &mut migration.row;
         let mut released = std::mem::take(&mut row.abandoned);
         released.retain(|provider| !joining.contains(provider) && !row.retained.contains(provider));
         if row.unconfirmed.is_empty() && row.unproven.is_empty() {
-            released.extend(row.retained.extract_if(.., |provider| !joining.contains(provider)));
+            for provider in std::mem::take(&mut row.retained) {
+                let is_needed = joining.contains(&provider)
+                    || self.view().has_overdue_challenge(&provider, &migration.active.bucket)?;
+                if is_needed { &mut row.retained } else { &mut released }.push(provider);
+            }
         }
         for provider in released {
             let record =
                 MigrationRecord::Released { bucket: migration.active.bucket, epoch: row.latest_epoch, provider };
             self.append_record(Record::Migration(record), Audience::Provider(provider));
         }
+        Ok(())
     }
 
     fn append_handover_record(&mut self, record: MigrationRecord, source: BucketRecord, target: BucketRecord) {

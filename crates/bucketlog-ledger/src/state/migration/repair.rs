@@ -4,13 +4,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::market::Delegation;
 use bucketlog_proof::{Primaries, ProviderId, ProviderStatus, PublicKey, Record};
 
 use super::{Cause, Migration};
 use crate::state::history::get_record;
 use crate::state::market::PriceLimit;
 use crate::state::providers::ProviderRow;
-use crate::state::{Ledger, MarketRejection, Rejection, Store, StoreError, split_error};
+use crate::state::{Ledger, MarketRejection, Rejection, RulesVersion, Store, StoreError, split_error};
 
 /// The most repairs that are open at once. A slow ledger or slow providers then slow the repair down.
 ///
@@ -107,6 +108,7 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    /// `excluded` is sorted.
     fn try_repair(
         &mut self,
         migration: &mut Migration,
@@ -114,17 +116,21 @@ impl<S: Store> Ledger<S> {
         excluded: &[ProviderId],
         price_limit: PriceLimit,
     ) -> Result<(), StoreError> {
-        let mut ineligible = [&[provider], excluded].concat();
-        while let Some(primaries) = self.plan_repair(migration, provider, &ineligible) {
+        let bucket = migration.active.bucket;
+        let mut destinations = self.list_destinations(&bucket, price_limit)?;
+        destinations.retain(|other| *other != provider && excluded.binary_search(other).is_err());
+        let delegation = self.view().get_delegation(&bucket)?.filter(|_| self.summary.rules >= RulesVersion::V3);
+        while let Some(primaries) = self.plan_repair(migration, provider, &destinations, delegation.as_ref()) {
             match split_error(self.reserve_target(&migration.active, &primaries, price_limit))? {
                 Ok(()) => {
                     self.open_migration(migration, primaries, Cause::Repair(provider));
                     break;
                 }
                 Err(Rejection::Market(MarketRejection::Ineligible { provider, .. }))
-                    if !ineligible.contains(&provider) =>
+                    if destinations.contains(&provider) =>
                 {
-                    ineligible.push(provider);
+                    destinations.retain(|other| *other != provider);
+                    self.repair_candidates = None;
                 }
                 Err(_) => break,
             }
@@ -134,7 +140,13 @@ impl<S: Store> Ledger<S> {
 
     /// Returns the primaries with `provider` and each leaving one replaced, as far as replacements exist. Returns
     /// `None` if there is none, or if too few primaries are online to seal the epoch.
-    fn plan_repair(&self, migration: &Migration, provider: ProviderId, ineligible: &[ProviderId]) -> Option<Primaries> {
+    fn plan_repair(
+        &self,
+        migration: &Migration,
+        provider: ProviderId,
+        destinations: &[ProviderId],
+        delegation: Option<&Delegation>,
+    ) -> Option<Primaries> {
         let rows = migration.active.primaries.0.each_ref().map(|provider| self.providers.get(provider));
         let mut rows = [rows[0]?, rows[1]?, rows[2]?];
         if rows.iter().filter(|row| row.is_offline).count() > 1 {
@@ -143,31 +155,37 @@ impl<S: Store> Ledger<S> {
         for index in 0..rows.len() {
             let other_operators = [1, 2].map(|offset| rows[(index + offset) % 3].record.operator);
             if rows[index].record.provider == provider || self.needs_repair(rows[index]) {
-                rows[index] = self.select_replacement(migration, &other_operators, ineligible).unwrap_or(rows[index]);
+                rows[index] = self
+                    .select_replacement(migration, &other_operators, destinations, delegation)
+                    .unwrap_or(rows[index]);
             }
         }
         Some(Primaries(rows.map(|row| row.record.provider))).filter(|target| *target != migration.active.primaries)
     }
 
-    /// Prefers the provider with the fewest copies in progress or unconfirmed, so one that is slow or stalls gets few.
+    /// Prefers an operator that `delegation` lists, and then the provider with the fewest copies in progress or
+    /// unconfirmed, so one that is slow or stalls gets few.
     fn select_replacement(
         &self,
         migration: &Migration,
         excluded_operators: &[PublicKey],
-        ineligible: &[ProviderId],
+        destinations: &[ProviderId],
+        delegation: Option<&Delegation>,
     ) -> Option<&ProviderRow> {
         let seed = hash_tagged("bucketlog/repair/1", &(migration.active.bucket, migration.row.latest_epoch));
-        let candidates = self.providers.values().filter(|row| {
-            row.record.status.accepts_buckets()
-                && !excluded_operators.contains(&row.record.operator)
-                && !ineligible.contains(&row.record.provider)
-        });
+        let candidates = destinations
+            .iter()
+            .filter_map(|provider| self.providers.get(provider))
+            .filter(|row| row.record.status.accepts_buckets() && !excluded_operators.contains(&row.record.operator));
         candidates.min_by_key(|row| {
             let provider: ProviderId = row.record.provider;
             let distance: [u8; 8] = std::array::from_fn(|index| provider.0[index] ^ seed.0[index]);
             let custody = self.custody.get_row(&provider);
             let copy_count = custody.counts.joining_count + custody.unconfirmed_count;
-            (migration.row.suspects.contains(&provider), copy_count, distance)
+            let suspect_index = migration.row.suspects.iter().position(|suspect| *suspect == provider);
+            let suspect_rank = suspect_index.map(|index| if self.summary.rules < RulesVersion::V3 { 0 } else { index });
+            let is_unlisted = delegation.is_some_and(|delegation| !delegation.allows_operator(&row.record.operator));
+            (suspect_rank, is_unlisted, copy_count, distance)
         })
     }
 }

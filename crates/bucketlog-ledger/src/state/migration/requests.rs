@@ -7,7 +7,9 @@ use bucketlog_proof::{BucketId, BucketRecord, Primaries, ProviderId, ProviderSta
 use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
 use crate::state::allowances::Allowance;
 use crate::state::market::PriceLimit;
-use crate::state::{ApplyError, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError, split_error};
+use crate::state::{
+    ApplyError, InvalidOwner, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, split_error,
+};
 
 /// An owner cannot add destinations while this many former primaries await their release.
 const MAX_RETAINED_COUNT: usize = 12;
@@ -79,7 +81,9 @@ impl<S: Store> Ledger<S> {
                 return Err(Rejection::from(MigrationRejection::OperatorNotAllowed { provider, operator }).into());
             }
         }
-        let unit = self.check_allowance(Allowance::Migrations, bucket.0)??;
+        let is_separate = cause != Cause::Owner && self.summary.rules >= RulesVersion::V3;
+        let allowance = if is_separate { Allowance::ManagerMigrations } else { Allowance::Migrations };
+        let unit = self.check_allowance(allowance, bucket.0)??;
         self.reserve_target(&migration.active, &primaries, price_limit)?;
         self.spend_allowance(unit);
         self.abort_migration(migration, AbortReason::Cancelled);

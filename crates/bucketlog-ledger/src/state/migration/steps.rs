@@ -8,7 +8,7 @@ use bucketlog_proof::{
 use super::{Cause, Migration, PAST_EPOCHS, SEAL_TIMEOUT_MS};
 use crate::state::deadlines::Deadline;
 use crate::state::history::get_record;
-use crate::state::{Audience, Ledger, Store, StoreError};
+use crate::state::{Audience, Ledger, RulesVersion, Store, StoreError};
 
 impl<S: Store> Ledger<S> {
     pub(super) fn handle_migration_step(
@@ -86,6 +86,7 @@ impl<S: Store> Ledger<S> {
 
         let row = &mut migration.row;
         (row.open, row.is_sealed, row.timeout_count) = (None, false, 0);
+        row.suspects.retain(|_| self.summary.rules < RulesVersion::V3);
         row.activation_uptime_ms = self.summary.clock.uptime_ms;
         let has_signed = |provider: &ProviderId| first.signatures.iter().any(|item| item.signer == *provider);
         row.unconfirmed = primaries.0.into_iter().filter(|provider| !has_signed(provider)).collect();

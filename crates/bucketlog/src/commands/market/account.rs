@@ -62,7 +62,7 @@ pub async fn run_account_command(
         Some(AccountCommand::Audit(options)) => audit_provider(context, &key, options).await,
         Some(AccountCommand::Rebalance(arguments)) => rebalance_buckets(context, &key, arguments).await,
         Some(AccountCommand::Fund { file, options }) => {
-            fund_buckets(context, &key, read_list(&file, |line| Ok(line.parse()?))?, &options).await
+            fund_buckets(context, &key, read_list(&file, |line| Ok(line.parse()?))?, &[], &options).await
         }
     }
 }

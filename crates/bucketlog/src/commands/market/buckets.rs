@@ -60,12 +60,15 @@ pub async fn renew_buckets(
     let term_ms = options.get_term_ms().filter(|_| options.get_min_plan() == Plan::default());
     let expiring_within_ms = expiring_within_ms.or(term_ms.map(|term_ms| term_ms - term_ms / TERM_TOLERANCE_DIVISOR));
     let (client, spinner) = (context.create_transient_client()?, create_spinner("listing the buckets"));
-    let mut buckets =
-        client.list_bucket_ids(build_filter(&client, key.public_key(), expiring_within_ms).await?).await?;
+    let filter = build_filter(&client, key.public_key(), expiring_within_ms).await?;
+    let mut unaccepted_buckets = client.list_bucket_ids(filter).await?;
+    let mut buckets = client.list_accepted_bucket_ids(filter).await?;
     drop(spinner);
     skipped_buckets.sort_unstable();
     buckets.retain(|bucket| skipped_buckets.binary_search(bucket).is_err());
-    fund_buckets(context, key, buckets, options).await
+    unaccepted_buckets
+        .retain(|bucket| [&buckets, &skipped_buckets].iter().all(|ids| ids.binary_search(bucket).is_err()));
+    fund_buckets(context, key, buckets, &unaccepted_buckets, options).await
 }
 
 async fn build_filter(client: &Client, account: PublicKey, expiring_within_ms: Option<u64>) -> Result<BucketFilter> {

@@ -59,13 +59,15 @@ impl FundOptions {
 
 pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result<()> {
     let session = context.open_session().await?;
-    fund_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], options).await
+    fund_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], &[], options).await
 }
 
+/// Pays for `buckets`, and reports `unaccepted_buckets` as skipped.
 pub async fn fund_buckets(
     context: &Context,
     key: &SigningKey,
     mut buckets: Vec<BucketId>,
+    unaccepted_buckets: &[BucketId],
     options: &FundOptions,
 ) -> Result<()> {
     buckets.sort_unstable();
@@ -98,6 +100,14 @@ pub async fn fund_buckets(
         let limits = client.get_agreement(*bucket).await?.limits;
         text += &format!(" The bucket is paid until {}.", format_time(limits.paid_until_ms));
         json["limits"] = json!(limits);
+    }
+    if let Some(first) = unaccepted_buckets.first() {
+        json["unaccepted"] = json!(unaccepted_buckets);
+        print_diagnostic(&format!(
+            "warning: skipped {}, such as {first}, that this account manages but has never agreed to pay for. --json \
+             lists them. To pay for one from now on, name it once in `account fund`",
+            format_count(unaccepted_buckets.len(), "bucket"),
+        ));
     }
     context.print_result(json, &text)?;
     if let Some(first) = totals.shortened.iter().min_by_key(|term| term.paid_until_ms) {
