@@ -7,9 +7,9 @@ use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::catalog::{ChunkLocation, PackUsage};
+use super::catalog::{Catalog, ChunkLocation, PackUsage};
 use super::envelope::BodyKind;
-use super::error::{FileError, Result, retry_after_collection};
+use super::error::{FileError, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::packs::{Pack, PackBuilder, group_chunks};
 use super::record::Operation;
 use super::source::collect_ranges;
@@ -55,8 +55,10 @@ impl Vault {
 
     /// Removes `path` and everything below it with all their versions, and frees the space. It cannot be undone.
     pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
-        let removed_count = self.remove_paths(path, true).await?;
-        Ok((removed_count, self.run_collection(&GarbageOptions::default(), true).await?))
+        match self.remove_paths(path, true).await {
+            Err(FileError::NotFound { .. }) => Ok((0, self.resume_collection(path).await?)),
+            result => Ok((result?, self.run_collection(&GarbageOptions::default(), true).await?)),
+        }
     }
 
     /// Deletes the packs that no version uses, and rewrites those that are partly used, so that no deleted contents
@@ -64,7 +66,23 @@ impl Vault {
     ///
     /// It is safe while other devices read, write or collect, and continues where an interrupted call stopped.
     pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
-        self.run_collection(options, false).await
+        match self.run_collection(options, false).await {
+            Err(FileError::NotFound { .. }) => self.resume_collection(&options.path).await,
+            result => result,
+        }
+    }
+
+    /// Finishes a collection that has already dropped the name `path`. Fails with `NotFound` if nothing was left to do.
+    async fn resume_collection(&self, path: &VaultPath) -> Result<GarbageReport> {
+        let get_last_deletion = || self.0.state.read().last_deletion;
+        let last_deletion = get_last_deletion();
+        if !self.0.state.read().catalog.list_summaries(path).is_empty() {
+            let report = self.run_collection(&GarbageOptions::default(), true).await?;
+            if report.lacks_quota || get_last_deletion() > last_deletion {
+                return Ok(report);
+            }
+        }
+        Err(FileError::NotFound { path: path.clone() })
     }
 
     /// With `keeps_inline_versions`, it does not download and upload the history of all autosaves to compress it.
@@ -78,8 +96,8 @@ impl Vault {
         }
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
-            let path = options.path.clone();
-            self.append_freeing_record(vec![Operation::DiscardVersions { path, log_size, keep_count }]).await?;
+            let operations = list_discards(&self.0.state.read().catalog, &options.path, log_size, keep_count);
+            self.append_freeing_record(operations).await?;
         }
         let mut report = GarbageReport::default();
         let range = self.select_unindexed_range(options);
@@ -88,7 +106,7 @@ impl Vault {
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
         self.0.state.write().catalog.collected_size = range.end;
-        for _ in 0..2 {
+        for attempt in 1.. {
             let rewrite =
                 allow_full_bucket(retry_after_collection(|| self.rewrite_packs(keeps_inline_versions)).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
@@ -96,8 +114,21 @@ impl Vault {
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             report.rewritten_bytes += rewrite.unwrap_or(0);
             report.lacks_quota = rewrite.is_none() || compaction.is_none();
-            if rewrite.is_some() || compaction.is_none() {
-                break;
+            // Another device's write may have named a pack after its rewrite, which then stays.
+            let has_old_pack = || {
+                let catalog = &self.0.state.read().catalog;
+                let chunks = catalog.list_chunks_to_rewrite(true);
+                chunks
+                    .iter()
+                    .flat_map(|(hash, _)| catalog.chunks.list_locations(hash))
+                    .any(|location| location.pack < log_size)
+            };
+            match rewrite {
+                None if attempt == 1 && compaction.is_some() => {}
+                Some(1..) if has_old_pack() => {
+                    (attempt < MAX_ATTEMPTS).then_some(()).ok_or(FileError::ConcurrentCollection)?
+                }
+                _ => break,
             }
         }
         report.unfinished_pack_count = self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).len();
@@ -115,7 +146,7 @@ impl Vault {
         // Deleting also applies to the history of a path that is already removed.
         if discards_versions {
             self.list_history(path).await?;
-            operations.push(Operation::DiscardVersions { path: path.clone(), log_size, keep_count: 0 });
+            operations.extend(list_discards(&self.0.state.read().catalog, path, log_size, 0));
         } else {
             self.0.state.read().catalog.list_tree(path, None)?;
         }
@@ -252,6 +283,18 @@ impl Vault {
         }
         Ok(selected)
     }
+}
+
+/// Returns the operations that discard the old versions of `path`, also those in its removed conflict copies.
+fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count: u32) -> Vec<Operation> {
+    let siblings =
+        catalog.walk_tree(&path.parent().unwrap_or_default()).filter(|(copy, _)| catalog.get_current(copy).is_none());
+    let copies = siblings.filter(|(copy, versions)| {
+        let mut versions = versions.iter().filter(|version| version.source_number.is_some());
+        versions.any(|version| **copy == path.to_conflict_path(&version.number.to_string()))
+    });
+    let paths = [path].into_iter().chain(copies.map(|(copy, _)| copy));
+    paths.map(|path| Operation::DiscardVersions { path: path.clone(), log_size, keep_count }).collect()
 }
 
 /// Returns `None` if the quota refused a step.

@@ -23,10 +23,14 @@ impl Vault {
         Ok(())
     }
 
-    /// Appends a record that leads to a deletion. It may use up the reserve.
+    /// Appends a record, and uses up the reserve if the record needs that and leads to a deletion.
     pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
         let result = self.append_record(operations.clone()).await;
-        if result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
+        // A removal keeps the history, and so frees nothing.
+        let is_removal = operations.iter().all(|item| {
+            matches!(item, Operation::Remove { .. } | Operation::RemoveTree { .. } | Operation::Write { .. })
+        });
+        if !is_removal && result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
             return self.append_record(operations).await;
         }
         result

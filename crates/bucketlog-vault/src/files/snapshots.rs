@@ -46,7 +46,14 @@ impl Vault {
             (
                 state.start_snapshot(),
                 state.catalog.encode_history_pages(),
-                state.compaction_pages.clone(),
+                // Replay rejects a snapshot with a closed page.
+                Vec::from_iter(
+                    state
+                        .compaction_pages
+                        .iter()
+                        .copied()
+                        .filter(|page| !state.catalog.chunks.closed.contains(&page.sequence)),
+                ),
                 state.record_entries.clone(),
                 obsolete,
             )

@@ -100,6 +100,10 @@ pub(in crate::files) struct DirectoryId {
 
 impl DirectoryId {
     pub fn read(directory: &Path) -> io::Result<Self> {
+        #[cfg(test)]
+        if simulation::get_machine().is_some_and(|machine| machine.lacks_directory_ids) {
+            return Ok(Self { inode: None, created: None, volume: None });
+        }
         let (metadata, file_system) = (directory.metadata()?, read_file_system_type(directory)?);
         Ok(Self {
             inode: (!TYPES_WITHOUT_STABLE_INODES.contains(&file_system)).then(|| metadata.ino()),

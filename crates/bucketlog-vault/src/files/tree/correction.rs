@@ -7,7 +7,7 @@ use itertools::iproduct;
 use super::Command;
 use super::bases::{infer_bases, remove_unknown_bases, resolve_intents};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
-use super::disks::{find_older_images, is_replaced_directory, may_be_other_disk};
+use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk};
 use super::pass::Trees;
 use super::synced::SyncedTree;
 use crate::files::catalog::Catalog;
@@ -75,6 +75,18 @@ impl Trees {
                 synced.lower_first_unsynced_version(&image, 0);
             }
             copies.insert(image);
+        }
+        // An incomplete restore must not make a lost directory look like the old one, without its other files.
+        if is_restore && !state_root.directory_id.is_unique() {
+            if !has_files(&state_root.directory) {
+                synced.clear_tree(&state_root.mapping.remote);
+            } else if may_be_other_disk(remote, local, synced, &root) {
+                let missing = synced
+                    .walk_bases(&root)
+                    .map(|(path, _)| path)
+                    .filter(|path| !local.items.contains_key(path) && local.is_known_absent(path, false));
+                missing.cloned().collect::<Vec<_>>().iter().for_each(|path| synced.set_base(path, None));
+            }
         }
         if is_restore || !local.items.get(&root).is_some_and(|item| item.node.is_directory()) {
             return Ok(copies);

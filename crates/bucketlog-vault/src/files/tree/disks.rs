@@ -1,6 +1,7 @@
 //! Detects that the bases describe another directory, although its ID or path is the same.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use super::bases::has_content;
 use super::synced::{Base, Intent, SyncedTree};
@@ -81,4 +82,12 @@ pub(super) fn is_replaced_directory(local: &LocalTree, synced: &SyncedTree, id: 
     // A new directory may reuse the inode number.
     let is_newer = read_change_time(directory).is_some() && id.created > Some(base_time);
     Some(is_newer || local.items.get(root)?.fingerprint.inode != inode)
+}
+
+/// Returns false if `directory` has nothing but directories below it.
+pub(super) fn has_files(directory: &Path) -> bool {
+    let Ok(entries) = directory.read_dir() else { return false };
+    entries
+        .flatten()
+        .any(|entry| !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) || has_files(&entry.path()))
 }

@@ -23,6 +23,11 @@ use crate::files::{Conflict, Node, NodeSummary, Vault, VaultPath};
 /// The free space comes from the ledger, and an upload does not wait for a ledger outage.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Up to this total length, several files are uploaded without asking for the free space.
+const MAX_UNCHECKED_BYTES: u64 = 64 << 10;
+/// A bound on what a small file adds to the records, besides its path.
+const FILE_RECORD_BYTES: u64 = 160;
+
 /// What is known in advance about whether files fit in the bucket.
 #[derive(Default)]
 pub(super) struct SpaceCheck {
@@ -103,24 +108,24 @@ impl Pass {
     }
 
     /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
-    /// because its packs would fill the bucket.
+    /// because its packs would fill the bucket, or leave no room for the record of the others.
     async fn upload_files(&self, paths: Vec<VaultPath>, space: &mut SpaceCheck) -> Result<Upload<u64>> {
         let mut files = self.run_step(|trees, shared| trees.list_files_to_upload(shared, paths)).await;
-        let total_bytes: u64 = files.iter().map(|(_, fingerprint)| fingerprint.size).sum();
-        let small_count = files.partition_point(|(_, fingerprint)| fingerprint.size <= PACK_BYTES as u64);
+        let total_bytes: u64 = files.iter().map(|(path, fingerprint)| add_overhead(path, fingerprint.size)).sum();
+        let max_unchecked_bytes =
+            if files.len() == 1 { add_overhead(&files[0].0, PACK_BYTES as u64) } else { MAX_UNCHECKED_BYTES };
         let list_paths = |files: &[(VaultPath, Fingerprint)]| files.iter().map(|(path, _)| path.clone()).collect();
-        if small_count == files.len() || add_overhead(total_bytes) <= space.fetch_free_bytes(&self.vault).await {
+        if total_bytes <= max_unchecked_bytes || total_bytes <= space.fetch_free_bytes(&self.vault).await {
             return self.read_files(list_paths(&files), ReadMode::Upload).await;
         }
-        let large_files = files.split_off(small_count);
-        let mut upload = self.read_files(list_paths(&files), ReadMode::Upload).await?;
+        files.sort_by_key(|(_, fingerprint)| fingerprint.size);
         let mut lengths = std::mem::take(&mut space.measured_lengths);
-        let unmeasured: Vec<_> = large_files.iter().filter(|file| !lengths.contains_key(&file.1)).cloned().collect();
+        let unmeasured: Vec<_> = files.iter().filter(|file| !lengths.contains_key(&file.1)).cloned().collect();
         let outputs = self.read_files(list_paths(&unmeasured), ReadMode::Measure).await?.outputs;
         lengths.extend(unmeasured.iter().map(|file| file.1).zip(outputs));
         let (mut free_bytes, mut fitting_paths) = (space.fetch_free_bytes(&self.vault).await, Vec::new());
-        for (path, fingerprint) in large_files {
-            let (mut trees, needed_bytes) = (self.trees.lock(), add_overhead(lengths[&fingerprint]));
+        for (path, fingerprint) in files {
+            let (mut trees, needed_bytes) = (self.trees.lock(), add_overhead(&path, lengths[&fingerprint]));
             match free_bytes.checked_sub(needed_bytes) {
                 _ if !trees.local.items.contains_key(&path) => {}
                 Some(remaining_bytes) => {
@@ -133,19 +138,13 @@ impl Pass {
                 }
             }
         }
-        let rest = self.read_files(fitting_paths, ReadMode::Upload).await?;
-        upload.operations.extend(rest.operations);
-        Ok(Upload {
-            byte_count: upload.byte_count + rest.byte_count,
-            refusal: upload.refusal.or(rest.refusal),
-            ..upload
-        })
+        self.read_files(fitting_paths, ReadMode::Upload).await
     }
 }
 
-/// Adds a bound on the headers and index records of packs with `byte_count` bytes: 4 KiB per MiB.
-fn add_overhead(byte_count: u64) -> u64 {
-    byte_count + byte_count / 256
+/// Adds a bound on the metadata of a file with `byte_count` bytes, of which its packs take 4 KiB per MiB.
+fn add_overhead(path: &VaultPath, byte_count: u64) -> u64 {
+    byte_count + byte_count / 256 + FILE_RECORD_BYTES + path.as_bytes().len() as u64
 }
 
 impl Trees {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bucketlog_client::{Error as ClientError, ErrorKind};
+use bucketlog_client::{Error as ClientError, ErrorKind, StoreError};
 use bucketlog_vault::files::{FileError, SyncReport, SyncSession, Transfer, Vault, VaultPath};
 use serde_json::json;
 use tokio::time::sleep;
@@ -39,7 +39,10 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
                 scan_interval = (start.elapsed() * SCAN_INTERVAL_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
             }
             Ok(report) => {
-                print_report(context, &report)?;
+                // The output may be a file on a full disk.
+                if let Err(error) = print_report(context, &report) {
+                    print_diagnostic(&format!("warning: {error:#}"));
+                }
                 idle_report = Some(SyncReport { skipped: report.skipped, ..SyncReport::default() });
             }
             Err(error) if is_transient(&error) => {
@@ -64,6 +67,10 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
 /// Returns true for an outage, and for a local disk that is full, absent or inaccessible.
 fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|error: &ClientError| error.kind() == ErrorKind::Unavailable)
+        || matches!(
+            error.downcast_ref(),
+            Some(ClientError::Store(StoreError::File { .. } | StoreError::AfterSave { .. }))
+        )
         || matches!(error.downcast_ref(), Some(FileError::Io { .. }))
 }
 

@@ -122,7 +122,9 @@ pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, k
     let (removed_count, report) = show_progress(vault, "Rewriting", vault.delete_tree(remote)).await?;
     let (mut json, text) = describe_garbage(&report);
     json["removed_count"] = removed_count.into();
-    context.print_result(json, &format!("Removed {} with all versions. {text}", format_count(removed_count, "path")))
+    context
+        .print_result(json, &format!("Removed {} with all versions. {text}", format_count(removed_count, "path")))?;
+    check_garbage(&report)
 }
 
 pub async fn collect_garbage(
@@ -133,11 +135,22 @@ pub async fn collect_garbage(
     includes_unfinished: bool,
 ) -> Result<()> {
     let options = GarbageOptions { path, keep_count, includes_unfinished };
-    let (json, mut text) = describe_garbage(&show_progress(vault, "Rewriting", vault.collect_garbage(&options)).await?);
+    let report = show_progress(vault, "Rewriting", vault.collect_garbage(&options)).await?;
+    let (json, mut text) = describe_garbage(&report);
     if keep_count.is_none() {
         text += "\nAll old versions are kept; `--keep 0` deletes them.";
     }
-    context.print_result(json, &text)
+    context.print_result(json, &text)?;
+    check_garbage(&report)
+}
+
+fn check_garbage(report: &GarbageReport) -> Result<()> {
+    anyhow::ensure!(
+        !report.lacks_quota,
+        "some deleted contents remain stored, because the quota leaves no room to rewrite their packs; delete more or \
+         raise it with `bucketlog fund`, and then repeat the command"
+    );
+    Ok(())
 }
 
 fn describe_garbage(report: &GarbageReport) -> (Value, String) {
@@ -152,14 +165,11 @@ fn describe_garbage(report: &GarbageReport) -> (Value, String) {
             "\nKept {unfinished_pack_count} packs of unfinished uploads; `bucketlog gc --unfinished` deletes them."
         );
     }
-    if lacks_quota {
-        text += "\nSome deleted contents remain, because the quota leaves no room to rewrite their packs; delete more or \
-             raise it with `bucketlog fund`, and then run `bucketlog gc`.";
-    }
     let json = json!({
         "deleted_pack_count": deleted_pack_count,
         "rewritten_bytes": rewritten_bytes,
         "unfinished_pack_count": unfinished_pack_count,
+        "lacks_quota": lacks_quota,
     });
     (json, text)
 }

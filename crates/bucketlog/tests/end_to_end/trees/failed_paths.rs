@@ -121,3 +121,42 @@ fn watch_outlasts_the_end_of_a_term() {
     second.run_script("bucketlog fund --term 1h");
     wait_while_running(&mut command, || second.run_command(&["ls", "note"], b"").status.success());
 }
+
+fn start_devices_with_small_quota() -> (TestCluster, User, User) {
+    let initial_plan = Plan { quota_bytes: 8 << 20, monthly_write_bytes: 1 << 30 };
+    start_devices_with(MarketConfig { initial_plan, ..MarketConfig::for_test_network() })
+}
+
+#[test]
+fn small_files_over_the_quota_stop_no_edit() {
+    let (_cluster, device, _) = start_devices_with_small_quota();
+    device.run_script(
+        "mkdir notes; head -c 7M /dev/urandom > notes/video; bucketlog sync notes tree
+        head -c 2M /dev/urandom | split -b 1000 -a 3 - notes/; echo new > notes/diary
+        expect_exit 1 bucketlog sync notes tree 2> /dev/null; bucketlog ls tree/aaa",
+    );
+    assert_eq!(device.run_script("bucketlog get tree/diary -"), "new");
+}
+
+#[test]
+fn rm_fails_until_the_contents_are_deleted() {
+    let (_cluster, device, _) = start_devices_with_small_quota();
+    device.run_script(
+        "mkdir tree; head -c 600K /dev/urandom > tree/secret; head -c 300K /dev/urandom > tree/other; bucketlog put tree
+        head -c 7130K /dev/urandom > video; bucketlog put video
+        expect_exit 1 bucketlog --json rm tree/secret; grep 'contents remain' stderr
+        expect_exit 1 bucketlog rm tree/secret; grep 'contents remain' stderr
+        bucketlog fund --quota 32MiB; bucketlog rm tree/secret | grep 'Deleted 1 pack'",
+    );
+}
+
+#[test]
+fn watch_outlasts_a_full_output_disk() {
+    let (_cluster, first, second) = start_devices();
+    let mut command = second.build_command(&["sync", "notes", "tree", "--watch"]);
+    let mut command = RunningCommand(command.stdout(fs::File::create("/dev/full").unwrap()).spawn().unwrap());
+    for name in ["notes/first", "notes/second"] {
+        first.run_script(&format!("mkdir -p notes; echo text > {name}; bucketlog sync notes tree"));
+        wait_while_running(&mut command, || second.get_path(name).exists());
+    }
+}

@@ -30,6 +30,8 @@ pub(in crate::files) struct Machine {
     pub has_coarse_times: bool,
     /// True if the file system has neither `RENAME_EXCHANGE` nor `RENAME_NOREPLACE`, like NFS.
     pub lacks_rename_flags: bool,
+    /// True if all directories have the same ID, as on FAT.
+    pub lacks_directory_ids: bool,
     /// A path that exists only because the file system ignores case.
     pub alias: RefCell<Option<PathBuf>>,
     /// True if every item has the mode 777, as on exFAT.

@@ -1,8 +1,10 @@
-//! Disks that are images, ignore case or store no modes.
+//! Disks that are images, ignore case or store no modes or directory IDs.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::rc::Rc;
 
+use super::super::machine::Machine;
 use super::super::oracle::list_tree;
 use super::super::process::{ALL_MESSAGES, Program};
 use super::harness::Devices;
@@ -71,4 +73,33 @@ fn rename_on_a_disk_without_modes_gives_nobody_access() {
         list_tree(&devices.get_path(0, "")).into_values().map(|item| item.1).collect::<Vec<_>>(),
         [0o700, 0o600]
     );
+}
+
+/// Returns a device that has synchronized three files, on a disk without IDs that now lacks the directory.
+fn create_device_with_lost_directory() -> Devices {
+    let devices =
+        Devices { machine: Rc::new(Machine { lacks_directory_ids: true, ..Machine::default() }), ..Devices::new() };
+    ["DCIM/1", "DCIM/2", "vendor"].into_iter().for_each(|name| devices.write_file(0, name, name));
+    devices.run_passes(&[0]);
+    fs::remove_dir_all(devices.get_path(0, "")).unwrap();
+    devices
+}
+
+#[test]
+fn other_disk_with_a_shared_directory_and_file_is_refused() {
+    let devices = create_device_with_lost_directory();
+    ["DCIM/9", "vendor"].into_iter().for_each(|name| devices.write_file(0, name, name));
+    for program in [Program::Sync { is_continuous: false }, Program::Put] {
+        assert!(devices.start_pass(0).continue_with(program).run_steps(ALL_MESSAGES).unwrap().is_err());
+    }
+    devices.run_passes(&[1]);
+    assert_eq!(devices.list_texts(1, ""), ["DCIM/1", "DCIM/2", "vendor"]);
+}
+
+#[test]
+fn incomplete_restore_of_a_lost_directory_causes_no_removal() {
+    let devices = create_device_with_lost_directory();
+    devices.start_pass(0).continue_with(Program::GetPath("DCIM".into())).run_steps(ALL_MESSAGES).unwrap().unwrap();
+    devices.run_passes(&[0]);
+    assert_eq!(devices.list_texts(0, ""), ["DCIM/1", "DCIM/2", "vendor"]);
 }

@@ -1,0 +1,114 @@
+//! A deletion succeeds only when the contents are gone, and always has room.
+
+use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
+
+use crate::support::{FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
+
+#[tokio::test]
+async fn repeated_deletion_finishes_an_interrupted_one() {
+    for append_count in 0.. {
+        let (bucket, path) = (TestBucket::new(), parse_path("secret"));
+        let device = bucket.open_device().await;
+        device.vault.write_file(&path, generate_bytes(16_000), None).await.unwrap();
+        device.log.fail_after(append_count);
+        let is_complete = device.vault.delete_tree(&path).await.is_ok();
+        let result = bucket.reopen_device(device).await.vault.delete_tree(&path).await;
+        assert!(bucket.count_stored_bytes() < RESERVE_BYTES + 16_000, "append_count {append_count}");
+        assert_eq!(matches!(result, Err(FileError::NotFound { .. })), is_complete, "{result:?}");
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn pack_is_deleted_although_another_device_renames_one_of_its_files() {
+    for append_count in 0..5 {
+        let (bucket, path) = (TestBucket::new(), parse_path("tree/secret"));
+        let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+        ["tree/secret", "tree/other"].into_iter().for_each(|name| desktop.write_local(name, generate_bytes(50_000)));
+        desktop.sync_path("tree").await;
+        laptop.log.pause_after(append_count);
+        let rename_file = async {
+            laptop.log.wait_until_paused().await;
+            desktop.run_script("mv tree/other tree/renamed");
+            desktop.log.pause_after(0);
+            // The write names the old pack, and is saved one entry of the deletion later.
+            let advance_deletion = async {
+                desktop.log.wait_until_paused().await;
+                let entry_count = bucket.entries.lock().len();
+                laptop.log.resume();
+                while bucket.entries.lock().len() == entry_count {
+                    tokio::task::yield_now().await;
+                }
+                laptop.log.pause_after(0);
+                desktop.log.resume();
+            };
+            tokio::join!(desktop.sync_path("tree"), advance_deletion);
+            laptop.log.resume();
+        };
+        tokio::join!(laptop.vault.delete_tree(&path), rename_file).0.unwrap();
+        assert!(bucket.entries.lock()[FIRST_PACK as usize].blob.is_empty(), "append_count {append_count}");
+        assert_eq!(laptop.read_remote("tree/renamed").await.len(), 50_000);
+    }
+}
+
+#[tokio::test]
+async fn deletion_includes_removed_conflict_copies() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("diary.md"));
+    let mut copies = Vec::new();
+    for text in ["removed", "kept", "current"] {
+        copies.extend(device.vault.write_file(&path, text, None).await.unwrap().conflicts);
+    }
+    device.vault.remove_tree(&copies[0].copy).await.unwrap();
+    device.vault.delete_tree(&path).await.unwrap();
+    assert!(matches!(device.vault.list_history(&copies[0].copy).await, Err(FileError::NotFound { .. })));
+    assert_eq!(device.vault.read_file(&copies[1].copy, None).await.unwrap(), b"kept");
+}
+
+#[tokio::test]
+async fn removals_leave_the_reserve_to_a_deletion() {
+    let device = TestBucket::new().open_device().await;
+    device.log.control.send_modify(|control| control.quota_bytes = Some(MIB));
+    device.write_local("tree/large", generate_bytes(MIB / 2));
+    device.run_script("touch tree/a tree/b");
+    device.sync_path("tree").await;
+    let fill_bucket = async || {
+        for blob_length in [10_000, 10] {
+            while device.log.append_blob(generate_bytes(blob_length).into()).await.is_ok() {}
+        }
+    };
+    fill_bucket().await;
+    device.run_script("rm tree/a");
+    drop(device.vault.sync_directory(&device.get_path("tree"), &parse_path("tree")).await);
+    drop(device.vault.remove_tree(&parse_path("tree/b")).await);
+    fill_bucket().await;
+    assert_eq!(device.vault.delete_tree(&parse_path("tree/large")).await.unwrap().1.deleted_pack_count, 1);
+}
+
+#[tokio::test]
+async fn deletion_works_after_a_collection_has_closed_the_pages_of_the_last_compaction() {
+    let bucket = TestBucket::new();
+    let (first, second) = (bucket.open_device().await, bucket.open_device().await);
+    // The rows exceed one page, so a deletion leaves the first page unchanged.
+    (0..5000).for_each(|index| first.write_local(&format!("tree/{index:0250}"), ""));
+    first.write_local("tree/secret", "");
+    first.put_path("tree").await;
+    let options = GarbageOptions { includes_unfinished: true, ..GarbageOptions::default() };
+    first.log.pause_after(1);
+    let close_page = async {
+        first.log.wait_until_paused().await;
+        second.log.pause_after(0);
+        second.vault.collect_garbage(&options).await.unwrap();
+    };
+    let store_compaction = async {
+        let resume_first = async {
+            second.log.wait_until_paused().await;
+            first.log.resume();
+        };
+        tokio::join!(first.vault.collect_garbage(&options), resume_first).0.unwrap();
+        second.log.resume();
+    };
+    tokio::join!(close_page, store_compaction);
+    first.vault.delete_tree(&parse_path("tree/secret")).await.unwrap();
+}
