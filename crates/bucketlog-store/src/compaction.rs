@@ -3,10 +3,11 @@
 //! A record keeps its position, so the index does not change, and replaying the remaining records gives the same
 //! state. A record is removed only after the record that supersedes it is durable.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
@@ -17,12 +18,15 @@ use crate::journal::frame::{HEADER_BYTES, Header, Location};
 use crate::journal::scan::{ScanItem, scan_journal};
 use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
-use crate::progress::is_disk_full;
+use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
+use crate::segment_check::SegmentChecks;
 use crate::store::Shared;
 
 /// Lets a burst of deletions finish before compaction starts.
 const START_DELAY: Duration = Duration::from_millis(250);
+/// How long other segments are preferred to one whose compaction has failed.
+const FAILURE_DELAY: Duration = Duration::from_secs(30);
 /// A compacted file up to this length is merged when a neighbor is compacted, so that its tables take little space.
 const MAX_MERGED_FILE_BYTES: u64 = 8 * MIN_FILE_BYTES;
 
@@ -32,11 +36,15 @@ pub(crate) struct JournalCompactor {
     /// Held during each step. The value is true if the last selection found a segment.
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
+    pub checks: Mutex<SegmentChecks>,
+    /// The time of each recent failure, by the segment's start.
+    failure_times: Mutex<BTreeMap<u64, Instant>>,
 }
 
 impl Store {
     /// Compacts the journal until no compaction is due, as the store otherwise does in the background. Blocks.
     pub fn compact_journal(&self) -> Result<(), StorageError> {
+        self.shared.journal_compactor.failure_times.lock().clear();
         while self.shared.run_compaction_step()? {}
         Ok(())
     }
@@ -45,7 +53,11 @@ impl Store {
 impl Shared {
     pub fn run_journal_compactions(&self) {
         let signal = &self.journal_compactor.signal;
-        while signal.wait_for_work_or(self.get_time_mark_interval()) && signal.wait_for(START_DELAY) {
+        let get_timeout = || match self.journal_compactor.failure_times.lock().is_empty() {
+            true => self.get_time_mark_interval(),
+            false => self.get_time_mark_interval().min(FAILURE_DELAY),
+        };
+        while signal.wait_for_work_or(get_timeout()) && signal.wait_for(START_DELAY) {
             let result = std::iter::repeat_with(|| self.run_compaction_step()).find(|step| !matches!(step, Ok(true)));
             if let Some(Err(error)) = result.filter(|_| self.journal.progress.check_failure().is_ok()) {
                 tracing::warn!(%error, "cannot compact the journal");
@@ -62,7 +74,7 @@ impl Shared {
         let journal = &self.journal;
         journal.progress.check_failure()?;
         self.update_time_marks()?;
-        if self.release_deleted_entries()? || self.remove_expired_anchors()? {
+        if self.check_next_segment()? || self.release_deleted_entries()? || self.remove_expired_anchors()? {
             return Ok(true);
         }
         if let Some((log_end, log)) = self.find_expired_log() {
@@ -70,7 +82,11 @@ impl Shared {
             return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
-        let sizes = journal.segments.list_sizes(journal.get_end());
+        let mut sizes = journal.segments.list_sizes(journal.get_end());
+        let mut failure_times = self.journal_compactor.failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < FAILURE_DELAY);
+        sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
+        drop(failure_times);
         let positions = self.state.global.read().summary.usage.select_segment(&self.config, &sizes, *is_running);
         *is_running = positions.is_some();
         let Some(positions) = positions else {
@@ -84,16 +100,22 @@ impl Shared {
             None => journal.end_segment()?,
         }
         let end = journal.segments.find_next_start(start).expect("a later segment exists");
-        // A file that cannot be opened is left as it is, because the error may be temporary.
+        // A file that is missing or has no intact table is left as it is.
+        let is_damaged = |start| journal.segments.open_reader(start).is_err_and(|error| is_data_unreadable(&error));
         let is_readable = |positions: &Range<u64>| {
             let starts = std::iter::successors(Some(positions.start), |&start| journal.segments.find_next_start(start));
-            starts.take_while(|start| *start < positions.end).all(|start| journal.segments.open_reader(start).is_ok())
+            starts.take_while(|start| *start < positions.end).all(|start| !is_damaged(start))
         };
         let merged = journal.segments.add_small_neighbors(start..end, MAX_MERGED_FILE_BYTES);
         let positions = Some(merged).filter(is_readable).unwrap_or(start..end);
         let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
         let file_bytes = if is_readable(&positions) {
-            self.compact_segments(positions.clone())?
+            self.compact_segments(positions.clone()).inspect_err(|error| {
+                if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
+                    self.journal_compactor.failure_times.lock().insert(start, Instant::now());
+                    self.journal_compactor.signal.request_work();
+                }
+            })?
         } else {
             tracing::error!(start, "a journal segment is unreadable, and is not compacted");
             end - start
@@ -125,8 +147,13 @@ impl Shared {
         let (seed, mut retention) = (self.journal.seed, Retention::new(self));
         scan_journal(&self.journal.segments, seed, start..end, |item| {
             self.journal.progress.check_failure()?;
-            let (kind, location, body) = match item {
-                ScanItem::Record { kind, location, body } => (kind, location, body),
+            let (position, retained) = match item {
+                ScanItem::Record { kind, location, body } => {
+                    (location.position, retention.retain_record(kind, location.position, body)?)
+                }
+                ScanItem::DamagedEntries { position, prefix } => {
+                    (position, retention.retain_damaged_entry(position, prefix)?)
+                }
                 // A later replay must find the gap too, and needs its bytes to attribute it to a bucket.
                 ScanItem::Gap(range) => {
                     retention.handle_replay_start();
@@ -135,11 +162,12 @@ impl Shared {
                     let bytes = if is_examined { self.journal.read_bytes(location)? } else { None };
                     return Ok(writer.append_bytes(range.start - start, bytes.as_deref().unwrap_or(&[0xff]))?);
                 }
+                ScanItem::UnreadableEntries(error) => return Err(error.into()),
                 ScanItem::Compacted => return Ok(()),
             };
-            let Some((kind, body)) = retention.retain_record(kind, location.position, body)? else { return Ok(()) };
-            let offset = location.position - start;
-            writer.append_bytes(offset, &Header::new(kind, &body).to_bytes(seed, location.position))?;
+            let Some((kind, body)) = retained else { return Ok(()) };
+            let offset = position - start;
+            writer.append_bytes(offset, &Header::new(kind, &body).to_bytes(seed, position))?;
             Ok(writer.append_bytes(offset + HEADER_BYTES as u64, &body)?)
         })?;
         Ok(writer.finish(end - start)?)

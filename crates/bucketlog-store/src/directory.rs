@@ -62,6 +62,11 @@ impl DiskIdentity {
         xxhash_rust::xxh3::xxh3_64(&self.secret)
     }
 
+    /// Returns the start of the IDs that this data directory gives to its extra directories.
+    pub fn get_disk_id_prefix(&self) -> String {
+        format!("{:016x}-", siphasher::sip::SipHasher::new().hash(&self.secret))
+    }
+
     fn read(path: &Path, offset: usize) -> io::Result<Option<Self>> {
         let mut bytes: EncodedIdentity = [0; _];
         match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset as u64)) {
@@ -131,16 +136,21 @@ impl Directory {
         self.path.join("index")
     }
 
+    /// Checks the `identity` file, if it is intact, against `config`, and returns it. Changes nothing.
+    pub fn check_identity(&self, config: &StoreConfig) -> Result<Option<DiskIdentity>, OpenError> {
+        let identity = DiskIdentity::read(&self.path.join("identity"), 0)?;
+        identity.iter().try_for_each(|identity| identity.check_owner(config))?;
+        Ok(identity)
+    }
+
     /// Reads the identity from any intact copy or creates one, checks it against `config`, and restores its file.
     pub fn load_identity(&self, config: &StoreConfig, segments: &Segments) -> Result<DiskIdentity, OpenError> {
         let path = self.path.join("identity");
-        let file_copy = DiskIdentity::read(&path, 0)?;
+        let file_copy = self.check_identity(config)?;
         let starts = segments.list_starts();
         let read_copy = |&start| DiskIdentity::read(&segments.get_path(start), HEADER_BYTES).transpose();
         let segment_copy = starts.iter().rev().find_map(read_copy).transpose()?;
-        for copy in file_copy.iter().chain(&segment_copy) {
-            copy.check_owner(config)?;
-        }
+        segment_copy.iter().try_for_each(|copy| copy.check_owner(config))?;
         let identity = match segment_copy.or(file_copy) {
             Some(identity) => {
                 if file_copy.unwrap_or(identity).version < FORMAT_VERSION {

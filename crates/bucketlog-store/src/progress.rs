@@ -72,9 +72,23 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Returns true if a read failed because of the stored data, and not because of a limit such as `EMFILE`.
+/// Returns true if a read found the stored data missing or malformed. A failure of the read itself, such as `EIO` or
+/// `EMFILE`, shows nothing about the data.
 pub(crate) fn is_data_unreadable(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
-        || error.raw_os_error() == Some(nix::libc::EIO)
+}
+
+/// Returns true for the error of both a bad sector and an unreachable disk. The caller may use another copy of the data,
+/// but must not discard this one.
+pub(crate) fn is_device_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(nix::libc::EIO)
+}
+
+/// Returns `None` if the data of `result` is damaged or absent, and an error if reading it failed.
+pub(crate) fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Io(error)) if !is_data_unreadable(&error) => Err(error.into()),
+        result => Ok(result.ok()),
+    }
 }

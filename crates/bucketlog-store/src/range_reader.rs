@@ -13,7 +13,7 @@ use crate::index::pages::{PAGE_LENGTH, PageBuilder, decode_slot};
 use crate::index::{BucketKey, EntryRow, IndexedEntry, Key, Tree, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
-use crate::progress::build_input_error;
+use crate::progress::{build_input_error, is_device_error};
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, decode_entry};
 use crate::state::State;
 use crate::store::Shared;
@@ -119,7 +119,11 @@ impl Shared {
             .skip(1)
             .filter(|span| !self.is_scan(span))
             .for_each(|span| self.journal.prefetch_bytes(span.location));
-        let read_bytes = |location| self.journal.read_bytes(location).map(|bytes| bytes.map(Bytes::from));
+        let read_bytes = |location| match self.journal.read_bytes(location) {
+            // The record stays in the journal until a peer's copy has replaced it.
+            Err(error) if is_device_error(&error) => Ok(None),
+            result => result.map(|bytes| bytes.map(Bytes::from)),
+        };
         let mut entries = Vec::with_capacity(rows.len());
         for span in spans {
             // The cached read reports any error.

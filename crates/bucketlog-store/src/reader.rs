@@ -14,7 +14,7 @@ use crate::Store;
 use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Table, Varint, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
-use crate::progress::build_input_error;
+use crate::progress::{build_input_error, ignore_damage};
 use crate::record::{UpdateRecord, decode_entry};
 use crate::store::Shared;
 
@@ -156,18 +156,25 @@ impl Store {
         entry_id: &Digest,
     ) -> Result<Option<(StoredCheckpoint, EntryProof)>, StorageError> {
         let (shared, bucket_key) = (&*self.shared, self.shared.hasher.hash_bucket(bucket));
-        for (index, log_start) in shared.list_log_starts(bucket)?.into_iter().enumerate().rev() {
+        let prove_in_log = |index: usize, log_start: u64| {
             let log_key = bucket_key.to_log_key(log_start);
-            let Some((sequence, _)) = shared.find_entry_row(log_key, entry_id)? else { continue };
+            let Some((sequence, _)) = shared.find_entry_row(log_key, entry_id)? else { return Ok(None) };
             let stored = match index {
                 0 => self.find_earliest_checkpoint(bucket, sequence)?,
                 _ => self.find_checkpoint_in_log(bucket, log_key, sequence)?,
             };
-            let Some(stored) = stored else { continue };
+            let Some(stored) = stored else { return Ok(None) };
             let byte_offset = shared.get_entry_row(bucket, log_key, sequence)?.byte_offset;
             let get_node = |node| shared.get_node(bucket, log_key, node);
             let path = prove_inclusion(sequence, stored.signed.checkpoint.size, get_node)?;
-            return Ok(Some((stored, EntryProof { sequence, byte_offset, path })));
+            Ok(Some((stored, EntryProof { sequence, byte_offset, path })))
+        };
+        for (index, log_start) in shared.list_log_starts(bucket)?.into_iter().enumerate().rev() {
+            let result = prove_in_log(index, log_start);
+            // An expired log may be partly removed.
+            if let Some(proof) = if index == 0 { result? } else { ignore_damage(result)?.flatten() } {
+                return Ok(Some(proof));
+            }
         }
         Ok(None)
     }
@@ -355,7 +362,7 @@ impl Shared {
             Ok(record) => record.checkpoint.map(|signed| StoredCheckpoint { signed: signed.into_owned(), position }),
             // A log ends with a pack if the update after it was lost.
             Err(error @ StorageError::Damaged(_)) => {
-                self.try_load_pack(location).map_err(|_| error)?.record.checkpoints.last().cloned()
+                ignore_damage(self.try_load_pack(location))?.ok_or(error)?.record.checkpoints.last().cloned()
             }
             Err(error) => return Err(error),
         };

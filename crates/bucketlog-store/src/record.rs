@@ -10,11 +10,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, Horizon, SignedCheckpoint};
-use bucketlog_protocol::storage::BucketInfo;
+use bucketlog_protocol::Pending;
+use bucketlog_protocol::storage::{BucketInfo, StagedId};
 use bytes::Bytes;
 
 use crate::index::{BlobState, varint};
-use crate::journal::frame::{HEADER_BYTES, Location};
+use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 
 /// The length of an `Entry` record without blob and signature: the frame, an [`EntryHeader`] and the blob's length.
 pub(crate) const EMPTY_ENTRY_RECORD_BYTES: u32 = HEADER_BYTES as u32 + 117 + 4;
@@ -64,6 +65,11 @@ impl UpdateRecord<'_> {
         self.previous_size = size;
     }
 
+    /// Returns the log's size after the update.
+    pub fn get_end_size(&self) -> u64 {
+        if self.is_log_deleted { 0 } else { self.previous_size.saturating_add(self.entries.len() as u64) }
+    }
+
     pub fn is_pending_only(&self) -> bool {
         self.info.is_none() && self.entries.is_empty() && self.checkpoint.is_none()
     }
@@ -104,6 +110,21 @@ pub(crate) struct RepairRecord {
     pub sequence: u64,
     pub id: Digest,
     pub location: Location,
+}
+
+/// Lists the `Entry` records to which a record of `kind` refers.
+pub(crate) fn list_entry_locations(kind: RecordKind, body: &[u8]) -> Option<Vec<Location>> {
+    match kind {
+        RecordKind::Update => {
+            let record: UpdateRecord = borsh::from_slice(body).ok()?;
+            let pending = record.pending.and_then(|bytes| borsh::from_slice::<Pending>(&bytes).ok());
+            let staged_ids = pending.iter().flat_map(|pending| pending.list_staged());
+            let staged = staged_ids.map(|&StagedId { position, length }| Location { position, length });
+            Some(record.entries.iter().map(|entry| entry.location).chain(staged).collect())
+        }
+        RecordKind::Repair => Some(vec![borsh::from_slice::<RepairRecord>(body).ok()?.location]),
+        _ => None,
+    }
 }
 
 /// New values by key. `None` deletes the key.

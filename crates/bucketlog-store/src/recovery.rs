@@ -7,7 +7,6 @@ use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
-use foldhash::HashMap;
 
 use crate::StoreConfig;
 use crate::directory::{Directory, DiskIdentity, Marker};
@@ -17,10 +16,10 @@ use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
 use crate::journal::segments::Segments;
 use crate::loss::DamagedRecord;
+use crate::outline::JournalOutline;
 use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
-use crate::run_replay::RunLocations;
 use crate::runs::RunRecord;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
@@ -32,9 +31,11 @@ pub(crate) struct Recovery<'a> {
     pub end: u64,
     pub hasher: KeyHasher,
     pub seed: u64,
-    /// For each bucket, the positions of the references whose pack is missing.
-    broken_references: HashMap<BucketId, Vec<u64>>,
-    pub run_locations: Option<RunLocations>,
+    pub outline: JournalOutline,
+    /// The buckets whose logs end before some of their records, because an earlier one is lost.
+    pub truncated_buckets: Vec<BucketId>,
+    /// The gaps in the replayed part of the journal, reported or not.
+    pub gaps: Vec<Range<u64>>,
     pub segments: &'a Segments,
 }
 
@@ -90,21 +91,35 @@ fn replay_journal<'a>(
         end: start,
         hasher,
         seed,
-        broken_references: HashMap::default(),
-        run_locations: None,
+        outline: JournalOutline::scan_records(segments, seed, start)?,
+        truncated_buckets: Vec::new(),
+        gaps: Vec::new(),
         segments,
     };
     recovery.end = scan_journal(segments, seed, start..u64::MAX, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
             ScanItem::Record { location, .. } => recovery.add_gap(location.position..location.get_end()),
-            ScanItem::Gap(range) => recovery.add_gap(range),
+            ScanItem::Gap(range) => {
+                recovery.gaps.push(range.clone());
+                recovery.add_gap(range);
+            }
+            ScanItem::UnreadableEntries(error) => tracing::warn!(%error, "entries are unreadable"),
+            ScanItem::DamagedEntries { .. } => (),
             ScanItem::Compacted => recovery.state.global.get_mut().summary.has_gaps = true,
         }
         Ok(())
     })?;
     let gaps = recovery.state.global.get_mut().summary.unreported_gaps.clone();
-    let effect = recovery.attribute_gaps(&gaps)?;
+    if gaps.iter().any(|gap| gap.start < start) {
+        // An interrupted rebuild flushed it, or an earlier release did so for a pack of a log that was deleted later.
+        return Err(StorageError::Damaged("the index lists a gap that no start has reported".into()));
+    }
+    let mut effect = recovery.attribute_gaps(&gaps)?;
+    // If the lost update deleted a log, the index still has that log.
+    let has_truncation = effect.buckets.iter().any(|bucket| recovery.outline.has_truncation(bucket));
+    recovery.truncated_buckets = recovery.list_truncated_buckets()?;
+    effect.buckets.extend(&recovery.truncated_buckets);
     if let Some(first_gap) = gaps.first() {
         let (gap_count, buckets, is_attributed) = (gaps.len(), &effect.buckets, !effect.is_unknown);
         tracing::error!(gap_count, ?first_gap, ?buckets, is_attributed, "journal records are damaged or missing");
@@ -113,8 +128,9 @@ fn replay_journal<'a>(
     markers
         .chain(effect.is_unknown.then_some(Marker::LostState))
         .try_for_each(|marker| directory.set_marker(marker))?;
-    if start > 0 && segments.has_compacted() && (effect.is_unknown || effect.has_replacement) {
-        // If the lost record is a pack or a run, the flushed rows point to records that compaction has removed since.
+    let may_lack_replacement = effect.is_unknown || effect.has_replacement || !recovery.truncated_buckets.is_empty();
+    if start > 0 && (has_truncation || (segments.has_compacted() && may_lack_replacement)) {
+        // If a pack or a run is lost or abandoned, the flushed rows point to records that compaction has removed since.
         return Err(StorageError::Damaged("a record after the index's end is lost".into()));
     }
     let row_bytes = recovery.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum();
@@ -145,6 +161,18 @@ pub(crate) fn read_record<T: BorshDeserialize>(
 }
 
 impl Recovery<'_> {
+    fn list_truncated_buckets(&self) -> Result<Vec<BucketId>, StorageError> {
+        let mut buckets = Vec::new();
+        for (bucket, expected_size) in self.outline.list_sizes() {
+            let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
+            if let Some(size) = head.map(|head| head.end.frontier.size()).filter(|size| *size < expected_size) {
+                tracing::error!(%bucket, size, expected_size, "a lost journal record has truncated a log");
+                buckets.push(bucket);
+            }
+        }
+        Ok(buckets)
+    }
+
     /// Returns false if the record's effect is lost.
     fn replay_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> Result<bool, StorageError> {
         macro_rules! decode_body {
@@ -168,8 +196,10 @@ impl Recovery<'_> {
             RecordKind::PackReference => self.replay_pack_reference(decode_body!(), location.position)?,
             RecordKind::Run => {
                 let record: RunRecord = decode_body!();
-                self.skip_runs(record.bucket, record.get_sequences().start, location.position)?;
-                self.replay_run(record, location)?;
+                if !self.outline.is_abandoned(&record.bucket, location.position, record.get_sequences().end) {
+                    self.skip_runs(record.bucket, record.get_sequences().start)?;
+                    self.replay_run(record, location)?;
+                }
             }
             RecordKind::Repair => self.replay_repair(decode_body!())?,
             RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
@@ -189,11 +219,14 @@ impl Recovery<'_> {
         Ok(true)
     }
 
-    /// Applies `record` if it continues the bucket's state, and returns whether it does.
+    /// Applies `record` if it continues the bucket's state. Returns false if it neither does nor is abandoned.
     fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
+        if self.outline.is_abandoned(&record.bucket, location.position, record.get_end_size()) {
+            return Ok(true);
+        }
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
         let required_size = if record.is_log_deleted { 0 } else { record.previous_size };
-        let stored_head = self.skip_runs(record.bucket, required_size, location.position)?;
+        let stored_head = self.skip_runs(record.bucket, required_size)?;
         let stripe = self.state.get_stripe(bucket_key);
         let is_new = stored_head.is_none();
         let build_head = |info: &BucketInfo| Head {
@@ -209,12 +242,6 @@ impl Recovery<'_> {
             }
             record.skip_entries_below(head.end.frontier.size());
         }
-        if record.is_log_deleted
-            && let Some(positions) = self.broken_references.remove(&record.bucket)
-        {
-            // Compaction removes a deleted log's packs and references in any order.
-            self.state.global.write().summary.unreported_gaps.retain(|gap| !positions.contains(&gap.start));
-        }
         if record.is_pending_only() {
             stripe.write().apply_pending(record.bucket, record.pending);
             return Ok(true);
@@ -229,7 +256,10 @@ impl Recovery<'_> {
     fn replay_pack(&mut self, record: &PackRecord, location: Location) -> Result<(), StorageError> {
         let (bucket_key, sequences) = (self.hasher.hash_bucket(&record.bucket), record.get_sequences());
         let Some(head) = self.state.load_head(&self.tree, bucket_key, record.bucket)? else { return Ok(()) };
-        if head.prefix.log_start == record.log_start && head.end.frontier.size() >= sequences.end {
+        if head.prefix.log_start == record.log_start
+            && head.end.frontier.size() >= sequences.end
+            && !self.outline.is_abandoned(&record.bucket, location.position, sequences.end)
+        {
             let log_key = head.prefix.get_log_key(bucket_key);
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
             self.state.get_stripe(log_key).write().apply_pack(log_key, record, location, &rows);
@@ -242,8 +272,11 @@ impl Recovery<'_> {
     /// Appends the rest of a pack, if `reference`, which is at `position`, continues the bucket's state.
     fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
+        if self.outline.is_abandoned(&bucket, position, previous_size.0.saturating_add(1)) {
+            return Ok(());
+        }
         let bucket_key = self.hasher.hash_bucket(&bucket);
-        let head = self.skip_runs(bucket, previous_size.0, position)?;
+        let head = self.skip_runs(bucket, previous_size.0)?;
         let Some(head) = head.filter(|head| head.is_followed_by(previous_size.0, previous_round.0)) else {
             return Ok(());
         };
@@ -256,13 +289,14 @@ impl Recovery<'_> {
             return self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location);
         }
         // A run may have replaced the pack.
-        let head = self.skip_runs(bucket, previous_size.0.saturating_add(1), position)?;
+        let head = self.skip_runs(bucket, previous_size.0.saturating_add(1))?;
         if head.is_some_and(|head| head.end.frontier.size() > previous_size.0) {
             return Ok(());
         }
-        // The gap is one byte long and is not merged with another, so that it can be withdrawn.
-        self.state.global.get_mut().summary.unreported_gaps.push(position..position + 1);
-        self.broken_references.entry(bucket).or_default().push(position);
+        // Compaction removes a deleted log's packs and references in any order.
+        if !self.outline.is_log_deleted_after(&bucket, position) {
+            self.state.global.get_mut().summary.unreported_gaps.push(position..position + 1);
+        }
         Ok(())
     }
 

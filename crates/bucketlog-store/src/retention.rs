@@ -107,6 +107,15 @@ impl<'a> Retention<'a> {
         })
     }
 
+    /// Keeps the header of a deleted blob, which its ID authenticates whatever else of its record is damaged.
+    pub fn retain_damaged_entry(&self, position: u64, prefix: &[u8]) -> Result<Retained<'static>, StorageError> {
+        let Ok((header, _blob_length)) = borsh::from_slice::<(EntryHeader, u32)>(prefix) else { return Ok(None) };
+        let found = self.shared.find_entry_row(self.shared.get_log_key(&header.bucket)?, &header.id())?;
+        let row = found.as_ref().and_then(|(_, entry)| entry.as_row());
+        let is_needed = row.is_some_and(|row| row.location.position == position && row.blob.deleted_by.is_some());
+        Ok(is_needed.then(|| (RecordKind::Entry, encode(&(header, &[] as &[u8])).into())))
+    }
+
     /// Makes the next packed updates leave references again, because replay may not see the earlier ones.
     pub fn handle_replay_start(&mut self) {
         self.referenced_packs.clear();

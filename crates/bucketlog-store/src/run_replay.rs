@@ -1,9 +1,8 @@
 //! Replays logs from which compaction has removed the updates of collapsed runs.
 //!
-//! A run's record follows the updates that come after the run in the log. So when replay first meets a hole, it scans the
-//! rest of the journal for run records, and applies each as soon as a log needs it.
+//! A run's record follows the updates that come after the run in the log. So replay takes the runs from its
+//! [first pass](crate::outline), and applies each as soon as a log needs it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketlog_proof::BucketId;
@@ -12,13 +11,9 @@ use foldhash::HashMap;
 
 use crate::index::Head;
 use crate::journal::frame::{Location, RecordKind};
-use crate::journal::scan::{ScanItem, scan_journal};
 use crate::pack::PackRecord;
 use crate::recovery::{Recovery, read_record};
 use crate::runs::{PreparedRun, RunRecord};
-
-/// For each bucket and `log_start`, the end and the location of the latest run at each first sequence number.
-pub(crate) type RunLocations = HashMap<(BucketId, Option<u64>), BTreeMap<u64, (u64, Location)>>;
 
 impl Recovery<'_> {
     /// Applies `record` unless its log ends before it, or a later run has replaced it.
@@ -51,13 +46,8 @@ impl Recovery<'_> {
         )
     }
 
-    /// Extends the bucket's log toward `size` entries with runs whose records follow `position`, and returns its head.
-    pub fn skip_runs(
-        &mut self,
-        bucket: BucketId,
-        size: u64,
-        position: u64,
-    ) -> Result<Option<Head<'static>>, StorageError> {
+    /// Extends the bucket's log toward `size` entries with runs whose records follow, and returns its head.
+    pub fn skip_runs(&mut self, bucket: BucketId, size: u64) -> Result<Option<Head<'static>>, StorageError> {
         let mut previous_size = None;
         loop {
             let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
@@ -66,36 +56,14 @@ impl Recovery<'_> {
             else {
                 return Ok(None);
             };
-            if log_size >= size || previous_size.replace(log_size) == Some(log_size) || !self.segments.has_compacted() {
+            if log_size >= size || previous_size.replace(log_size) == Some(log_size) {
                 return Ok(head);
             }
-            if self.run_locations.is_none() {
-                self.run_locations = Some(self.scan_runs(position)?);
-            }
-            let runs = self.run_locations.as_ref().and_then(|locations| locations.get(&(bucket, log_start)));
-            let run = runs.and_then(|runs| runs.range(..=log_size).next_back()).filter(|(_, (end, _))| *end > log_size);
-            if let Some((_, &(_, location))) = run
+            if let Some(location) = self.outline.find_run(&bucket, log_start, log_size)
                 && let Some(record) = read_record(self.segments, self.seed, RecordKind::Run, location)?
             {
                 self.replay_run(record, location)?;
             }
         }
-    }
-
-    fn scan_runs(&self, position: u64) -> Result<RunLocations, StorageError> {
-        let mut locations = RunLocations::default();
-        scan_journal(self.segments, self.seed, position..u64::MAX, |item| {
-            if let ScanItem::Record { kind: RecordKind::Run, location, body } = item
-                && let Ok(record) = borsh::from_slice::<RunRecord>(body)
-                && let sequences = record.get_sequences()
-                && !sequences.is_empty()
-            {
-                let runs = locations.entry((record.bucket, record.log_start)).or_default();
-                runs.extract_if(sequences.clone(), |_, _| true).count();
-                runs.insert(sequences.start, (sequences.end, location));
-            }
-            Ok(())
-        })?;
-        Ok(locations)
     }
 }

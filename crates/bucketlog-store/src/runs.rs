@@ -13,7 +13,7 @@ use crate::index::pages::PageBuilder;
 use crate::index::{BucketKey, Head, IndexedEntry, Key, Tree, Varint, decode_row};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::segments::Segments;
-use crate::progress::build_input_error;
+use crate::progress::{build_input_error, ignore_damage};
 use crate::state::State;
 use crate::store::Shared;
 use crate::stripe::Stripe;
@@ -206,10 +206,11 @@ impl Store {
             // The earliest checkpoint of the preceding entries answers their disputes, and during a copy the latest one
             // answers challenges. So their peaks stay.
             let previous = bounds.sequences.start.checked_sub(1);
-            let earliest = previous.and_then(|sequence| self.find_checkpoint_in_log(bucket, log_key, sequence).ok()?);
+            let earliest = previous.map_or(Ok(None), |sequence| self.find_checkpoint_in_log(bucket, log_key, sequence));
+            let earliest = ignore_damage(earliest)?.flatten();
             let sizes = earliest.map(|stored| stored.signed.checkpoint.size).into_iter().chain([head.checkpoint.size]);
             for size in sizes.filter(|size| bounds.splits_at(*size)) {
-                let frontier = Frontier::load(size, |node| shared.get_node(bucket, log_key, node));
+                let frontier = ignore_damage(Frontier::load(size, |node| shared.get_node(bucket, log_key, node)))?;
                 nodes.extend(frontier.iter().flat_map(Frontier::list_peaks));
             }
         }

@@ -6,6 +6,7 @@ use bucketlog_protocol::{LogReader, StorageError};
 
 use crate::Store;
 use crate::index::{Key, Table, decode_row};
+use crate::progress::is_device_error;
 
 const BUCKET_PAGE_LENGTH: usize = 256;
 const MAX_READ_BYTES: u64 = 1 << 20;
@@ -32,13 +33,19 @@ pub struct ScrubStep {
 
 impl Store {
     /// Verifies about `max_bytes` of entries, and each of their buckets' latest checkpoint. A pass ends with the
-    /// index. Blocks.
+    /// index. The other records of as many journal bytes are checked in the background. Blocks.
     pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
+        self.shared.scrub_segments(max_bytes);
         let (mut step, mut page) = (ScrubStep::default(), Vec::new().into_iter());
         loop {
             if let Some((bucket, sequence)) = &mut cursor.current {
-                if !self.scrub_bucket(bucket, sequence, &mut step, max_bytes)? {
-                    return Ok(step);
+                match self.scrub_bucket(bucket, sequence, &mut step, max_bytes) {
+                    Ok(false) => return Ok(step),
+                    Err(StorageError::Io(error)) if is_device_error(&error) => {
+                        tracing::error!(%error, %bucket, "cannot scrub a bucket");
+                        step.byte_count = step.byte_count.max(max_bytes.min(MAX_READ_BYTES));
+                    }
+                    result => _ = result?,
                 }
                 *cursor = ScrubCursor { previous_bucket: Some(*bucket), current: None };
             }

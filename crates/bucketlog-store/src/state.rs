@@ -23,9 +23,6 @@ use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
 use crate::usage::JournalUsage;
 
-/// Older boots are forgotten, so their positions count as not covered.
-const MAX_BOOT_COUNT: usize = 4096;
-
 pub(crate) struct State {
     /// In the order of their buckets' keys.
     pub stripes: Vec<RwLock<Stripe>>,
@@ -51,6 +48,7 @@ pub(crate) struct GlobalState {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GlobalSummary {
     pub metadata: BTreeMap<String, Vec<u8>>,
+    /// Every boot, because a peer or the ledger can show a signature of any age.
     pub boots: VecDeque<Boot>,
     pub anchors: AnchorState,
     /// Gaps that replay has found, and that no boot record has listed since.
@@ -227,14 +225,25 @@ impl GlobalState {
         if let Some(previous_boot) = boots.back_mut() {
             previous_boot.end = Some(record.previous_end);
         }
-        if boots.len() == MAX_BOOT_COUNT {
-            boots.pop_front();
-        }
         boots.push_back(Boot { boot_id: record.boot_id, end: None });
         // Both lists are in journal order.
         unreported_gaps.retain(|gap| {
             let later_index = record.reported_gaps.partition_point(|reported| reported.end < gap.end);
             record.reported_gaps.get(later_index).is_none_or(|reported| reported.start > gap.start)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn boot_is_kept_after_many_failed_starts() {
+        let mut state = GlobalState { summary: GlobalSummary::default(), memtables: Memtables::default() };
+        for boot_id in 0..10_000 {
+            state.apply_boot(&BootRecord { boot_id, previous_end: boot_id.into(), reported_gaps: Vec::new() });
+        }
+        assert_eq!(state.summary.boots.front().map(|boot| (boot.boot_id, boot.end)), Some((0, Some(1))));
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::compaction::JournalCompactor;
 use crate::directory::{Directory, Marker};
-use crate::disks::open_disks;
+use crate::disks::Disks;
 use crate::expiry::RetentionClock;
 use crate::index::{KeyHasher, Tree};
 use crate::journal::Journal;
@@ -80,9 +80,14 @@ impl Store {
     /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config.directory)?;
-        let segments = Segments::open(open_disks(&config, &directory)?)?;
+        let disks = Disks::check_directories(&config, &directory, directory.check_identity(&config)?)?;
+        let mut segments = Segments::open(disks.journal_paths.clone())?;
+        // This makes the last check that can refuse the directories, and the first change to them.
         let identity = directory.load_identity(&config, &segments)?;
-        let Recovery { mut state, tree, end, .. } = recover_state(&config, &directory, &segments, &identity)?;
+        disks.save_list(&config, &directory, &identity)?;
+        segments.remove_obsolete_files()?;
+        let Recovery { mut state, tree, end, truncated_buckets, gaps, .. } =
+            recover_state(&config, &directory, &segments, &identity)?;
         let get_alignment = |directory: &PathBuf| config.file_layer.get_write_alignment(directory);
         let alignments = segments.directories().iter().map(get_alignment).collect::<io::Result<Vec<_>>>()?;
         let journal = Journal::new(segments, identity, end, alignments.into_iter().max().unwrap_or(0));
@@ -120,8 +125,11 @@ impl Store {
             tree,
             boot_id,
         });
+        shared.add_known_gaps(gaps)?;
         let store = Self { workers: Arc::new(Workers::start(&shared)?), shared };
+        truncated_buckets.iter().try_for_each(|bucket| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;
+        store.restore_lost_runs()?;
         store.sync_journal()?;
         store.shared.flush_signal.request_work();
         store.shared.compaction_signals.iter().for_each(Signal::request_work);

@@ -111,9 +111,19 @@ impl Store {
         appender.append_record(RecordKind::Repair, &RepairRecord { bucket: *bucket, sequence, id, location });
         drop(appender);
         let previous_byte_count = stripe.memtables.active.get_byte_count();
+        // The damage may extend to other records.
+        shared.request_segment_check(row.location.position);
         shared.state.move_entry(&shared.journal.segments, &mut stripe, key, row, location);
         shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
-        Ok(true)
+        drop(stripe);
+        self.check_runs(bucket, sequence, entry).map(|()| true)
+    }
+
+    /// Journals the size to which a loss has reduced the bucket's log, so that every later replay skips the records beyond
+    /// it. Compaction keeps an update of the info.
+    pub(crate) fn record_truncation(&self, bucket: &BucketId) -> Result<(), StorageError> {
+        let Some(state) = self.load_bucket(bucket)? else { return Ok(()) };
+        self.journal_update(BucketUpdate { is_info_changed: true, ..state.to_update() }, false).map(drop)
     }
 
     /// Forgets, as lost state, each pending value whose staged entries are damaged.

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::progress::is_data_unreadable;
+use crate::progress::{is_data_unreadable, is_device_error};
 
 const PAGE_BYTES: usize = 4096;
 const GROUP_PAGE_COUNT: usize = 32;
@@ -83,7 +83,7 @@ impl PagedFile {
             let is_read = self.file.read_exact_at(&mut buffer, (first_index * PAGE_BYTES) as u64).is_ok();
             for (index, page) in (first_index..).zip(buffer.chunks_mut(PAGE_BYTES)) {
                 match if is_read { Ok(()) } else { self.file.read_exact_at(page, (index * PAGE_BYTES) as u64) } {
-                    Err(error) if is_data_unreadable(&error) => page.fill(0xff),
+                    Err(error) if is_data_unreadable(&error) || is_device_error(&error) => page.fill(0xff),
                     result => result?,
                 }
                 visit_page(index, page);

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::parity::{repair_pages, write_parity};
 use crate::directory::ignore_missing;
+use crate::progress::is_device_error;
 
 const MAX_LOCK_WAIT: Duration = Duration::from_millis(50);
 
@@ -34,11 +35,18 @@ impl Repairer {
         mut operation: impl FnMut() -> Result<T, StorageError>,
         list_table_ids: impl FnOnce() -> Vec<u64>,
     ) -> Result<T, StorageError> {
-        let reason = match operation() {
-            Err(StorageError::Damaged(reason)) => reason,
+        match operation() {
+            Err(StorageError::Damaged(reason)) => self.repair_files(list_table_ids(), &reason),
+            Err(StorageError::Io(error)) if is_device_error(&error) => {
+                let previous_count = self.repaired_page_count.load(Ordering::Relaxed);
+                self.repair_files(list_table_ids(), &error.to_string());
+                // Without a bad sector, the error may be that of a sync, which must not be repeated.
+                if self.repaired_page_count.load(Ordering::Relaxed) == previous_count {
+                    return Err(error.into());
+                }
+            }
             result => return result,
-        };
-        self.repair_files(list_table_ids(), &reason);
+        }
         operation()
     }
 

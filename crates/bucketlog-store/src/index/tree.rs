@@ -1,6 +1,7 @@
 //! The flushed part of the index: an `lsm-tree`, fjall's storage engine without its write-ahead log and threads.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::ops::{Bound, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -222,7 +223,8 @@ fn verify_manifest(path: &Path) -> Result<(), StorageError> {
 
 fn convert_error(error: lsm_tree::Error) -> StorageError {
     match error {
-        lsm_tree::Error::Io(error) if error.raw_os_error().is_some() && !is_data_unreadable(&error) => error.into(),
+        // `tempfile` wraps the errors of system calls, and keeps only their kind, which is never `Other`.
+        lsm_tree::Error::Io(error) if error.kind() != ErrorKind::Other && !is_data_unreadable(&error) => error.into(),
         error => StorageError::Damaged(format!("index: {error}")),
     }
 }

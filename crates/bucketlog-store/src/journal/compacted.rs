@@ -13,7 +13,7 @@ use bucketlog_proof::encode;
 
 use super::batch::{AlignedBuffer, BLOCK_BYTES};
 use crate::SegmentFile;
-use crate::progress::is_data_unreadable;
+use crate::progress::{is_data_unreadable, is_device_error};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A page is one block: a count, the extents and a checksum.
@@ -155,10 +155,14 @@ impl Summary {
 
 /// Reads a value and its CRC-32 from the first of `offsets` at which they agree.
 fn read_either_copy<T: BorshDeserialize>(file: &File, offsets: [u64; 2], length: u64) -> io::Result<T> {
-    let mut bytes = vec![0; length as usize];
+    let (mut bytes, mut device_error) = (vec![0; length as usize], None);
     for offset in offsets {
         match file.read_exact_at(&mut bytes, offset) {
             Err(error) if is_data_unreadable(&error) => continue,
+            Err(error) if is_device_error(&error) => {
+                device_error = Some(error);
+                continue;
+            }
             result => result?,
         }
         let mut rest = &bytes[..];
@@ -167,7 +171,8 @@ fn read_either_copy<T: BorshDeserialize>(file: &File, offsets: [u64; 2], length:
             return Ok(value);
         }
     }
-    Err(io::Error::new(io::ErrorKind::InvalidData, format!("both table copies at offsets {offsets:?} are damaged")))
+    let message = format!("both table copies at offsets {offsets:?} are damaged");
+    Err(device_error.unwrap_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message)))
 }
 
 /// Writes a compacted file.

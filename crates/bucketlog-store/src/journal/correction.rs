@@ -25,6 +25,13 @@ pub(super) fn correct_record(record: &[u8], seed: u64, position: u64) -> Option<
     Some((header.kind, body))
 }
 
+/// Returns the length of the record that `bytes` starts with, if at most one bit of its header has flipped.
+pub(super) fn find_record_length(bytes: &[u8], seed: u64, position: u64) -> Option<usize> {
+    let stored = u128::from_le_bytes(*bytes.first_chunk()?);
+    let mut candidates = std::iter::once(stored).chain((0..u128::BITS).map(|bit_index| stored ^ (1 << bit_index)));
+    candidates.find_map(|header| Header::parse(&header.to_le_bytes(), seed, position)).map(Header::get_record_length)
+}
+
 /// A CRC is linear, so the change that a flipped bit causes depends only on the bit's distance from the end.
 fn find_flipped_bit(syndrome: u32, bit_count: usize) -> Option<usize> {
     let syndromes = std::iter::successors(Some(POLYNOMIAL), |value| Some((value >> 1) ^ ((value & 1) * POLYNOMIAL)));

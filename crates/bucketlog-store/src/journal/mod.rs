@@ -26,7 +26,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
-use self::correction::correct_record;
+use self::correction::{correct_record, find_record_length};
 pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
@@ -195,7 +195,13 @@ impl Journal {
         }
         match self.segments.read_bytes(location) {
             Err(error) if is_data_unreadable(&error) => Ok(None),
-            result => result.map(Some),
+            Err(error) => {
+                let file = self.segments.open_reader(location.position).ok();
+                let (path, offset) = file.as_ref().map(|(reader, offset)| (reader.path(), *offset)).unzip();
+                tracing::warn!(%error, ?path, offset, length = location.length, "cannot read the journal");
+                Err(error)
+            }
+            Ok(bytes) => Ok(Some(bytes)),
         }
     }
 
@@ -226,7 +232,8 @@ pub(crate) fn verify_record(bytes: &[u8], seed: u64, position: u64, kind: Record
     Header::parse(bytes, seed, position).filter(|header| header.kind == kind)?.verify_body(bytes)
 }
 
-/// Decodes `bytes`, which are exactly the record of `kind` at `position`, even if one of their bits has flipped.
+/// Decodes the record of `kind` at `position`, even if one of its bits has flipped. `bytes` have the record's original
+/// length, which exceeds its current one if compaction has shortened it.
 pub(crate) fn decode_record<T: BorshDeserialize>(
     bytes: &[u8],
     seed: u64,
@@ -236,7 +243,10 @@ pub(crate) fn decode_record<T: BorshDeserialize>(
     match Header::parse(bytes, seed, position).map(|header| (header.kind, header.verify_body(bytes))) {
         Some((actual_kind, _)) if actual_kind != kind => None,
         Some((_, Some(body))) => borsh::from_slice(body).ok(),
-        _ => borsh::from_slice(&correct_record(bytes, seed, position).filter(|record| record.0 == kind)?.1).ok(),
+        _ => {
+            let bytes = bytes.get(..find_record_length(bytes, seed, position).unwrap_or(bytes.len()))?;
+            borsh::from_slice(&correct_record(bytes, seed, position).filter(|record| record.0 == kind)?.1).ok()
+        }
     }
 }
 

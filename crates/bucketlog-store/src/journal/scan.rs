@@ -1,5 +1,6 @@
 //! Reads the journal sequentially, and tells a torn tail from damage.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -11,9 +12,12 @@ use super::correction::{MAX_CORRECTED_BYTES, correct_record};
 use super::file::sync_and_evict;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 use super::segments::{SegmentReader, Segments};
-use crate::progress::is_data_unreadable;
+use crate::progress::{is_data_unreadable, is_device_error};
+use crate::record::{EMPTY_ENTRY_RECORD_BYTES, list_entry_locations};
 
 const WINDOW_BYTES: usize = 2 << 20;
+/// More failed reads than this in one segment are an outage of the disk, and end the scan.
+const MAX_FAILED_BLOCK_COUNT: usize = 1024;
 /// The smallest unit that a disk writes atomically.
 const SECTOR_BYTES: u64 = 512;
 
@@ -25,6 +29,13 @@ pub(crate) enum ScanItem<'a> {
     },
     /// Durable bytes that are damaged or missing, and that may have changed the store's state.
     Gap(Range<u64>),
+    /// Damaged entry records, and the start of the first one's body. An entry is repaired when it is read.
+    DamagedEntries {
+        position: u64,
+        prefix: &'a [u8],
+    },
+    /// Entry records that the disk fails to read, and that may be intact. For other records, the scan itself fails.
+    UnreadableEntries(io::Error),
     /// The following records are those that a compaction kept.
     Compacted,
 }
@@ -34,8 +45,8 @@ pub(crate) fn sync_tail(segments: &Segments) -> io::Result<()> {
     segments.list_starts().last().map_or(Ok(()), |&start| sync_and_evict(&File::open(segments.get_path(start))?))
 }
 
-/// Visits `positions`, which start at a record and end at a segment or at `u64::MAX`. Returns the position at which the
-/// records end.
+/// Visits `positions`, which start at a record and end after a durable batch or at `u64::MAX`. Returns the position at which
+/// the records end.
 pub(crate) fn scan_journal(
     segments: &Segments,
     seed: u64,
@@ -45,6 +56,9 @@ pub(crate) fn scan_journal(
     for start in segments.list_starts() {
         if segments.find_next_start(start).is_some_and(|next_start| next_start <= position) {
             continue;
+        }
+        if position >= max_end {
+            break;
         }
         if position < start {
             visit_item(ScanItem::Gap(position..start))?;
@@ -59,7 +73,7 @@ pub(crate) fn scan_journal(
                 let end = segments.find_next_start(start).unwrap_or(position + BLOCK_BYTES as u64);
                 visit_item(ScanItem::Gap(position..end)).map(|()| end)?
             }
-            _ => scan_segment(segments, seed, position, &mut visit_item)?,
+            _ => scan_segment(segments, seed, position..max_end, &mut visit_item)?,
         };
     }
     Ok(position)
@@ -69,17 +83,25 @@ pub(crate) fn scan_journal(
 fn scan_segment(
     segments: &Segments,
     seed: u64,
-    position: u64,
+    Range { start: position, end: max_end }: Range<u64>,
     visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
 ) -> Result<u64, StorageError> {
     let (file, offset) = segments.open_reader(position)?;
     let (start, next_start) = (position - offset, segments.find_next_start(position));
-    let end = start.saturating_add(file.get_length()?).min(next_start.unwrap_or(u64::MAX));
-    let may_be_torn = next_start.is_none() && !file.is_compacted();
+    let end = start.saturating_add(file.get_length()?).min(next_start.unwrap_or(u64::MAX)).min(max_end);
+    let may_be_torn = max_end == u64::MAX && next_start.is_none() && !file.is_compacted();
     if file.is_compacted() {
         visit_item(ScanItem::Compacted)?;
     }
-    let mut scanner = Scanner { file: &file, seed, start, end, window: Vec::new(), window_start: start };
+    let mut scanner = Scanner {
+        file: &file,
+        seed,
+        start,
+        end,
+        window: Vec::new(),
+        window_start: start,
+        failed_blocks: BTreeSet::new(),
+    };
     for extent in file.list_extents()? {
         let range = position.max(start.saturating_add(extent.start))..end.min(start.saturating_add(extent.end));
         if let Some(torn_position) = scanner.scan_extent(range, may_be_torn, visit_item)? {
@@ -96,6 +118,8 @@ struct Scanner<'a> {
     end: u64,
     window: Vec<u8>,
     window_start: u64,
+    /// The positions of the blocks whose reads have failed.
+    failed_blocks: BTreeSet<u64>,
 }
 
 impl Scanner<'_> {
@@ -121,22 +145,84 @@ impl Scanner<'_> {
                 None => self.find_header(position..end)?.map_or(end, |(next_position, _)| next_position),
             };
             if may_be_torn && self.is_torn(position..damage_end)? {
-                return Ok(Some(position));
+                // A block that was not read may hold the commit record.
+                return self.check_reads(position..self.end).map(|()| Some(position)).map_err(Into::into);
             }
-            // An entry is repaired when it is read, and the other two kinds carry no state.
-            use RecordKind::{Commit, Entry, Identity};
-            if !header.is_some_and(|header| matches!(header.kind, Commit | Entry | Identity)) {
-                let (seed, length) = (self.seed, (damage_end - position).min(MAX_CORRECTED_BYTES as u64 + 1) as u32);
-                match &correct_record(self.read_bytes(position, length as usize)?, seed, position) {
-                    Some((kind, body)) => {
-                        visit_item(ScanItem::Record { kind: *kind, location: Location { position, length }, body })?
-                    }
-                    None => visit_item(ScanItem::Gap(position..damage_end))?,
-                }
-            }
+            self.visit_damage(position..damage_end, header, visit_item)?;
             position = damage_end;
         }
         Ok(None)
+    }
+
+    /// Visits the durable, invalid bytes at `range`, which start with `header` if that is intact.
+    fn visit_damage(
+        &mut self,
+        range: Range<u64>,
+        header: Option<Header>,
+        visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        match header.map(|header| header.kind) {
+            // These carry no state.
+            Some(RecordKind::Commit | RecordKind::Identity) => return Ok(()),
+            Some(RecordKind::Entry) => (),
+            kind => {
+                let (seed, position) = (self.seed, range.start);
+                let length = (range.end - position).min(MAX_CORRECTED_BYTES as u64 + 1) as u32;
+                if let Some((kind, body)) = &correct_record(self.read_bytes(position, length as usize)?, seed, position)
+                {
+                    return visit_item(ScanItem::Record { kind: *kind, location: Location { position, length }, body });
+                }
+                if kind.is_some() || !self.has_only_entries(range.clone())? {
+                    // Without a header, a block that was not read may hold the record that locates the entries.
+                    self.check_reads(position..if kind.is_some() { range.end } else { self.end })?;
+                    return visit_item(ScanItem::Gap(range));
+                }
+            }
+        }
+        if let Err(error) = self.check_reads(range.clone()) {
+            return visit_item(ScanItem::UnreadableEntries(error));
+        }
+        let bytes =
+            self.read_bytes(range.start, (range.end - range.start).min(EMPTY_ENTRY_RECORD_BYTES.into()) as usize)?;
+        visit_item(ScanItem::DamagedEntries {
+            position: range.start,
+            prefix: bytes.get(HEADER_BYTES..).unwrap_or_default(),
+        })
+    }
+
+    /// Returns true if later records locate an entry at every byte of `range`. Only this segment's records count, so the
+    /// answer stays the same until a compaction removes `range`.
+    fn has_only_entries(&mut self, mut range: Range<u64>) -> io::Result<bool> {
+        let (mut locations, search_start) = (Vec::new(), range.end);
+        for extent in self.file.list_extents()? {
+            let mut position = search_start.max(self.start.saturating_add(extent.start));
+            let end = self.end.min(self.start.saturating_add(extent.end));
+            while let Some((record_position, header)) = self.find_header(position..end)? {
+                position = record_position + header.get_record_length() as u64;
+                let body = header.verify_body(self.read_bytes(record_position, header.get_record_length())?);
+                let listed = body.and_then(|body| list_entry_locations(header.kind, body)).unwrap_or_default();
+                locations.extend(listed.into_iter().filter(|location| location.position < range.end));
+                locations.sort_by_key(|location| std::cmp::Reverse(location.position));
+                while let Some(location) = locations.pop_if(|location| location.position <= range.start) {
+                    range.start = range.start.max(location.get_end());
+                }
+                if range.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if a read of any byte in `range` has failed.
+    fn check_reads(&self, range: Range<u64>) -> io::Result<()> {
+        match self.failed_blocks.range(range.start.saturating_sub(BLOCK_BYTES as u64 - 1)..range.end).next() {
+            Some(position) => {
+                let (path, offset, cause) = (self.file.path(), position - self.start, nix::errno::Errno::EIO);
+                Err(io::Error::other(format!("cannot read {path:?} at offset {offset}: {cause}")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Returns true if the invalid bytes at `range` of the last segment belong to a write that never completed.
@@ -208,9 +294,13 @@ impl Scanner<'_> {
             match self.file.read_exact_at(block, offset + (index * BLOCK_BYTES) as u64) {
                 // Not zeros, which would suggest a torn write.
                 Err(error) if is_data_unreadable(&error) => block.fill(0xff),
+                Err(error) if is_device_error(&error) => {
+                    block.fill(0xff);
+                    self.failed_blocks.insert(self.window_start + (index * BLOCK_BYTES) as u64);
+                }
                 result => result?,
             }
         }
-        Ok(())
+        if self.failed_blocks.len() > MAX_FAILED_BLOCK_COUNT { self.check_reads(self.start..self.end) } else { Ok(()) }
     }
 }

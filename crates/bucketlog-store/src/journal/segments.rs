@@ -31,6 +31,8 @@ const TEMPORARY_EXTENSION: &str = "temporary";
 pub(crate) struct Segments {
     /// One for each disk.
     directories: Vec<PathBuf>,
+    /// The files that an interrupted compaction left.
+    obsolete_paths: Vec<PathBuf>,
     /// By start position.
     segments: RwLock<BTreeMap<u64, Segment>>,
     /// The start of the last segment, or `u64::MAX` if it is not known without `segments`.
@@ -48,12 +50,13 @@ struct Segment {
 }
 
 impl Segments {
-    /// Lists the segments in `directories`, and removes the files that an interrupted compaction left.
+    /// Lists the segments in those of `directories` that exist. Changes nothing.
     pub fn open(directories: Vec<PathBuf>) -> io::Result<Self> {
-        let mut files = Vec::new();
+        let (mut files, mut obsolete_paths) = (Vec::new(), Vec::new());
         for (directory_index, directory) in directories.iter().enumerate() {
-            // A compacted file's name must be durable before the files that it replaces are removed.
-            sync_directory(directory)?;
+            if !directory.try_exists()? {
+                continue;
+            }
             for entry in fs::read_dir(directory)? {
                 let path = entry?.path();
                 let Some((start, end, extension)) = parse_file_name(&path) else { continue };
@@ -61,7 +64,7 @@ impl Segments {
                     COMPACTED_EXTENSION => Some(fs::metadata(&path)?.len()),
                     ORIGINAL_EXTENSION => None,
                     TEMPORARY_EXTENSION => {
-                        fs::remove_file(&path)?;
+                        obsolete_paths.push(path);
                         continue;
                     }
                     _ => continue,
@@ -73,7 +76,7 @@ impl Segments {
         let (mut segments, mut next_start) = (BTreeMap::new(), 0);
         for (start, segment, path) in files {
             if start < next_start {
-                fs::remove_file(path)?;
+                obsolete_paths.push(path);
             } else {
                 next_start = segment.end.unwrap_or(0).max(start + 1);
                 segments.insert(start, segment);
@@ -81,10 +84,17 @@ impl Segments {
         }
         Ok(Self {
             directories,
+            obsolete_paths,
             segments: RwLock::new(segments),
             last_start: u64::MAX.into(),
             open_files: Cache::new(MAX_OPEN_FILES),
         })
+    }
+
+    pub fn remove_obsolete_files(&mut self) -> io::Result<()> {
+        // A compacted file's name must be durable before the files that it replaces are removed.
+        self.directories.iter().try_for_each(|directory| sync_directory(directory))?;
+        self.obsolete_paths.drain(..).try_for_each(fs::remove_file)
     }
 
     pub fn directories(&self) -> &[PathBuf] {
@@ -242,7 +252,7 @@ impl Segments {
             disable_read_ahead(&file)?;
             let load_table = if segment.end.is_some() { ExtentTable::load::<u64> } else { ExtentTable::load::<u32> };
             let table = segment.compacted_bytes.map(|_| load_table(&file)).transpose()?;
-            io::Result::Ok(Arc::new(SegmentReader { file, direct_file, table }))
+            io::Result::Ok(Arc::new(SegmentReader { path, file, direct_file, table }))
         })?;
         Ok((reader, position - start))
     }
@@ -269,12 +279,17 @@ fn parse_file_name(path: &Path) -> Option<(u64, Option<u64>, &str)> {
 
 /// Reads a segment by its original offsets, whether or not it is compacted.
 pub(crate) struct SegmentReader {
+    path: PathBuf,
     file: File,
     direct_file: Option<File>,
     table: Option<ExtentTable>,
 }
 
 impl SegmentReader {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn is_compacted(&self) -> bool {
         self.table.is_some()
     }

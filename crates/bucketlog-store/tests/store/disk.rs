@@ -176,7 +176,8 @@ impl TestDisk {
         flip_bit(&path, offset, 0);
     }
 
-    fn find_pattern(&self, pattern: &[u8]) -> Option<(usize, PathBuf)> {
+    /// Returns the offset and the file of the last copy of `pattern` in the journal.
+    pub fn find_pattern(&self, pattern: &[u8]) -> Option<(usize, PathBuf)> {
         let find_pattern = |path: PathBuf| {
             Some((fs::read(&path).unwrap().windows(pattern.len()).rposition(|window| window == pattern)?, path))
         };

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use bucketlog_proof::PublicKey;
 use bucketlog_protocol::Storage;
 use bucketlog_store::{DiskLayer, FileLayer, OpenError, SegmentFile, Store};
 
@@ -128,4 +129,34 @@ fn directory_is_accepted_only_once() {
         let error = Store::open(disk.config.clone()).unwrap_err();
         assert!(error.to_string().contains("configured twice"), "{error}");
     }
+}
+
+#[test]
+fn start_with_another_key_changes_no_file() {
+    let (disk, _, _) = fill_two_disks();
+    fs::write(disk.get_path("journal/0000000000000000.temporary"), b"an interrupted compaction").unwrap();
+    let read_files = || Vec::from_iter(disk.list_files("").into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    let (expected, mut config) = (read_files(), disk.config.clone());
+    (config.provider, config.extra_directories) = (PublicKey([3; 32]), Vec::new());
+    assert!(matches!(Store::open(config), Err(OpenError::IdentityMismatch { .. })));
+    assert!(read_files() == expected, "the refused start changed the data directory");
+}
+
+#[test]
+fn start_without_the_main_volume_is_refused_and_keeps_the_id_of_an_extra_disk() {
+    let mut disk = TestDisk::new();
+    let buckets = fill_buckets(&mut disk.open_store(), 2, 2);
+    let second = disk.add_disk("second");
+    drop(disk.open_store());
+    // The extra disk is in use, but has no segment.
+    for path in disk.list_segments().iter().filter(|path| path.starts_with(&second)) {
+        fs::rename(path, disk.get_path("journal").join(path.file_name().unwrap())).unwrap();
+    }
+    let mut config = disk.config.clone();
+    config.directory.set_file_name("mount-point");
+    let error = Store::open(config).unwrap_err();
+    assert!(error.to_string().contains("mount the volume of data_directory"), "{error}");
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
 }

@@ -9,4 +9,8 @@ mod features;
 mod model;
 mod packs;
 mod random_operations;
+mod read_errors;
+mod read_faults;
+mod replay;
+mod replay_model;
 mod runs;

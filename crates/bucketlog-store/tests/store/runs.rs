@@ -27,7 +27,7 @@ impl SignatureVerifier for AcceptingVerifier {
 
 impl ModelBucket {
     /// Saves a round whose entries are dated by their sequence numbers.
-    fn save_dated(&mut self, store: &mut Store, mut entries: Vec<Entry>) -> Result<(), StorageError> {
+    pub fn save_dated(&mut self, store: &mut Store, mut entries: Vec<Entry>) -> Result<(), StorageError> {
         for (time_us, entry) in (self.entries.len() as u64 + 1..).zip(&mut entries) {
             entry.header.write_id = WriteId::from_time(time_us, [0; 5]);
         }
@@ -42,7 +42,7 @@ impl ModelBucket {
     }
 
     /// Votes for the next collapse entry, and returns false if none is due.
-    fn vote_collapse(&mut self, store: &mut Store) -> Result<bool, StorageError> {
+    pub fn vote_collapse(&mut self, store: &mut Store) -> Result<bool, StorageError> {
         let rules = self.get_rules(store);
         let Some((collapse, _)) = rules.plan_collapse(0, 0)? else { return Ok(false) };
         assert!(rules.is_valid(&collapse)?, "{collapse:?}");
@@ -50,8 +50,16 @@ impl ModelBucket {
         self.vote_entries(store, vec![entry]).map(|()| true)
     }
 
-    fn commit_with_runs(&mut self, store: &mut Store) -> Result<(), StorageError> {
+    pub fn commit_with_runs(&mut self, store: &mut Store) -> Result<(), StorageError> {
         for bounds in Collapse::from_entry(&self.staged.as_ref().unwrap().1[0].entry).unwrap_or_default().runs {
+            // After a loss, the log may still have the run of a later collapse entry.
+            if store
+                .list_runs(&self.id, bounds.sequences.clone())?
+                .iter()
+                .any(|run| run.collapsed_by > self.entries.len() as u64)
+            {
+                continue;
+            }
             let get_node = |node| store.get_node(&self.id, node);
             let start = LogPosition {
                 frontier: Frontier::load(bounds.sequences.start, get_node)?,
@@ -64,7 +72,7 @@ impl ModelBucket {
     }
 
     /// Verifies all ranges and proofs as a client does, and returns the number of collapsed entries.
-    fn verify_ranges(&self, store: &Store, page_length: u64) -> usize {
+    pub fn verify_ranges(&self, store: &Store, page_length: u64) -> usize {
         let Some(signed) = self.checkpoints.last() else { return 0 };
         let primaries = &self.state.info.record.primaries;
         let checkpoint = signed.clone().verify(&NetworkId([1; 32]), &self.id, primaries, &AcceptingVerifier).unwrap();
@@ -79,7 +87,8 @@ impl ModelBucket {
         for ((item, entry), deleted_by) in items.iter().zip(&self.entries).zip(list_deleting_sequences(&self.entries)) {
             let saved = store.prove_saved_entry(&self.id, &entry.header.id()).unwrap();
             if item.collapsed_run.is_some() {
-                assert!(saved.is_none() && (deleted_by.is_some() || entry.header.kind != EntryKind::Blob));
+                assert!(saved.is_none() || self.has_deleted_log);
+                assert!(deleted_by.is_some() || entry.header.kind != EntryKind::Blob);
                 continue;
             }
             assert!(item.deleted_by == deleted_by && (deleted_by.is_some() || item.entry == *entry));
@@ -104,7 +113,7 @@ impl ModelBucket {
 }
 
 /// Applies one update of a workload in which most blobs are soon deleted, and some much later.
-fn apply_random_step(
+pub fn apply_random_step(
     store: &mut Store,
     bucket: &mut ModelBucket,
     random: &mut StdRng,

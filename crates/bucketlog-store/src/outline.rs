@@ -1,0 +1,136 @@
+//! The first pass of a replay, which finds what later records imply for earlier ones.
+//!
+//! A lost record truncates its log. The records that followed it stay in the journal, *abandoned*, and the log continues
+//! from the smaller size. So a record is abandoned if a later update of the same log starts below its end.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bucketlog_proof::BucketId;
+use bucketlog_protocol::StorageError;
+use foldhash::HashMap;
+
+use crate::journal::frame::{Location, RecordKind};
+use crate::journal::scan::{ScanItem, scan_journal};
+use crate::journal::segments::Segments;
+use crate::pack::PackReference;
+use crate::record::UpdateRecord;
+use crate::runs::RunRecord;
+
+#[derive(Default)]
+pub(crate) struct JournalOutline {
+    buckets: HashMap<BucketId, BucketOutline>,
+}
+
+#[derive(Default)]
+struct BucketOutline {
+    /// The size that the latest log has at least, if no record is lost.
+    size: u64,
+    /// The journal position of each update that reduced the size, in order.
+    reductions: Vec<(u64, Reduction)>,
+    /// The end and the location of the latest run, by `log_start` and first sequence number.
+    runs: BTreeMap<(Option<u64>, u64), (u64, Location)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reduction {
+    Deletion,
+    Truncation { size: u64 },
+}
+
+impl JournalOutline {
+    /// Reads the journal from the record at `start` on.
+    pub fn scan_records(segments: &Segments, seed: u64, start: u64) -> Result<Self, StorageError> {
+        let mut outline = Self::default();
+        scan_journal(segments, seed, start..u64::MAX, |item| {
+            if let ScanItem::Record { kind, location, body } = item {
+                // The second pass reports a record that cannot be decoded.
+                outline.add_record(kind, location, body).ok();
+            }
+            Ok(())
+        })?;
+        Ok(outline)
+    }
+
+    /// Returns true if the bucket's record at `position`, which needs a log of `end_size` entries, is abandoned.
+    pub fn is_abandoned(&self, bucket: &BucketId, position: u64, end_size: u64) -> bool {
+        self.list_reductions(bucket, position)
+            .take_while(|reduction| *reduction != Reduction::Deletion)
+            .any(|reduction| matches!(reduction, Reduction::Truncation { size } if size < end_size))
+    }
+
+    pub fn is_log_deleted_after(&self, bucket: &BucketId, position: u64) -> bool {
+        self.list_reductions(bucket, position).any(|reduction| reduction == Reduction::Deletion)
+    }
+
+    pub fn has_truncation(&self, bucket: &BucketId) -> bool {
+        self.list_reductions(bucket, 0).any(|reduction| reduction != Reduction::Deletion)
+    }
+
+    /// Returns the record of the latest run that contains entry `sequence`.
+    pub fn find_run(&self, bucket: &BucketId, log_start: Option<u64>, sequence: u64) -> Option<Location> {
+        let (_, &(end, location)) =
+            self.buckets.get(bucket)?.runs.range((log_start, 0)..=(log_start, sequence)).next_back()?;
+        (end > sequence).then_some(location)
+    }
+
+    /// Lists each bucket with the size that its log has at least, if no record is lost.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (BucketId, u64)> {
+        self.buckets.iter().map(|(bucket, outline)| (*bucket, outline.size))
+    }
+
+    fn list_reductions(&self, bucket: &BucketId, position: u64) -> impl Iterator<Item = Reduction> {
+        let reductions = self.buckets.get(bucket).map_or(&[][..], |outline| &outline.reductions);
+        reductions[reductions.partition_point(|other| other.0 <= position)..].iter().map(|(_, reduction)| *reduction)
+    }
+
+    fn add_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> std::io::Result<()> {
+        match kind {
+            RecordKind::Update => {
+                let record: UpdateRecord = borsh::from_slice(body)?;
+                let outline = self.buckets.entry(record.bucket).or_default();
+                if record.is_log_deleted {
+                    outline.reductions.push((location.position, Reduction::Deletion));
+                    outline.size = 0;
+                } else if !record.is_pending_only() {
+                    outline.add_update(location.position, record.previous_size..record.get_end_size());
+                }
+            }
+            RecordKind::PackReference => {
+                let PackReference { bucket, previous_size, .. } = borsh::from_slice(body)?;
+                let sequences = previous_size.0..previous_size.0.saturating_add(1);
+                self.buckets.entry(bucket).or_default().add_update(location.position, sequences);
+            }
+            RecordKind::Run => {
+                let record: RunRecord = borsh::from_slice(body)?;
+                self.buckets.entry(record.bucket).or_default().add_run(
+                    record.log_start,
+                    record.get_sequences(),
+                    location,
+                );
+            }
+            _ => (),
+        }
+        Ok(())
+    }
+}
+
+impl BucketOutline {
+    fn add_update(&mut self, position: u64, sequences: Range<u64>) {
+        if sequences.start < self.size {
+            let deletion = self.reductions.iter().rfind(|(_, reduction)| *reduction == Reduction::Deletion);
+            let log_start = deletion.map_or(0, |(position, _)| *position);
+            self.runs.retain(|_, (end, location)| *end <= sequences.start || location.position < log_start);
+            self.reductions.push((position, Reduction::Truncation { size: sequences.start }));
+        }
+        self.size = sequences.end;
+    }
+
+    fn add_run(&mut self, log_start: Option<u64>, Range { start, end }: Range<u64>, location: Location) {
+        if start < end {
+            self.runs.extract_if((log_start, start)..(log_start, end), |_, _| true).count();
+            self.runs.insert((log_start, start), (end, location));
+            self.size = self.size.max(end);
+        }
+    }
+}
