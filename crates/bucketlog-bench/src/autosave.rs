@@ -173,7 +173,7 @@ fn get_note_path(index: usize) -> Result<VaultPath> {
 async fn write_notes(vault: &Vault, indexes: impl Iterator<Item = usize>) -> Result<()> {
     let items = vault.list_tree(&VaultPath::default(), None).await?;
     let mut bases =
-        std::collections::HashMap::<_, _>::from_iter(items.into_iter().map(|item| (item.path, item.version)));
+        std::collections::HashMap::<_, _>::from_iter(items.into_iter().map(|item| (item.path.clone(), (&item).into())));
     for index in indexes {
         let path = get_note_path(index)?;
         let report =

@@ -93,6 +93,36 @@ pub struct EditId {
     pub index: u64,
 }
 
+impl EditId {
+    /// Returns the ID under which replay knows this edit of `signer`, so that no other key can claim it.
+    pub fn bind_signer(self, signer: &PublicKey) -> Self {
+        let hash = hash_tagged("bucketlog/editor/3", &(signer, self.editor));
+        Self { editor: u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")), ..self }
+    }
+}
+
+/// Makes a record apply at most once, with all its writes, and not after a later commit of its editor.
+///
+/// Programs of version 2 skip a record with an unknown operation, and their `gc` then deletes it. So this is stored as
+/// an [`Operation::CloseEntries`] of empty ranges, which has no effect there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitId {
+    pub edit: EditId,
+    /// The writer has seen that no entry below this one applies the edit.
+    pub log_size: u64,
+}
+
+impl CommitId {
+    pub fn to_operation(self) -> Operation {
+        Operation::encode_extension([self.edit.editor, self.edit.index, self.log_size])
+    }
+
+    fn from_operation(operation: &Operation) -> Option<Self> {
+        let [editor, index, log_size] = operation.decode_extension()?;
+        Some(Self { edit: EditId { editor, index }, log_size })
+    }
+}
+
 /// Operations that apply in order.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -216,6 +246,20 @@ impl Record {
         chunk
     }
 
+    pub fn find_commit_id(&self) -> Option<CommitId> {
+        self.operations.iter().find_map(CommitId::from_operation)
+    }
+
+    /// Replaces the signature by binding the commit ID to `signer`, the result of [`Self::verify_signer`]. Without a
+    /// signer, it removes the commit ID.
+    pub fn bind_signer(&mut self, signer: Option<PublicKey>) {
+        let Some(commit) = self.find_commit_id() else { return };
+        self.operations
+            .retain(|item| !matches!(item, Operation::Sign { .. }) && CommitId::from_operation(item).is_none());
+        let bind_commit = |signer| CommitId { edit: commit.edit.bind_signer(&signer), ..commit }.to_operation();
+        self.operations.extend(signer.map(bind_commit));
+    }
+
     /// Returns the author, if the record has a valid signature.
     pub fn verify_signer(&self) -> Option<PublicKey> {
         let (&Operation::Sign { signer, signature }, operations) = self.operations.split_last()? else { return None };
@@ -229,6 +273,25 @@ impl Record {
 }
 
 impl Operation {
+    /// Returns the operation that follows a [`Self::Snapshot`] whose pages have the [`crate::catalog::EditTable`].
+    pub fn create_edit_table_marker() -> Self {
+        Self::encode_extension([0])
+    }
+
+    pub fn is_edit_table_marker(&self) -> bool {
+        self.decode_extension() == Some([0])
+    }
+
+    fn encode_extension<const COUNT: usize>(words: [u64; COUNT]) -> Self {
+        Self::CloseEntries { ranges: words.map(|end| Range { start: u64::MAX, end }).into() }
+    }
+
+    fn decode_extension<const COUNT: usize>(&self) -> Option<[u64; COUNT]> {
+        let Self::CloseEntries { ranges } = self else { return None };
+        let ranges = <&[Range<u64>; COUNT]>::try_from(&ranges[..]).ok()?;
+        ranges.iter().all(|range| range.start == u64::MAX).then(|| ranges.each_ref().map(|range| range.end))
+    }
+
     /// Returns true unless a compaction after the operation would store the same versions and locations as before.
     pub fn changes_catalog(&self) -> bool {
         !matches!(self, Self::AddReserve { .. } | Self::CloseEntries { .. } | Self::Snapshot(_) | Self::Sign { .. })

@@ -392,8 +392,10 @@ impl Replica {
         }
         self.has_changes |= record.operations.iter().any(Operation::changes_catalog);
         let inline_chunk = record.take_inline_chunk();
-        if let (Some(chunk), [Operation::Write { .. }], false) =
+        record.bind_signer(signer);
+        if let (Some(chunk), [Operation::Write { .. }, rest @ ..], false) =
             (inline_chunk, &record.operations[..], header.is_version_1)
+            && rest.len() == usize::from(record.find_commit_id().is_some())
         {
             let outline = RecordOutline { sequence, chunk, record: encode(&record) };
             self.tail_outlines.extend((outline.record.len() <= MAX_OUTLINE_BYTES).then_some(outline));

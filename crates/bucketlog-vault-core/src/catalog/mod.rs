@@ -1,6 +1,7 @@
 //! The result of replaying the records: the versions of every path. It performs no I/O.
 
 mod chunks;
+mod edits;
 mod replay;
 mod snapshot;
 mod summary;
@@ -12,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
 
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
+pub use self::edits::{AppliedEdit, EditTable};
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};
 use self::summary::{PathHash, hash_path};
@@ -81,6 +83,7 @@ pub struct Catalog {
     /// What remains of discarded versions, and of the removals of paths whose names are deleted.
     summaries: BTreeMap<PathHash, Vec<VersionSummary>>,
     pub chunks: ChunkIndex,
+    pub edits: EditTable,
     /// If true, later records of version 1 have no effect.
     pub has_version_2_record: bool,
     /// A collection has closed every pack below this entry that no record indexes.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bucketlog_proof::Digest;
 
 use super::chunks::Placement;
-use super::{Catalog, ChunkLocation, Conflict, Version, VersionState};
+use super::{AppliedEdit, Catalog, ChunkLocation, Conflict, Version, VersionState};
 use crate::VaultPath;
 use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges};
 
@@ -33,6 +33,8 @@ pub struct RecordOutcome {
     pub rejected_indexes: Vec<usize>,
     pub conflicts: Vec<Conflict>,
     pub removed_count: usize,
+    /// True if the record has a commit ID and changed no path, because that ID is not new or a write lacks its contents.
+    pub is_rejected: bool,
     /// True if a write was ignored because a current version has a later edit ID of the same editor.
     pub has_superseded_edit: bool,
 }
@@ -40,6 +42,7 @@ pub struct RecordOutcome {
 impl Catalog {
     /// Applies `record`, which must follow every record applied so far.
     pub fn apply_record(&mut self, origin: RecordOrigin, record: Record) -> RecordOutcome {
+        let commit = record.find_commit_id();
         let (Record { device, time, operations }, mut outcome) = (record, RecordOutcome::default());
         // A program that writes version 1 fails at the first entry of version 2, so it has not reported this as saved.
         if origin.is_version_1 && self.has_version_2_record {
@@ -52,6 +55,17 @@ impl Catalog {
             return outcome;
         }
         let (sequence, state) = (origin.sequence, VersionState::Removed);
+        let has_closed_location = |operation: &Operation| matches!(operation, Operation::Write { node, locations, .. } if !self.has_open_locations(node, locations, sequence));
+        if commit.is_some_and(|commit| !self.edits.is_new(commit) || operations.iter().any(has_closed_location)) {
+            return RecordOutcome { is_rejected: true, ..outcome };
+        }
+        // A device that starts from this snapshot lacks the earlier commits, and all devices must agree.
+        if let [Operation::Snapshot(snapshot), rest @ ..] = &operations[..]
+            && !rest.iter().any(Operation::is_edit_table_marker)
+        {
+            self.edits.remove_below(snapshot.log_size.min(sequence));
+        }
+        let is_single_removal = matches!(operations[..], [Operation::Remove { .. }, _]);
         let template =
             Version { number: sequence, write_number: sequence, time, device, state, edit: None, source_number: None };
         let mut retired_packs = Vec::new();
@@ -116,6 +130,11 @@ impl Catalog {
             }
             outcome.rejected_indexes.extend((!is_applied).then_some(index));
         }
+        // In these cases nothing has changed, and the writer may repeat the commit with other operations.
+        let is_repeatable = outcome.has_superseded_edit || (is_single_removal && !outcome.rejected_indexes.is_empty());
+        if let Some(commit) = commit.filter(|_| !is_repeatable) {
+            self.edits.insert_edit(commit.edit.editor, AppliedEdit { index: commit.edit.index, sequence });
+        }
         // Last, so that the record's own writes protect their chunks.
         retired_packs.into_iter().for_each(|pack| self.chunks.retire_pack(pack));
         outcome
@@ -145,14 +164,19 @@ impl Catalog {
     }
 
     /// Returns false unless `locations` are in open packs up to the record `sequence`, and add up to the node's size.
-    fn add_locations(&mut self, node: &Node, locations: Vec<ChunkLocation>, sequence: u64) -> bool {
+    fn has_open_locations(&self, node: &Node, locations: &[ChunkLocation], sequence: u64) -> bool {
         let is_open = |(hash, location): (_, &ChunkLocation)| match location.pack {
             OWN_RECORD => self.chunks.list_locations(hash).contains(&ChunkLocation { pack: sequence, ..*location }),
             pack => pack < sequence && !self.chunks.closed.contains(&pack),
         };
-        let is_valid = locations.len() == node.chunks().len()
-            && node.chunks().iter().zip(&locations).all(is_open)
-            && locations.iter().map(|location| u64::from(location.length)).sum::<u64>() == node.size();
+        locations.len() == node.chunks().len()
+            && node.chunks().iter().zip(locations).all(is_open)
+            && locations.iter().map(|location| u64::from(location.length)).sum::<u64>() == node.size()
+    }
+
+    /// Returns false, and adds nothing, unless [`Self::has_open_locations`].
+    fn add_locations(&mut self, node: &Node, locations: Vec<ChunkLocation>, sequence: u64) -> bool {
+        let is_valid = self.has_open_locations(node, &locations, sequence);
         for (hash, location) in node.chunks().iter().zip(locations).filter(|item| is_valid && item.1.pack != OWN_RECORD)
         {
             self.chunks.add_location(*hash, location, Placement::Last);

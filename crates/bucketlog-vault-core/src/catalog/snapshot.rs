@@ -10,11 +10,13 @@ use bucketlog_proof::{Digest, encode};
 
 use super::chunks::{PackInfo, PackUsage, Placement};
 use super::summary::{PathHash, hash_path};
-use super::{Catalog, ChunkLocation, Version, VersionState, VersionSummary};
+use super::{Catalog, ChunkLocation, EditTable, Version, VersionState, VersionSummary};
 use crate::VaultPath;
 use crate::envelope::PACK_BYTES;
 
 const MEAN_PAGE_ROWS: u16 = 2048;
+/// Precedes the words of the [`EditTable`] among the [`Row::CollectedSize`] rows.
+const EDIT_TABLE_TAG: u64 = u64::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Row {
@@ -34,6 +36,8 @@ enum Row {
     Closed(Range<u64>),
     Deleted(Range<u64>),
     Authenticated(Range<u64>),
+    /// The last such row has [`Catalog::collected_size`]. Programs of version 2 ignore the others, and fail at an unknown
+    /// kind of row, so those hold the [`EditTable`].
     CollectedSize(u64),
 }
 
@@ -47,7 +51,8 @@ impl Catalog {
             .chain(self.chunks.reserves.iter().copied().map(Row::Reserve))
             .chain(self.chunks.closed.iter().cloned().map(Row::Closed))
             .chain(self.chunks.deleted.iter().cloned().map(Row::Deleted));
-        split_pages(rows)
+        let words = [EDIT_TABLE_TAG].into_iter().chain(self.edits.encode_words()).chain([self.collected_size]);
+        split_pages(rows.chain(words.map(Row::CollectedSize)))
     }
 
     /// Returns the pages of everything else. They omit the names of paths that have no restorable version.
@@ -76,6 +81,7 @@ impl Catalog {
     /// Decodes concatenated pages: those of the history, if any, and then the current ones.
     pub fn decode_pages(mut bytes: &[u8]) -> io::Result<Self> {
         let mut catalog = Self { has_version_2_record: true, ..Self::default() };
+        let mut words = Vec::new();
         while !bytes.is_empty() {
             let chunks = &mut catalog.chunks;
             match Row::deserialize(&mut bytes)? {
@@ -97,12 +103,16 @@ impl Catalog {
                 Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
                     return Err(io::Error::other(format!("the range {range:?} is empty")));
                 }
-                Row::CollectedSize(size) => catalog.collected_size = size,
+                Row::CollectedSize(word) => words.push(word),
                 Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
                 Row::Closed(range) => chunks.closed.insert(range),
                 Row::Deleted(range) => chunks.deleted.insert(range),
                 Row::Authenticated(range) => chunks.authenticated.insert(range),
             }
+        }
+        catalog.collected_size = words.pop().unwrap_or(0);
+        if let Some(index) = words.iter().position(|word| *word == EDIT_TABLE_TAG) {
+            catalog.edits = EditTable::decode_words(&words[index + 1..]);
         }
         // A restore relies on this to never write through a link.
         let is_invalid = |(path, versions): &(&VaultPath, &Vec<Version>)| match versions.last().map(|last| &last.state)

@@ -1,21 +1,30 @@
 //! A local copy of entries, still encrypted, so that a device starts and reads without the network.
 //!
-//! Each entry is one file, named by its sequence number. Processes share the directory without locks. Nothing is
-//! synced, and a damaged or missing file is downloaded again, so every error here counts as a miss.
+//! Each entry is one file, named by its sequence number. The directory belongs to one bucket on one network, and
+//! processes share it. An entry is not synced, and a damaged or missing one is downloaded again. The index never moves
+//! backwards, so a read that it does not satisfy fails instead of returning an old state.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{decode, encode};
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::{BucketId, NetworkId, decode, encode};
 
 use super::StoredEntry;
 use super::envelope::Link;
+use super::error::{IoContext, Result};
+use super::queue::list_names;
+use crate::BucketAccess;
+use crate::atomic_file::{PRIVATE_MODE, create_private_directory, sync_directory};
 
 /// The size to which an eviction reduces the entries that are not needed for a start.
 const MAX_CACHE_BYTES: u64 = 256 << 20;
+/// A cache of version 2 is recognized as the same owner's up to this many bucket indexes from the opened one.
+const MAX_INDEX_DISTANCE: u32 = 256;
 const INDEX_NAME: &str = "index";
 const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
@@ -42,12 +51,58 @@ pub(super) enum Retention {
 }
 
 impl Cache {
-    pub fn load_index(&self) -> Option<CacheIndex> {
-        self.load_value(INDEX_NAME)
+    pub fn new(state_directory: Option<&Path>, network: Option<NetworkId>, bucket: &BucketId) -> Self {
+        let name = format!("cache-{:.32}", hash_tagged("bucketlog/cache/3", &(network, bucket)));
+        Self(state_directory.map(|directory| directory.join(name)))
     }
 
-    pub fn store_index(&self, index: &CacheIndex) {
-        self.store_value(INDEX_NAME, index);
+    /// Returns the cache of version 2, which may have entries of an archive or of another network.
+    pub fn new_version_2(state_directory: Option<&Path>, bucket: &BucketId) -> Self {
+        Self(state_directory.map(|directory| directory.join(get_version_2_name(bucket))))
+    }
+
+    /// Returns `None` if there is no index, and an error if it is damaged.
+    pub fn load_index(&self) -> Result<Option<CacheIndex>> {
+        let Some(path) = self.get_path(INDEX_NAME) else { return Ok(None) };
+        let read_index = || {
+            let file = File::open(&path)?;
+            file.lock_shared()?;
+            read_value(&file)
+        };
+        match read_index() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).with_path(&path),
+        }
+    }
+
+    /// Stores `index`, unless another process has stored a later one.
+    pub fn store_index(&self, index: &CacheIndex) -> Result<()> {
+        let Some(path) = self.get_path(INDEX_NAME) else { return Ok(()) };
+        let write_index = || {
+            // The user or the system may delete a cache at any time.
+            self.0
+                .iter()
+                .filter(|directory| !directory.exists())
+                .try_for_each(|path| create_private_directory(path))?;
+            let file = open_for_writing(&path)?;
+            file.lock()?;
+            let is_later = |stored: CacheIndex| stored.link.range.end > index.link.range.end;
+            if read_value(&file).is_ok_and(is_later) { Ok(()) } else { write_value(&file, index) }
+        };
+        write_index().with_path(&path)
+    }
+
+    pub fn sync_index(&self) -> Result<()> {
+        let Some(directory) = &self.0 else { return Ok(()) };
+        let result = File::open(directory.join(INDEX_NAME)).and_then(|file| file.sync_data());
+        result.and_then(|()| sync_directory(directory)).with_path(directory)
+    }
+
+    /// Removes the index and all entries. The directory stays for [`has_version_2_cache_of_other_owner`].
+    pub fn remove_files(&self) {
+        if self.get_path(INDEX_NAME).is_some_and(|path| fs::remove_file(path).is_ok()) {
+            self.evict_entries(|_| Retention::Obsolete);
+        }
     }
 
     /// Records that a metadata entry of the log has the owner key.
@@ -64,7 +119,13 @@ impl Cache {
     }
 
     pub fn contains_entry(&self, sequence: u64) -> bool {
-        self.0.as_ref().is_some_and(|directory| directory.join(sequence.to_string()).exists())
+        self.load_entry(sequence).is_some()
+    }
+
+    /// Fails if there is a directory, and it lacks an intact entry `sequence`.
+    pub fn check_entry(&self, sequence: u64) -> Result<()> {
+        let Some(path) = self.get_path(&sequence.to_string()) else { return Ok(()) };
+        File::open(&path).and_then(|file| read_value::<StoredEntry>(&file)).map(drop).with_path(&path)
     }
 
     pub fn store_entry(&self, entry: &StoredEntry) {
@@ -95,22 +156,52 @@ impl Cache {
         }
     }
 
-    fn load_value<T: BorshDeserialize>(&self, name: &str) -> Option<T> {
-        let bytes = fs::read(self.0.as_ref()?.join(name)).ok()?;
-        let (hash, payload) = <([u8; 32], Vec<u8>)>::deserialize(&mut &bytes[..]).ok()?;
-        (blake3::hash(&payload) == hash).then(|| decode(&payload).ok())?
+    fn get_path(&self, name: &str) -> Option<PathBuf> {
+        self.0.as_ref().map(|directory| directory.join(name))
     }
 
-    /// Overwrites the start of the file. After a truncation or a rename, ext4 would write it to disk at once.
+    fn load_value<T: BorshDeserialize>(&self, name: &str) -> Option<T> {
+        read_value(&File::open(self.get_path(name)?).ok()?).ok()
+    }
+
     fn store_value(&self, name: &str, value: &impl BorshSerialize) {
-        let Some(path) = self.0.as_ref().map(|directory| directory.join(name)) else { return };
-        let payload = encode(value);
-        let file =
-            File::options().write(true).create(true).truncate(false).mode(crate::atomic_file::PRIVATE_MODE).open(&path);
-        if let Err(error) =
-            file.and_then(|file| file.write_all_at(&encode(&(blake3::hash(&payload).as_bytes(), &payload)), 0))
-        {
+        let Some(path) = self.get_path(name) else { return };
+        if let Err(error) = open_for_writing(&path).and_then(|file| write_value(&file, value)) {
             tracing::warn!(%error, path = %path.display(), "cannot cache an entry");
         }
     }
+}
+
+/// Returns true if a program of version 2 has used `state_directory` for a bucket of another owner than that of `access`.
+pub(super) fn has_version_2_cache_of_other_owner(state_directory: &Path, access: &BucketAccess) -> io::Result<bool> {
+    let BucketAccess { owner, bucket_index, .. } = access;
+    let mut names = list_names(state_directory, "cache-")?;
+    names.retain(|name| name.len() == get_version_2_name(&access.bucket()).len());
+    for index in bucket_index.saturating_sub(MAX_INDEX_DISTANCE)..=bucket_index.saturating_add(MAX_INDEX_DISTANCE) {
+        names.remove(&get_version_2_name(&BucketId::derive(owner, index)));
+    }
+    Ok(!names.is_empty())
+}
+
+fn get_version_2_name(bucket: &BucketId) -> String {
+    format!("cache-{bucket:.16}")
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(PRIVATE_MODE).open(path)
+}
+
+fn read_value<T: BorshDeserialize>(mut file: &File) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    match <([u8; 32], Vec<u8>)>::deserialize(&mut &bytes[..]) {
+        Ok((hash, payload)) if blake3::hash(&payload) == hash => decode(&payload).map_err(io::Error::other),
+        _ => Err(io::Error::other("the file is damaged, or could not be written")),
+    }
+}
+
+/// Overwrites the start of the file. After a truncation or a rename, ext4 would write it to disk at once.
+fn write_value(file: &File, value: &impl BorshSerialize) -> io::Result<()> {
+    let payload = encode(value);
+    file.write_all_at(&encode(&(blake3::hash(&payload).as_bytes(), &payload)), 0)
 }

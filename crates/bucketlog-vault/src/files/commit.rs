@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bucketlog_proof::Digest;
+use bucketlog_proof::random::generate_u64;
 use futures::StreamExt;
+use tokio::sync::OwnedMutexGuard;
 
-use super::catalog::{Catalog, ChunkLocation};
+use super::catalog::{AppliedEdit, Catalog, ChunkLocation};
 use super::error::{FileError, Result};
-use super::record::{OWN_RECORD, Operation, hash_chunk};
+use super::record::{CommitId, OWN_RECORD, Operation, hash_chunk};
+use super::vault::Shared;
 use super::window::run_transfers;
 use super::{Conflict, EditId, Node, Timestamp, Vault, VaultPath};
 
@@ -29,7 +32,8 @@ pub(super) enum Outcome {
     Applied { version: u64 },
     /// The base of a removal or of new attributes is not the current version, or a removed directory has children.
     Outdated,
-    /// A chunk of a write was never uploaded, or has been collected. The write succeeds after another upload.
+    /// A chunk of a write was never uploaded, or has been collected, or replay rejected the whole record. The
+    /// change succeeds after another upload.
     ContentMissing,
     /// The providers refused the change.
     Failed(Arc<FileError>),
@@ -44,40 +48,74 @@ pub(super) struct Commit {
     pub has_superseded_edit: bool,
 }
 
+/// How [`Vault::commit_edit`] identifies its records.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CommitOptions {
+    /// The ID of the first record. Each further one takes the next index.
+    pub id: Option<EditId>,
+    /// The [`super::Version::edit`] of the writes.
+    pub version_edit: Option<EditId>,
+    /// If true, a write that lacks its contents holds back the other changes.
+    pub is_atomic: bool,
+}
+
 impl Vault {
+    /// Returns the next ID of this handle's editor of `path`. Its commit outdates each earlier one that is not saved yet.
+    pub(super) async fn lock_next_edit(&self, path: &VaultPath) -> OwnedMutexGuard<EditId> {
+        let create_editor = || Arc::new(EditId { editor: generate_u64(), index: 0 }.into());
+        let editor = self.0.editors.lock().entry(path.clone()).or_insert_with(create_editor).clone();
+        let mut id = editor.lock_owned().await;
+        id.index += 1;
+        id
+    }
+
+    /// On return, the catalog reflects each commit up to `id` of that editor that will ever apply.
+    pub(super) async fn cancel_edit(&self, id: EditId) -> Result<()> {
+        while self.0.find_applied_edit(id).is_none() {
+            self.append_freeing_record(vec![self.0.to_commit_id(id).to_operation()]).await?;
+        }
+        Ok(())
+    }
+
     /// Appends the `index` of an upload and `changes`, which apply in order. After an error, any of them may be saved.
     pub(super) async fn commit_changes(&self, index: Vec<Operation>, changes: Vec<Change>) -> Result<Commit> {
-        let commit = self.commit_edit(index, changes, None).await?;
+        let commit = self.commit_edit(index, changes, CommitOptions::default()).await?;
         if commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Applied { .. })) {
             self.store_snapshot_if_due().await;
         }
         Ok(commit)
     }
 
-    /// Like [`Self::commit_changes`], with `edit` as the ID of the writes. It stores no snapshot.
+    /// Like [`Self::commit_changes`], with `options`. It stores no snapshot.
     pub(super) async fn commit_edit(
         &self,
         mut index: Vec<Operation>,
         changes: Vec<Change>,
-        edit: Option<EditId>,
+        options: CommitOptions,
     ) -> Result<Commit> {
+        let CommitOptions { mut id, version_edit: edit, is_atomic } = options;
         let uploaded = locate_uploaded_chunks(&index);
         self.check_reused_packs(&uploaded, &changes).await;
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
         let mut changes = changes.into_iter().enumerate();
         while changes.len() > 0 || !index.is_empty() {
-            let batch: Vec<(usize, Operation)> = {
+            let change_count = changes.len().min(MAX_RECORD_CHANGES);
+            let mut batch: Vec<(usize, Operation)> = {
                 let catalog = &self.0.state.read().catalog;
                 let to_operation =
                     |(index, change): (usize, Change)| Some((index, change.into_operation(catalog, &uploaded, edit)?));
                 changes.by_ref().take(MAX_RECORD_CHANGES).filter_map(to_operation).collect()
             };
+            if is_atomic && batch.len() < change_count {
+                batch.clear();
+            }
             let removals: Vec<_> =
                 batch.iter().filter(|item| matches!(item.1, Operation::Remove { .. })).cloned().collect();
-            let refusal = self.commit_batch(std::mem::take(&mut index), batch, false, &mut commit).await?;
+            let refusal = self.commit_batch(std::mem::take(&mut index), batch, id, false, &mut commit).await?;
             if refusal.is_some_and(|error| error.is_quota_exceeded()) {
-                self.commit_batch(Vec::new(), removals, true, &mut commit).await?;
+                self.commit_batch(Vec::new(), removals, id, true, &mut commit).await?;
             }
+            id = id.map(|id| EditId { index: id.index + 1, ..id });
         }
         Ok(commit)
     }
@@ -87,6 +125,7 @@ impl Vault {
         &self,
         index: Vec<Operation>,
         batch: Vec<(usize, Operation)>,
+        id: Option<EditId>,
         uses_reserve: bool,
         commit: &mut Commit,
     ) -> Result<Option<Arc<FileError>>> {
@@ -95,7 +134,8 @@ impl Vault {
             _ => Outcome::Outdated,
         };
         let rejections: Vec<_> = batch.iter().map(|(index, operation)| (*index, get_rejection(operation))).collect();
-        let operations: Vec<_> = batch.into_iter().map(|(_, operation)| operation).chain(index).collect();
+        let id = id.filter(|_| !batch.is_empty()).map(|id| self.0.to_commit_id(id).to_operation());
+        let operations: Vec<_> = batch.into_iter().map(|(_, operation)| operation).chain(index).chain(id).collect();
         if operations.is_empty() {
             return Ok(None);
         }
@@ -105,6 +145,10 @@ impl Vault {
             self.append_record(operations).await
         };
         match result {
+            Ok((_, outcome)) if outcome.is_rejected => {
+                rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);
+                Ok(None)
+            }
             Ok((version, outcome)) => {
                 for (operation_index, (index, rejection)) in rejections.into_iter().enumerate() {
                     let is_rejected = outcome.rejected_indexes.binary_search(&operation_index).is_ok();
@@ -146,6 +190,22 @@ impl Vault {
         }
         let read_sample = |(hash, location)| self.clone().read_located_chunk(hash, location, false);
         run_transfers(samples.into_values().map(read_sample)).count().await;
+    }
+}
+
+impl Shared {
+    /// Returns the last applied commit of the editor of `id`.
+    pub fn find_last_edit(&self, id: EditId) -> Option<AppliedEdit> {
+        self.state.read().catalog.edits.get_last_edit(id.bind_signer(&self.signing_key.public_key()).editor)
+    }
+
+    /// Like [`Self::find_last_edit`], if that is `id` or a later one.
+    pub fn find_applied_edit(&self, id: EditId) -> Option<AppliedEdit> {
+        self.find_last_edit(id).filter(|last| last.index >= id.index)
+    }
+
+    fn to_commit_id(&self, edit: EditId) -> CommitId {
+        CommitId { edit, log_size: self.state.read().log_size }
     }
 }
 

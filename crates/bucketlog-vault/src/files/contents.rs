@@ -8,24 +8,39 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use super::commit::Change;
+use super::commit::{Change, CommitOptions};
 use super::envelope::PACK_BYTES;
 use super::error::{FileError, IoContext, Result, retry_after_collection};
 use super::packs::{ClaimedChunks, PackBuilder, Upload};
 use super::record::{Operation, hash_chunk};
 use super::vault::Shared;
 use super::window::run_transfers;
-use super::{Conflict, Content, EditId, Item, Node, Timestamp, Vault, VaultPath};
+use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath};
 
 /// The largest file that is stored in its record. Every device downloads such a file with the metadata.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 const NEW_FILE_MODE: u32 = 0o644;
 
+/// A version as the base of a write. Its number alone may name other contents after an import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileVersion {
+    /// The [`super::Version::number`].
+    pub number: u64,
+    /// Identifies the contents.
+    pub content_id: ContentId,
+}
+
+impl From<&Item> for FileVersion {
+    fn from(item: &Item) -> Self {
+        Self { number: item.version, content_id: item.node.content.compute_id() }
+    }
+}
+
 /// What [`Vault::write_file`] did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteReport {
-    /// The number of the version with the contents. It is the base of the next write.
-    pub version: u64,
+    /// The version with the contents. It is the base of the next write.
+    pub version: FileVersion,
     /// The versions other than the base that were kept under another name.
     pub conflicts: Vec<Conflict>,
 }
@@ -33,17 +48,27 @@ pub struct WriteReport {
 impl Vault {
     /// Stores `contents` as the regular file `path`, and creates its missing ancestors.
     ///
-    /// `base` is the number of the version that the user edited, or `None` for a new file. Any other current version
+    /// `base` is the version that the user edited, or `None` for a new file. Any other current version
     /// is kept as a conflict copy. Within a second of another request or [`Self::prepare_write`], a file of up to
     /// 64 KiB takes one round trip.
     pub async fn write_file(
         &self,
         path: &VaultPath,
         contents: impl Into<Bytes>,
-        base: Option<u64>,
+        base: Option<FileVersion>,
     ) -> Result<WriteReport> {
         self.refresh_if_stale().await?;
-        self.write_contents(path, &contents.into(), base, None, Timestamp::now()).await
+        if base.is_some_and(|base| base.number >= self.0.state.read().log_size) {
+            self.refresh().await?;
+        }
+        let (contents, modified, id) = (contents.into(), Timestamp::now(), self.lock_next_edit(path).await);
+        let base = base.filter(|base| self.is_current_version(path, base)).map(|base| base.number);
+        let report =
+            retry_after_collection(|| self.write_contents(path, &contents, base, *id, false, modified)).await?;
+        if let Err(error) = self.persist_cache().await {
+            tracing::warn!(%error, "cannot cache a saved write");
+        }
+        Ok(report)
     }
 
     /// Returns the contents of the regular file `path`, as of the version number `version` or now.
@@ -51,11 +76,11 @@ impl Vault {
         Ok(self.read_versioned_file(path, version).await?.0)
     }
 
-    /// Like [`Self::read_file`], and also returns the version number, which is the base of an edit.
-    pub async fn read_versioned_file(&self, path: &VaultPath, version: Option<u64>) -> Result<(Vec<u8>, u64)> {
+    /// Like [`Self::read_file`], and also returns the version, which is the base of an edit.
+    pub async fn read_versioned_file(&self, path: &VaultPath, version: Option<u64>) -> Result<(Vec<u8>, FileVersion)> {
         let (item, mut contents) = (self.find_file(path, version).await?, Vec::new());
         self.copy_contents(&item, &mut contents).await?;
-        Ok((contents, item.version))
+        Ok((contents, FileVersion::from(&item)))
     }
 
     /// Writes the contents of the regular file `path` to `output`, in bounded memory.
@@ -97,38 +122,55 @@ impl Vault {
         .await
     }
 
-    /// Requires a recent [`Self::refresh`].
+    /// Makes one attempt to apply the commit `id`, unless it is applied. Requires a recent [`Self::refresh`].
+    ///
+    /// With `is_document`, the write replaces the earlier ones of its editor without a conflict.
     pub(super) async fn write_contents(
         &self,
         path: &VaultPath,
         contents: &Bytes,
         base: Option<u64>,
-        edit: Option<EditId>,
+        id: EditId,
+        is_document: bool,
         modified: Timestamp,
     ) -> Result<WriteReport> {
-        let try_write = || async {
-            let mode = self.select_file_mode(path)?;
-            let upload = self.upload_contents(contents).await?;
-            let node =
-                Node { content: Content::File { size: contents.len() as u64, chunks: upload.outputs }, mode, modified };
-            let change = Change::Write { path: path.clone(), base, node };
-            let mut commit = self.commit_edit(upload.operations, vec![change.clone()], edit).await?;
-            // If this device has made no later edit, another writer has copied the editor's ID.
-            if let Some(edit) = edit.filter(|_| commit.has_superseded_edit)
-                && self.is_last_queued_edit(path, edit).await?
-            {
-                commit = self.commit_edit(Vec::new(), vec![change], None).await?;
-            }
-            upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
-            let version = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
-            Ok(WriteReport { version, conflicts: commit.conflicts })
-        };
-        let report = retry_after_collection(try_write).await?;
+        if let Some(applied) = self.0.find_applied_edit(id) {
+            let version = FileVersion { number: applied.sequence, content_id: compute_content_id(contents) };
+            return Ok(WriteReport { version, conflicts: self.list_conflicts(path, applied.sequence) });
+        }
+        let mode = self.select_file_mode(path)?;
+        let upload = self.upload_contents(contents).await?;
+        let content = Content::File { size: contents.len() as u64, chunks: upload.outputs };
+        let content_id = content.compute_id();
+        let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
+        let options = CommitOptions { id: Some(id), version_edit: is_document.then_some(id), is_atomic: true };
+        let mut commit = self.commit_edit(upload.operations, vec![change.clone()], options).await?;
+        // Replay has found no later commit of this key, so another writer has copied the editor's ID into a version.
+        if commit.has_superseded_edit {
+            commit =
+                self.commit_edit(Vec::new(), vec![change], CommitOptions { version_edit: None, ..options }).await?;
+        }
+        upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+        let number = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
         if self.0.state.read().is_snapshot_due() {
             let vault = self.clone();
             tokio::spawn(async move { vault.store_snapshot_if_due().await });
         }
-        Ok(report)
+        Ok(WriteReport { version: FileVersion { number, content_id }, conflicts: commit.conflicts })
+    }
+
+    /// Lists the remaining conflict copy of `path` that the record `sequence` has created.
+    pub(super) fn list_conflicts(&self, path: &VaultPath, sequence: u64) -> Vec<Conflict> {
+        let copy = path.to_conflict_path(&sequence.to_string());
+        let exists = self.0.state.read().catalog.get_current(&copy).is_some();
+        Vec::from_iter(exists.then(|| Conflict { path: path.clone(), copy }))
+    }
+
+    fn is_current_version(&self, path: &VaultPath, version: &FileVersion) -> bool {
+        self.0.state.read().catalog.get_current(path).is_some_and(|(current, node)| {
+            (current.write_number..=current.number).contains(&version.number)
+                && node.content.compute_id() == version.content_id
+        })
     }
 
     fn select_file_mode(&self, path: &VaultPath) -> Result<u32> {
@@ -163,4 +205,10 @@ impl Vault {
 
 pub(super) fn reject_type(path: &VaultPath) -> FileError {
     FileError::InvalidInput(format!("{path} is not a regular file"))
+}
+
+/// Returns the ID of a regular file with `contents`.
+pub(super) fn compute_content_id(contents: &Bytes) -> ContentId {
+    let chunks = contents.chunks(PACK_BYTES).map(hash_chunk).collect();
+    Content::File { size: contents.len() as u64, chunks }.compute_id()
 }

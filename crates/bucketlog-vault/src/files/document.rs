@@ -1,34 +1,22 @@
-//! Documents that an editor opens from the cache and saves without the network, and the queue of their edits.
-//!
-//! Each edit is one immutable file, which is removed once it is saved or a later edit of its editor is durable.
-//! Replay ignores a repeated edit, so processes share the directory without locks.
+//! Documents that an editor opens from the cache and saves without the network, and the saving of their queued edits.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
-use std::{fs, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_u64;
-use bucketlog_proof::{decode, encode};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 
-use super::commit::Change;
-use super::envelope::PACK_BYTES;
-use super::error::{FileError, IoContext, Result, retry_after_collection};
-use super::record::hash_chunk;
+use super::commit::{Change, CommitOptions};
+use super::error::{FileError, Result, retry_after_collection};
+use super::queue::{Queue, QueuedEdit};
 use super::vault::Shared;
 use super::window::run_transfers;
-use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version};
-use crate::atomic_file::{PRIVATE_MODE, create_file, create_private_directory, sync_directory};
-use crate::{ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
+use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
-const EDIT_EXTENSION: &str = "edit";
-/// An empty file with this extension shows that the edit of the same name may be saved already.
-const ATTEMPT_EXTENSION: &str = "sent";
 
 /// A file in one editor. It keeps the base of its edits, so reading the file elsewhere never hides a conflict.
 pub struct Document {
@@ -43,19 +31,6 @@ pub struct FlushedEdit {
     pub path: VaultPath,
     /// The conflicts that the saved edit caused. After an error, it stays in the queue.
     pub result: Result<Vec<Conflict>>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct QueuedEdit {
-    id: EditId,
-    path: VaultPath,
-    /// The contents that the editor opened. Unlike a version number, they have the same meaning after an import.
-    base: Option<ContentId>,
-    /// The number of queued edits by other editors that this one is based on.
-    depth: u64,
-    modified: Timestamp,
-    /// `None` if the file is missing or removed.
-    contents: Option<Bytes>,
 }
 
 impl Document {
@@ -81,8 +56,10 @@ impl Document {
 
     async fn queue_edit(&mut self, contents: Option<Bytes>) -> Result<()> {
         self.edit.id.index += 1;
-        let edit = QueuedEdit { contents, modified: Timestamp::now(), ..self.edit.clone() };
-        self.edit = self.vault.run_blocking(move |shared| shared.store_edit(&edit).map(|()| edit)).await?;
+        let origin = Some((self.vault.0.bucket, self.vault.0.get_verified_size()));
+        let mut edit = QueuedEdit { contents, modified: Timestamp::now(), origin, ..self.edit.clone() };
+        self.edit =
+            self.vault.run_blocking(move |shared| shared.get_queue()?.store_edit(&mut edit).map(|()| edit)).await?;
         Ok(())
     }
 }
@@ -90,16 +67,16 @@ impl Document {
 impl Vault {
     /// Opens the regular file `path`, which need not exist, as of the last [`Self::refresh`] and the queued edits.
     ///
-    /// It sends a request only if the contents are not cached.
+    /// It sends a request only if the contents are not cached, or the cache is damaged.
     pub async fn open_document(&self, path: &VaultPath) -> Result<Document> {
         let own_path = path.clone();
         let queued = self.run_blocking(move |shared| shared.load_edits(Some(&own_path))).await?;
-        let (contents, depth) = match queued.into_iter().flatten().next_back() {
-            Some(edit) => (edit.contents, edit.depth + 1),
-            None => (retry_after_collection(|| self.read_cached_file(path)).await?, 0),
+        let contents = match queued.into_iter().flatten().next_back() {
+            Some(edit) => edit.contents,
+            None => retry_after_collection(|| self.read_cached_file(path)).await?,
         };
         let mut document = self.create_document(path);
-        (document.edit.contents, document.edit.depth) = (contents, depth);
+        document.edit.contents = contents;
         document.edit.base = document.get_content_id();
         Ok(document)
     }
@@ -109,18 +86,22 @@ impl Vault {
         let (id, modified) = (EditId { editor: generate_u64(), index: 0 }, Timestamp::now());
         Document {
             vault: self.clone(),
-            edit: QueuedEdit { id, path: path.clone(), base: None, depth: 0, modified, contents: None },
+            edit: QueuedEdit { id, path: path.clone(), base: None, depth: 0, modified, contents: None, origin: None },
         }
     }
 
     /// Downloads the files of one chunk in the tree `root` that are not cached, so that they open offline.
     pub async fn cache_documents(&self, root: &VaultPath) -> Result<()> {
+        if self.0.is_unverified.load(std::sync::atomic::Ordering::Relaxed) {
+            self.refresh().await?;
+        }
+        self.update_catalog().await?;
         let packs = self.0.state.read().catalog.list_small_file_packs(root);
         let select_missing =
             |shared: &Shared| Vec::from_iter(packs.into_iter().filter(|pack| !shared.cache.contains_entry(*pack)));
         let cache_pack = |sequence| {
             let vault = self.clone();
-            async move { vault.load_pack(sequence, true, |_, _| Ok(())).await }
+            async move { vault.load_pack(sequence, true, move |shared, _| shared.cache.check_entry(sequence)).await }
         };
         let results: Vec<_> =
             run_transfers(self.run_blocking(select_missing).await.into_iter().map(cache_pack)).collect().await;
@@ -129,8 +110,9 @@ impl Vault {
 
     /// Lists the regular files in the tree `root` as of the last [`Self::refresh`] and the queued edits, offline.
     pub async fn list_documents(&self, root: &VaultPath) -> Result<BTreeMap<VaultPath, ContentId>> {
-        // An edit leaves the queue after it has reached the catalog, so this order misses none.
+        // An edit leaves the queue after it has reached the cache, so this order misses none.
         let queued = self.run_blocking(|shared| shared.load_edits(None)).await?;
+        self.update_catalog().await?;
         let mut documents = BTreeMap::new();
         for (path, versions) in self.0.state.read().catalog.walk_tree(root) {
             let node =
@@ -155,6 +137,11 @@ impl Vault {
                 Err(error) => results.push(FlushedEdit { path: VaultPath::default(), result: Err(error) }),
             }
         }
+        if let Some(Err(error)) =
+            self.run_blocking(|shared| shared.queue.as_ref().map(Queue::check_version_2_edits)).await
+        {
+            results.push(FlushedEdit { path: VaultPath::default(), result: Err(error) });
+        }
         if !edits_by_path.is_empty() {
             self.refresh_if_stale().await?;
         }
@@ -164,30 +151,32 @@ impl Vault {
     }
 
     /// Drops the queued edits of `path`, such as one that can never be saved because `path` has become a directory.
+    ///
+    /// An edit that a flush has already begun to send may still be saved.
     pub async fn discard_queued_edits(&self, path: &VaultPath) -> Result<()> {
-        let (directory, prefix) = (self.0.get_queue_directory()?, get_name_prefix(path));
-        let remove_files = move |_: &Shared| {
-            let names = list_names(&directory, &prefix).with_path(&directory)?;
-            names.iter().try_for_each(|name| remove_edits(&directory, name, true)).with_path(&directory)
-        };
-        self.run_blocking(remove_files).await
+        let path = path.clone();
+        self.run_blocking(move |shared| shared.get_queue()?.remove_edits(&path)).await
     }
 
     /// Stops at the first failure, so that no edit overtakes the one that it is based on.
     async fn flush_path(&self, edits: Vec<QueuedEdit>) -> Vec<FlushedEdit> {
-        let mut flushed = Vec::new();
-        for edit in edits {
-            let result = self.flush_edit(&edit).await;
-            let has_failed = result.is_err();
-            flushed.push(FlushedEdit { path: edit.path, result });
-            if has_failed {
-                break;
-            }
+        let (mut edits, mut flushed) = (VecDeque::from(edits), Vec::new());
+        while let Some(path) = edits.front().map(|edit| edit.path.clone()) {
+            let pending = std::mem::take(&mut edits);
+            let result = match self.run_blocking(move |shared| shared.reload_outdated_edits(pending)).await {
+                Ok(mut pending) => {
+                    let Some(edit) = pending.pop_front() else { break };
+                    self.flush_edit(edit).await.inspect(|_| edits = pending)
+                }
+                Err(error) => Err(error),
+            };
+            flushed.push(FlushedEdit { path, result });
         }
         flushed
     }
 
     async fn read_cached_file(&self, path: &VaultPath) -> Result<Option<Bytes>> {
+        self.update_catalog().await?;
         let to_item = |(version, node): (&Version, &Arc<Node>)| Item {
             path: path.clone(),
             version: version.number,
@@ -201,142 +190,106 @@ impl Vault {
         Ok(Some(contents.into()))
     }
 
-    async fn flush_edit(&self, edit: &QueuedEdit) -> Result<Vec<Conflict>> {
-        let directory = self.0.get_queue_directory()?;
-        let path = directory.join(edit.get_file_name()).with_extension(EDIT_EXTENSION);
-        // If the edit is gone, another process may have saved it.
-        let mark_attempt =
-            move |_: &Shared| fs::File::create_new(path.with_extension(ATTEMPT_EXTENSION)).is_err() || !path.exists();
-        let is_retry = self.run_blocking(mark_attempt).await;
-        let mut conflicts = Vec::new();
-        // Replay recognizes a repeated edit only while it is the current version.
-        if !(is_retry && self.0.find_base(edit).is_none() && self.is_in_history(edit).await?) {
-            let (path, base) = (edit.path.clone(), self.0.find_base(edit));
-            if let Some(contents) = &edit.contents {
-                conflicts = self.write_contents(&path, contents, base, Some(edit.id), edit.modified).await?.conflicts;
-            } else if let Some(base) = base {
-                self.commit_changes(Vec::new(), vec![Change::Remove { path, base }])
-                    .await?
-                    .outcomes
-                    .remove(0)
-                    .into_result()?;
-            }
+    async fn flush_edit(&self, edit: QueuedEdit) -> Result<Vec<Conflict>> {
+        // Another process may have saved the edit that this one is based on.
+        self.update_catalog().await?;
+        let conflicts = retry_after_collection(|| self.apply_edit(&edit)).await?;
+        self.persist_cache().await?;
+        self.run_blocking(move |shared| shared.get_queue()?.remove_edit(&edit)).await.map(|()| conflicts)
+    }
+
+    /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
+    async fn apply_edit(&self, edit: &QueuedEdit) -> Result<Vec<Conflict>> {
+        if let Some(applied) = self.0.find_applied_edit(edit.id) {
+            return Ok(self.list_conflicts(&edit.path, applied.sequence));
         }
-        let last_name = edit.get_file_name();
-        self.run_blocking(move |_| remove_edits(&directory, &last_name, true).with_path(&directory)).await?;
-        Ok(conflicts)
+        if self.is_in_history(edit).await? {
+            return Ok(Vec::new());
+        }
+        let Some(contents) = &edit.contents else { return self.apply_removal(edit).await.map(|()| Vec::new()) };
+        let base = self.0.find_base(edit);
+        Ok(self.write_contents(&edit.path, contents, base, edit.id, true, edit.modified).await?.conflicts)
     }
 
-    /// Returns true if `edit` of `path` is still queued, and no later edit of its editor is.
-    pub(super) async fn is_last_queued_edit(&self, path: &VaultPath, edit: EditId) -> Result<bool> {
-        let path = path.clone();
-        let edits = self.run_blocking(move |shared| shared.load_edits(Some(&path))).await?;
-        Ok(edits.iter().flatten().any(|queued| queued.id == edit))
+    async fn apply_removal(&self, edit: &QueuedEdit) -> Result<()> {
+        // An earlier edit of the editor may still be in flight, and would restore the file.
+        if self.0.find_base(edit).is_none() && edit.id.index > 1 {
+            self.cancel_edit(EditId { index: edit.id.index - 1, ..edit.id }).await?;
+        }
+        // Without a base, the file is gone or another editor has changed it.
+        let Some(base) = self.0.find_base(edit) else { return self.cancel_edit(edit.id).await };
+        let changes = vec![Change::Remove { path: edit.path.clone(), base }];
+        let options = CommitOptions { id: Some(edit.id), ..CommitOptions::default() };
+        let version = self.commit_edit(Vec::new(), changes, options).await?.outcomes.remove(0).into_result()?;
+        // The base was outdated, possibly by this editor, so the caller repeats the attempt.
+        version.ok_or(FileError::ConcurrentCollection)?;
+        self.store_snapshot_if_due().await;
+        Ok(())
     }
 
+    /// Looks for `edit` among the versions that the catalog's edit table does not cover.
     async fn is_in_history(&self, edit: &QueuedEdit) -> Result<bool> {
+        let numbers = self.0.select_untracked_range(edit)?;
+        if numbers.is_empty() {
+            return Ok(false);
+        }
         self.refresh_history().await?;
-        let mut nodes =
-            self.0.state.read().catalog.list_summaries(&edit.path).into_iter().filter_map(|summary| summary.node);
-        let content_id = edit.get_content_id();
-        Ok(nodes.any(|node| (Some(node.content_id), node.modified) == (content_id, edit.modified)))
-    }
-}
-
-impl QueuedEdit {
-    fn get_content_id(&self) -> Option<ContentId> {
-        let contents = self.contents.as_ref()?;
-        let chunks = contents.chunks(PACK_BYTES).map(hash_chunk).collect();
-        Some(Content::File { size: contents.len() as u64, chunks }.compute_id())
-    }
-
-    /// The names of one path, and those of one editor, have a common prefix. Later edits sort after earlier ones.
-    fn get_file_name(&self) -> String {
-        format!("{}{:016x}-{:016x}", get_name_prefix(&self.path), self.id.editor, self.id.index)
+        let (catalog, content_id) = (&self.0.state.read().catalog, edit.get_content_id());
+        let is_match = |version: &Version| match version.edit {
+            Some(id) => id.editor == edit.id.editor && id.index >= edit.id.index,
+            None => {
+                let is_own_removal = version.state == VersionState::Removed && version.device == self.0.device;
+                content_id.is_none() && is_own_removal && version.time >= edit.modified
+            }
+        };
+        let mut versions = catalog.get_versions(&edit.path).iter().filter(|version| numbers.contains(&version.number));
+        let mut nodes = catalog.list_summaries(&edit.path).into_iter().filter_map(|summary| summary.node);
+        Ok(versions.any(is_match)
+            || nodes.any(|node| (Some(node.content_id), node.modified) == (content_id, edit.modified)))
     }
 }
 
 impl Shared {
-    fn get_queue_directory(&self) -> Result<PathBuf> {
-        let directory = self.options.tree_state_directory.as_ref().or(self.options.state_directory.as_ref());
-        let to_error = || FileError::InvalidInput("queued edits need VaultOptions::state_directory".to_owned());
-        Ok(directory.ok_or_else(to_error)?.join("queue"))
+    fn get_queue(&self) -> Result<&Queue> {
+        let message = "queued edits need a bucket and VaultOptions::state_directory";
+        self.queue.as_ref().ok_or_else(|| FileError::InvalidInput(message.to_owned()))
     }
 
-    /// Returns the current version's number, if the editor has opened or written its contents.
+    fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
+        self.queue.as_ref().map_or(Ok(Vec::new()), |queue| queue.load_edits(path))
+    }
+
+    /// If the first of one path's `edits` was saved, replaced or discarded meanwhile, loads those of their editors again.
+    fn reload_outdated_edits(&self, edits: VecDeque<QueuedEdit>) -> Result<VecDeque<QueuedEdit>> {
+        if self.get_queue()?.contains_edit(&edits[0])? {
+            return Ok(edits);
+        }
+        let editors: BTreeSet<u64> = edits.iter().map(|edit| edit.id.editor).collect();
+        let queued = self.load_edits(Some(&edits[0].path))?.into_iter();
+        queued.filter(|edit| !edit.as_ref().is_ok_and(|edit| !editors.contains(&edit.id.editor))).collect()
+    }
+
+    /// Returns the sequence numbers at which `edit` may be applied although the edit table does not show it.
+    fn select_untracked_range(&self, edit: &QueuedEdit) -> Result<Range<u64>> {
+        let table_start = self.state.read().catalog.edits.start();
+        Ok(match edit.origin {
+            _ if self.find_last_edit(edit.id).is_some() => 0..0,
+            Some((bucket, log_size)) if bucket == self.bucket => log_size..table_start,
+            None if edit.contents.is_some() || self.get_queue()?.has_version_2_attempt(edit) => 0..u64::MAX,
+            _ => 0..table_start,
+        })
+    }
+
+    /// Returns the current version's number, if the editor has written it, or has opened its contents and saved nothing.
     fn find_base(&self, edit: &QueuedEdit) -> Option<u64> {
+        let last_edit = self.find_last_edit(edit.id);
         let state = self.state.read();
         let (version, node) = state.catalog.get_current(&edit.path)?;
         let is_earlier_edit = version.edit.is_some_and(|id| id.editor == edit.id.editor && id.index < edit.id.index);
-        (is_earlier_edit || Some(node.content.compute_id()) == edit.base).then_some(version.number)
+        let is_base = match last_edit {
+            Some(last_edit) => last_edit.sequence == version.write_number,
+            None => Some(node.content.compute_id()) == edit.base,
+        };
+        (is_earlier_edit || is_base).then_some(version.number)
     }
-
-    fn store_edit(&self, edit: &QueuedEdit) -> Result<()> {
-        let (directory, name) = (self.get_queue_directory()?, edit.get_file_name());
-        let mut bytes = Vec::new();
-        for piece in encode(edit).chunks(MAX_PLAINTEXT_BYTES) {
-            bytes.extend(self.local_cipher.encrypt_blob(piece)?);
-        }
-        let path = directory.join(&name).with_extension(EDIT_EXTENSION);
-        create_private_directory(&directory)
-            .and_then(|()| create_file(&path, &bytes, PRIVATE_MODE))
-            .with_path(&path)?;
-        remove_edits(&directory, &name, false).with_path(&directory)
-    }
-
-    /// Returns the last edit of each editor of `path`, or of all paths. An edit follows those that it is based on.
-    fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
-        let Ok(directory) = self.get_queue_directory() else { return Ok(Vec::new()) };
-        'listing: loop {
-            let (mut edits, mut editors) = (Vec::new(), BTreeSet::new());
-            let names = list_names(&directory, &path.map(get_name_prefix).unwrap_or_default()).with_path(&directory)?;
-            for path in
-                names.iter().rev().filter(|name| name.ends_with(EDIT_EXTENSION)).map(|name| directory.join(name))
-            {
-                match self.load_edit(&path) {
-                    Ok(edit) => edits.extend(editors.insert(edit.id.editor).then_some(Ok(edit))),
-                    // A later edit may have replaced it since the listing.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => continue 'listing,
-                    result => edits.push(result.with_path(&path)),
-                }
-            }
-            edits.sort_by_key(|edit| edit.as_ref().ok().map(|edit| (edit.depth, edit.modified)));
-            return Ok(edits);
-        }
-    }
-
-    fn load_edit(&self, path: &Path) -> io::Result<QueuedEdit> {
-        let mut bytes = Vec::new();
-        for blob in fs::read(path)?.chunks(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES) {
-            bytes.extend(self.local_cipher.decrypt_blob(blob).map_err(io::Error::other)?);
-        }
-        decode(&bytes).map_err(io::Error::other)
-    }
-}
-
-fn get_name_prefix(path: &VaultPath) -> String {
-    format!("{:.16}-", hash_chunk(path.as_bytes()))
-}
-
-fn list_names(directory: &Path, prefix: &str) -> io::Result<BTreeSet<String>> {
-    let mut names = BTreeSet::new();
-    for file in directory.try_exists()?.then(|| fs::read_dir(directory)).transpose()?.into_iter().flatten() {
-        names.extend(file?.file_name().into_string().ok().filter(|name| name.starts_with(prefix)));
-    }
-    Ok(names)
-}
-
-/// Removes the files of an editor's edits before `last_name`, and with `is_saved` also its own.
-fn remove_edits(directory: &Path, last_name: &str, is_saved: bool) -> io::Result<()> {
-    let (editor_prefix, _) = last_name.rsplit_once('-').expect("the name ends with the edit's index");
-    for name in list_names(directory, editor_prefix)? {
-        if (*name < *last_name || (is_saved && name.starts_with(last_name)))
-            && let Err(error) = fs::remove_file(directory.join(name))
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            return Err(error);
-        }
-    }
-    // A saved edit that returned after a power loss, without its marker, could restore a removed file.
-    if is_saved { sync_directory(directory) } else { Ok(()) }
 }

@@ -66,6 +66,11 @@ pub trait EntryLog: Send + Sync + 'static {
         None
     }
 
+    /// Returns true for a copy of a log, which must not use the cache or the queue of any bucket.
+    fn is_archive(&self) -> bool {
+        false
+    }
+
     /// Returns all entries of `range` in order, or an error.
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>>;
 
@@ -186,6 +191,10 @@ impl EntryLog for Bucket {
 }
 
 impl EntryLog for Archive {
+    fn is_archive(&self) -> bool {
+        true
+    }
+
     fn get_network_id(&self) -> Option<NetworkId> {
         Some(self.summary().network)
     }

@@ -115,7 +115,7 @@ impl Vault {
         let load = async {
             let mut entry = None;
             if uses_cache {
-                entry = self.run_blocking(move |shared| shared.cache.load_entry(sequence)).await;
+                entry = self.run_blocking(move |shared| shared.load_cached_pack(sequence)).await;
             }
             let (entry, is_new) = match entry {
                 Some(entry) => (entry, false),

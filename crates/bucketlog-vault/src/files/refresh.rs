@@ -37,15 +37,60 @@ impl Vault {
         self.replay_log(log_size).await
     }
 
-    /// Loads the state of the last replay, unless a part of it is missing from the cache.
-    pub(super) async fn load_cache(&self) {
-        if let Some(CacheIndex { link, unreadable_packs, replayed_byte_count }) =
-            self.run_blocking(|shared| shared.cache.load_index()).await
-        {
-            self.0.replayed_byte_count.store(replayed_byte_count, Ordering::Relaxed);
-            self.0.state.write().catalog.chunks.unreadable_packs = unreadable_packs;
-            self.replay_from(EntrySource::new(self, true), link.range.end, Some(link)).await.ok();
+    /// Brings the replica up to the last replay of any process. Fails if a part of that is missing from the cache.
+    pub(super) async fn load_cache(&self) -> Result<()> {
+        let (mut index, mut is_version_2) = (self.run_blocking(|shared| shared.cache.load_index()).await?, false);
+        if index.is_none() && self.0.state.read().log_size == 0 {
+            (index, is_version_2) = (self.run_blocking(|shared| shared.version_2_cache.load_index()).await?, true);
         }
+        let Some(index) = index.filter(|index| index.link.range.end > self.0.get_verified_size()) else {
+            return Ok(());
+        };
+        let (vault, CacheIndex { link, unreadable_packs, replayed_byte_count }) = (self.clone(), index);
+        let replay = tokio::spawn(async move {
+            let (_guard, mut source) = (vault.0.replay_lock.lock().await, EntrySource::new(&vault, true));
+            if is_version_2 && vault.0.state.read().log_size > 0 {
+                return Ok(());
+            } else if is_version_2 {
+                source.cache = vault.0.version_2_cache.clone();
+            }
+            vault.0.replayed_byte_count.store(replayed_byte_count, Ordering::Relaxed);
+            vault.0.state.write().catalog.chunks.unreadable_packs.extend(unreadable_packs);
+            vault.replay_from(source, link.range.end, Some(link)).await?;
+            vault.0.is_unverified.store(is_version_2, Ordering::Relaxed);
+            Ok(())
+        });
+        super::vault::unwrap_task(replay).await
+    }
+
+    /// Makes the catalog include each write that a process of this device saw saved. It sends a request only if the
+    /// cache is damaged.
+    pub(super) async fn update_catalog(&self) -> Result<()> {
+        if let Err(error) = self.load_cache().await {
+            tracing::warn!(%error, "cannot load the cache");
+            self.refresh().await?;
+            self.run_blocking(|shared| shared.update_cache(false)).await;
+        }
+        Ok(())
+    }
+
+    /// On return, no process reads an earlier state than the current one from the cache, even after a power loss.
+    pub(super) async fn persist_cache(&self) -> Result<()> {
+        self.run_blocking(|shared| shared.store_cache_index().and_then(|()| shared.cache.sync_index())).await
+    }
+
+    /// Downloads the latest snapshot if replay has skipped its pages, because the next start loads it from the cache.
+    async fn cache_snapshot(&self) -> Result<()> {
+        let (record, entries) = {
+            let state = self.0.state.read();
+            let Some(pointer) = state.snapshot.as_ref().filter(|_| self.0.cache.0.is_some()) else { return Ok(()) };
+            (pointer.record, collect_ranges(pointer.key_entries.iter().chain(&state.snapshot_pages).copied()))
+        };
+        if *self.0.cached_snapshot.lock() != Some(record) {
+            EntrySource::new(self, false).load_entries(entries).await?;
+            *self.0.cached_snapshot.lock() = Some(record);
+        }
+        Ok(())
     }
 
     /// Returns the size that the replica has reached, which is at least `log_size`.
@@ -58,6 +103,9 @@ impl Vault {
             source.entries = vault.0.own_entries.lock().metadata.clone();
             let before = vault.0.get_cache_position();
             vault.replay_from(source, log_size, None).await?;
+            if let Err(error) = vault.cache_snapshot().await {
+                tracing::warn!(%error, "cannot cache the latest snapshot");
+            }
             let after = vault.0.get_cache_position();
             if let Some(byte_count) = vault.0.log.get_known_byte_count()
                 && vault.0.log.get_known_size() <= after.log_size
@@ -82,6 +130,9 @@ impl Vault {
         cached_link: Option<Link>,
     ) -> Result<()> {
         let (mut rejected_pointers, mut has_reloaded) = (Vec::new(), false);
+        if log_size == 0 && self.0.is_unverified.load(Ordering::Relaxed) {
+            return self.0.apply_tail(Some(Replica::new(self.0.initial_keyring.clone())), &[], 0);
+        }
         loop {
             let known_deleted = source.deleted.clone();
             let Some(mut search) = self.0.plan_search(log_size, has_reloaded, &rejected_pointers) else {
@@ -170,18 +221,35 @@ impl Shared {
         *depth = min_depth.max(*depth);
     }
 
-    /// Writes the index. With `evicts`, it also removes the entries that are deleted or exceed the cache's size.
-    pub fn update_cache(&self, evicts: bool) {
+    /// Returns the size of the log that the replica is known to reflect.
+    pub fn get_verified_size(&self) -> u64 {
         let state = self.state.read();
-        let (chunks, tail_start) =
-            (&state.catalog.chunks, state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
+        if self.is_unverified.load(Ordering::Relaxed) { 0 } else { state.log_size }
+    }
+
+    fn store_cache_index(&self) -> Result<()> {
+        if self.is_unverified.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let state = self.state.read();
         let index = CacheIndex {
-            link: state.to_link(tail_start),
-            unreadable_packs: chunks.unreadable_packs.clone(),
+            link: state.to_link(state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size)),
+            unreadable_packs: state.catalog.chunks.unreadable_packs.clone(),
             replayed_byte_count: self.replayed_byte_count.load(Ordering::Relaxed),
         };
-        self.cache.store_index(&index);
+        drop(state);
+        self.cache.store_index(&index).map(|()| self.version_2_cache.remove_files())
+    }
+
+    /// Writes the index. With `evicts`, it also removes the entries that are deleted or exceed the cache's size.
+    pub fn update_cache(&self, evicts: bool) {
+        if let Err(error) = self.store_cache_index() {
+            tracing::warn!(%error, "cannot store the cache's index");
+        }
         if evicts {
+            let state = self.state.read();
+            let (chunks, tail_start) =
+                (&state.catalog.chunks, state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
             let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);
             let required: BTreeSet<u64> = key_entries.chain(&state.snapshot_pages).copied().collect();
             let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
@@ -198,11 +266,9 @@ impl Shared {
     }
 
     fn get_cache_position(&self) -> CachePosition {
+        let log_size = self.get_verified_size();
         let state = self.state.read();
-        CachePosition {
-            log_size: state.log_size,
-            eviction_epoch: (state.log_size / EVICTION_INTERVAL_ENTRIES, state.last_deletion),
-        }
+        CachePosition { log_size, eviction_epoch: (state.log_size / EVICTION_INTERVAL_ENTRIES, state.last_deletion) }
     }
 
     /// Returns `None` if the replica has reached `log_size` at the handle's depth.
@@ -212,17 +278,18 @@ impl Shared {
         has_reloaded: bool,
         rejected_pointers: &'a [SnapshotPointer],
     ) -> Option<Search<'a>> {
+        let verified_size = self.get_verified_size();
         let (depth, state) = (*self.depth.lock(), self.state.read());
         let needs_reload =
             (depth >= ReplayDepth::History && !state.has_history) || (state.precedes_compaction() && !has_reloaded);
-        let range = if needs_reload { 0 } else { state.log_size }..log_size.max(state.log_size);
+        let range = if needs_reload { 0 } else { verified_size }..log_size.max(verified_size);
         if range.is_empty() {
             return None;
         }
         let (skipped_entries, links) = (self.own_entries.lock().data.clone(), Links::default());
-        let follows_version_2 = !needs_reload && state.catalog.has_version_2_record;
+        let follows_version_2 = range.start > 0 && state.catalog.has_version_2_record;
         let mut search = Search { range, depth, follows_version_2, skipped_entries, rejected_pointers, links };
-        if needs_reload {
+        if needs_reload && verified_size > 0 {
             search.add_trusted_link(state.to_link(0));
         }
         Some(search)
@@ -236,6 +303,7 @@ impl Shared {
                 let outcomes = replica.apply_entries(tail, log_size, self.device)?;
                 replica.catalog.chunks.unreadable_packs = std::mem::take(&mut state.catalog.chunks.unreadable_packs);
                 *state = replica;
+                self.is_unverified.store(false, Ordering::Relaxed);
                 outcomes
             }
             None => state.apply_entries(tail, log_size, self.device)?,

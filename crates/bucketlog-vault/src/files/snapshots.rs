@@ -30,7 +30,7 @@ impl Vault {
             let page_count = pages.len();
             snapshot.pages = self.store_pages([pages, outline_pages].concat(), &[]).await?;
             snapshot.outline_pages.extend(snapshot.pages.drain(page_count..).map(|page| page.sequence));
-            self.append_record(vec![Operation::Snapshot(snapshot)]).await
+            self.append_record(vec![Operation::Snapshot(snapshot), Operation::create_edit_table_marker()]).await
         };
         if let Err(error) = store_snapshot.await {
             tracing::warn!(%error, "cannot store a snapshot of the catalog");
@@ -69,7 +69,9 @@ impl Vault {
         let [obsolete_records, obsolete_pages] = [records, obsolete].map(Vec::from_iter);
         snapshot.outline_pages.clear();
         snapshot.compaction = Some(Compaction { history_pages, obsolete_records, obsolete_pages });
-        let (sequence, _) = self.append_freeing_record(vec![Operation::Snapshot(snapshot)]).await?;
+        let (sequence, _) = self
+            .append_freeing_record(vec![Operation::Snapshot(snapshot), Operation::create_edit_table_marker()])
+            .await?;
         let is_latest = self.0.state.read().compaction.as_ref().is_some_and(|pointer| pointer.record == sequence);
         if is_latest { Ok(()) } else { Err(FileError::ConcurrentCollection) }
     }

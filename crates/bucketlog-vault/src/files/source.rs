@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
+use super::cache::Cache;
 use super::envelope::{BodyKind, MAX_HEADER_BYTES, is_data_length};
 use super::error::{FileError, Result};
 use super::keyring::Keyring;
@@ -25,6 +26,8 @@ const READ_CONCURRENCY: usize = 64;
 pub(super) struct EntrySource<'a> {
     vault: &'a Vault,
     is_offline: bool,
+    /// The cache that entries are loaded from.
+    pub cache: Cache,
     /// It has the header key, and with `has_grants` a fresh policy.
     pub keyring: Keyring,
     has_grants: bool,
@@ -36,7 +39,15 @@ pub(super) struct EntrySource<'a> {
 impl<'a> EntrySource<'a> {
     pub fn new(vault: &'a Vault, is_offline: bool) -> Self {
         let keyring = vault.0.initial_keyring.clone();
-        Self { vault, is_offline, keyring, has_grants: false, entries: BTreeMap::new(), deleted: RangeSet::new() }
+        Self {
+            vault,
+            is_offline,
+            cache: vault.0.cache.clone(),
+            keyring,
+            has_grants: false,
+            entries: BTreeMap::new(),
+            deleted: RangeSet::new(),
+        }
     }
 
     /// Adds all of `sequences` to [`Self::entries`], in one round trip.
@@ -109,8 +120,9 @@ impl<'a> EntrySource<'a> {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let load_cached = move |shared: &super::vault::Shared| -> Vec<_> {
-            missing.into_iter().map(|sequence| shared.cache.load_entry(sequence).ok_or(sequence)).collect()
+        let cache = self.cache.clone();
+        let load_cached = move |_: &super::vault::Shared| -> Vec<_> {
+            missing.into_iter().map(|sequence| cache.load_entry(sequence).ok_or(sequence)).collect()
         };
         let mut uncached = RangeSet::new();
         for result in self.vault.run_blocking(load_cached).await {

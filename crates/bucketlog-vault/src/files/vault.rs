@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::SigningKey;
 use bucketlog_proof::random::generate_u64;
+use bucketlog_proof::{BucketId, SigningKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,10 +18,11 @@ use super::catalog::RecordOutcome;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, IoContext, Result};
 use super::keyring::Keyring;
+use super::queue::Queue;
 use super::replica::Replica;
 use super::tree::StateStore;
 use super::writer::{KeyConfirmation, OwnEntries};
-use super::{EntryLog, Item, VaultPath, Version, VersionState};
+use super::{EditId, EntryLog, Item, StoredEntry, VaultPath, Version, VersionState};
 use crate::atomic_file::create_private_directory;
 use crate::{BlobCipher, BucketAccess, Keys};
 
@@ -68,13 +69,20 @@ pub(super) struct Shared {
     pub device: u64,
     /// The cipher of [`BucketAccess::data_key`].
     pub data_cipher: BlobCipher,
-    /// The cipher of the queued edits.
-    pub local_cipher: BlobCipher,
+    pub bucket: BucketId,
+    pub queue: Option<Queue>,
+    /// The last ID that this handle has used for each path, outside documents.
+    pub editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
     /// The keyring of an empty log.
     pub initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
     pub has_owner_key: AtomicBool,
     pub cache: Cache,
+    pub version_2_cache: Cache,
+    /// True while `state` is from `version_2_cache`. It serves offline reads, and the next replay starts anew.
+    pub is_unverified: AtomicBool,
+    /// The record of the latest snapshot whose entries are known to be cached.
+    pub cached_snapshot: Mutex<Option<u64>>,
     pub state: RwLock<Replica>,
     pub depth: Mutex<ReplayDepth>,
     pub key_confirmation: Mutex<Option<KeyConfirmation>>,
@@ -104,18 +112,21 @@ impl Vault {
             Some(network) => Keyring::for_bucket(keys, access, &network, bucket),
             None => Keyring::new(keys, access),
         };
-        let (mut cache, mut device) = (Cache::default(), generate_u64().max(1));
-        if let Some(directory) = options.state_directory.clone() {
-            let cache_directory =
-                directory.join(format!("cache-{:.16}", log.get_bucket_id().unwrap_or(access.bucket())));
-            cache = Cache(Some(cache_directory.clone()));
+        let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
+        let cache = Cache::new(state_directory, log.get_network_id(), &bucket);
+        let version_2_cache = Cache::new_version_2(state_directory, &bucket);
+        let queue = Queue::open(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
+        let mut device = generate_u64().max(1);
+        if let Some((directory, cache_directory)) = options.state_directory.clone().zip(cache.0.clone()) {
             let prepare = move || prepare_directory(&directory, &cache_directory, device).with_path(&directory);
             device = run_blocking(prepare).await?;
         }
         let vault = Self(Arc::new(Shared {
             tree_states: StateStore::new(&options, &log),
             log: Box::new(log),
-            local_cipher: keys.create_local_cipher(),
+            bucket,
+            queue,
+            editors: Mutex::default(),
             options,
             signing_key: keys.signing_key().clone(),
             device,
@@ -124,6 +135,9 @@ impl Vault {
             initial_keyring: keyring,
             has_owner_key: cache.has_owner_key().into(),
             cache,
+            version_2_cache,
+            is_unverified: AtomicBool::new(false),
+            cached_snapshot: Mutex::default(),
             depth: Mutex::new(ReplayDepth::Current),
             key_confirmation: Mutex::default(),
             own_entries: Mutex::default(),
@@ -138,7 +152,14 @@ impl Vault {
             snapshot_lock: tokio::sync::Mutex::default(),
             collection_lock: tokio::sync::Mutex::default(),
         }));
-        vault.load_cache().await;
+        let access = access.clone();
+        let adopt_edits = move |shared: &Shared| {
+            let state_directory = shared.options.state_directory.as_deref();
+            shared.queue.iter().try_for_each(|queue| queue.adopt_version_2_edits(state_directory, &access))
+        };
+        vault.run_blocking(adopt_edits).await?;
+        // The next refresh repairs a damaged cache. Until then, the reads that depend on it fail.
+        vault.load_cache().await.ok();
         Ok(vault)
     }
 
@@ -246,6 +267,11 @@ pub(super) async fn unwrap_task<T>(task: impl Future<Output = Result<T, JoinErro
 }
 
 impl Shared {
+    pub fn load_cached_pack(&self, sequence: u64) -> Option<StoredEntry> {
+        let version_2_cache = self.is_unverified.load(Ordering::Relaxed).then_some(&self.version_2_cache);
+        self.cache.load_entry(sequence).or_else(|| version_2_cache?.load_entry(sequence))
+    }
+
     pub fn may_delete(&self) -> bool {
         self.state.read().keyring.may_delete(&self.signing_key.public_key())
     }

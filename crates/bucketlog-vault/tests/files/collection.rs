@@ -61,6 +61,7 @@ async fn collection_keeps_the_requested_number_of_old_versions() {
             device.vault.write_file(&path, text, versions.last().copied().flatten()).await.unwrap().version,
         ));
     }
+    let versions = Vec::from_iter(versions.into_iter().map(|version| version.map(|version| version.number)));
     assert_eq!(device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap().deleted_pack_count, 0);
     let options = GarbageOptions { keep_count: Some(1), ..GarbageOptions::default() };
     assert_eq!(device.vault.collect_garbage(&options).await.unwrap().deleted_pack_count, 2);

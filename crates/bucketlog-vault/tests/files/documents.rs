@@ -6,16 +6,16 @@ use bucketlog_vault::files::{Document, FileError, VaultPath};
 
 use crate::support::{Device, MIB, TestBucket, describe_tree, generate_bytes, parse_path};
 
-async fn open_note(device: &Device) -> Document {
+pub async fn open_note(device: &Device) -> Document {
     device.vault.open_document(&parse_path("note")).await.unwrap()
 }
 
-async fn flush_queue(device: &Device) -> usize {
+pub async fn flush_queue(device: &Device) -> usize {
     device.vault.flush_queue().await.unwrap().into_iter().map(|edit| edit.result.unwrap()).collect::<Vec<_>>().len()
 }
 
 /// Returns the texts of all files as a new device reads them, in the order of their paths.
-async fn read_texts(bucket: &TestBucket) -> Vec<String> {
+pub async fn read_texts(bucket: &TestBucket) -> Vec<String> {
     let (device, mut texts) = (bucket.open_device().await, Vec::new());
     for name in device.list_remote().await {
         texts.push(String::from_utf8(device.read_remote(&name).await).unwrap());
@@ -46,7 +46,7 @@ async fn autosave_is_one_entry_and_one_request_while_the_key_is_confirmed() {
         }
         device.log.resume();
         let version = device.vault.write_file(&path, generate_bytes(4096), Some(base)).await.unwrap().version;
-        assert_eq!(std::mem::replace(&mut base, version) + 1, version);
+        assert_eq!(std::mem::replace(&mut base, version).number + 1, version.number);
         device.log.control.borrow().request_count
     };
     // A confirmation also expires in real time, so a stall of this process may add a request.

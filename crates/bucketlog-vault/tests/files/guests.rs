@@ -50,10 +50,11 @@ impl Guest {
 
 /// Saves two versions of `file`, and returns their numbers and contents.
 async fn save_two_versions(device: &Device) -> Vec<(u64, Vec<u8>)> {
-    let mut versions: Vec<(u64, Vec<u8>)> = Vec::new();
+    let (mut versions, mut base) = (Vec::new(), None);
     for text in [100_000, 100_001].map(generate_bytes) {
-        let base = versions.last().map(|version| version.0);
-        versions.push((device.vault.write_file(&parse_path("file"), text.clone(), base).await.unwrap().version, text));
+        let version = device.vault.write_file(&parse_path("file"), text.clone(), base).await.unwrap().version;
+        base = Some(version);
+        versions.push((version.number, text));
     }
     versions
 }
@@ -186,7 +187,7 @@ async fn compaction_stays_valid_after_its_signer_is_revoked() {
     let writers = vec![Keys::derive(&phrase).signing_key().public_key()];
     bucket.set_policy(&Policy { writers: writers.clone(), deleters: writers, ..Policy::default() });
     let guest = bucket.open_device_with(&phrase, tempfile::tempdir().unwrap()).await;
-    let record = guest.vault.write_file(&parse_path("file"), "text", None).await.unwrap().version;
+    let record = guest.vault.write_file(&parse_path("file"), "text", None).await.unwrap().version.number;
     guest.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
     assert!(bucket.entries.lock()[record as usize].blob.is_empty());
     bucket.set_policy(&Policy::default());

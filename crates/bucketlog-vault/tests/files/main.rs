@@ -8,6 +8,7 @@ mod guests;
 mod ignore;
 mod keys;
 mod model;
+mod queue;
 mod snapshots;
 mod support;
 mod sync;

@@ -5,15 +5,15 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bucketlog_proof::EntryKind;
-use bucketlog_vault::files::{FileError, GarbageOptions, VaultPath};
+use bucketlog_vault::files::{FileError, FileVersion, GarbageOptions, VaultPath};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::support::{Device, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
 
 /// Saves up to `version_count` versions of 20 notes, and returns each note's last version and contents.
-async fn save_versions(device: &Device, version_count: usize) -> BTreeMap<String, (u64, Vec<u8>)> {
-    let mut notes = BTreeMap::<String, (u64, Vec<u8>)>::new();
+async fn save_versions(device: &Device, version_count: usize) -> BTreeMap<String, (FileVersion, Vec<u8>)> {
+    let mut notes = BTreeMap::<String, (FileVersion, Vec<u8>)>::new();
     for name in (0..version_count).map(|index| format!("note-{}", index % 20)) {
         let (base, contents) = (notes.get(&name).map(|note| note.0), generate_bytes(4096));
         match device.vault.write_file(&parse_path(&name), contents.clone(), base).await {
@@ -35,7 +35,7 @@ async fn new_device_reads_the_current_files_and_loads_the_history_on_demand() {
     let notes = save_versions(&writer, 1000).await;
     let device = bucket.open_device().await;
     for (name, (version, contents)) in &notes {
-        assert!(device.vault.read_file(&parse_path(name), Some(*version)).await.unwrap() == *contents);
+        assert!(device.vault.read_file(&parse_path(name), Some(version.number)).await.unwrap() == *contents);
     }
     let read_bytes = device.log.control.borrow().read_bytes;
     assert!(read_bytes < MIB / 2, "{read_bytes}");
@@ -108,7 +108,7 @@ async fn deletion_leaves_no_entry_with_the_name_and_rewrites_few_pages() {
         (1..size).filter(is_stored).collect()
     };
     let secret = parse_path("tree/secret");
-    let record = device.vault.write_file(&secret, "password", None).await.unwrap().version;
+    let record = device.vault.write_file(&secret, "password", None).await.unwrap().version.number;
     assert_eq!(other.read_remote("tree/secret").await, b"password");
 
     device.vault.delete_tree(&secret).await.unwrap();
@@ -130,9 +130,9 @@ async fn deletion_copies_only_the_autosaves_whose_records_have_the_deleted_name(
     let device = bucket.open_device().await;
     device.vault.delete_tree(&parse_path("note-0")).await.unwrap();
     assert!(device.log.control.borrow().read_bytes < MIB);
-    assert!(bucket.entries.lock()[notes["note-0"].0 as usize].blob.is_empty());
+    assert!(bucket.entries.lock()[notes["note-0"].0.number as usize].blob.is_empty());
     for is_compressed in [false, true] {
-        assert_eq!(bucket.entries.lock()[notes["note-1"].0 as usize].blob.is_empty(), is_compressed);
+        assert_eq!(bucket.entries.lock()[notes["note-1"].0.number as usize].blob.is_empty(), is_compressed);
         let device = bucket.open_device().await;
         let history = device.vault.list_history(&VaultPath::default()).await.unwrap();
         assert_eq!(history.len(), 951);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bucketlog_client::{Error, Refusal, Source, UnavailableCause};
 use bucketlog_proof::deletion::Deletion;
+use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{BucketId, EntryKind, NetworkId, Policy, encode};
@@ -44,6 +45,8 @@ pub struct MemoryLog {
     network: NetworkId,
     /// `None` for an archive.
     pub bucket: Option<BucketId>,
+    /// The blobs of the appends that failed with an outage.
+    failed_blobs: Arc<Mutex<Vec<Bytes>>>,
     pub control: watch::Sender<Control>,
 }
 
@@ -57,6 +60,8 @@ pub struct Control {
     /// True if the others wait instead of failing.
     pub is_pausing: bool,
     pub has_paused_append: bool,
+    /// True if a saved append waits before it returns.
+    pub delays_replies: bool,
     pub quota_bytes: Option<usize>,
     pub reports_policy_hash: bool,
 }
@@ -95,8 +100,14 @@ impl TestBucket {
         let key = Keys::derive(phrase).signing_key().public_key();
         let author = if *phrase == self.phrase { Author::Owner } else { Author::Granted(key) };
         let (network, bucket) = (self.network, Some(self.get_access().bucket()));
-        let log =
-            MemoryLog { entries: self.entries.clone(), author, network, bucket, control: watch::Sender::default() };
+        let log = MemoryLog {
+            entries: self.entries.clone(),
+            author,
+            network,
+            bucket,
+            failed_blobs: Arc::default(),
+            control: watch::Sender::default(),
+        };
         let profile = home.path().join("profile");
         let options = VaultOptions {
             state_directory: Some(profile.clone()),
@@ -113,7 +124,8 @@ impl TestBucket {
     }
 
     pub fn get_cache_directory(&self, device: &Device) -> PathBuf {
-        device.get_path(&format!("profile/cache-{:.16}", self.get_access().bucket()))
+        let hash = hash_tagged("bucketlog/cache/3", &(Some(self.network), self.get_access().bucket()));
+        device.get_path(&format!("profile/cache-{hash:.32}"))
     }
 
     pub fn set_policy(&self, policy: &Policy) {
@@ -153,6 +165,15 @@ impl MemoryLog {
         self.control.send_replace(Control::default());
     }
 
+    /// Saves the appends that have failed, as a primary does that returns after an outage.
+    pub fn save_failed_blobs(&self) {
+        let blobs = std::mem::take(&mut *self.failed_blobs.lock());
+        assert!(!blobs.is_empty(), "no append has failed");
+        for blob in blobs {
+            push_entry(&mut self.entries.lock(), EntryKind::Blob, blob, self.author);
+        }
+    }
+
     pub fn set_offline(&self, is_offline: bool) {
         self.control.send_modify(|control| control.is_offline = is_offline);
     }
@@ -179,6 +200,10 @@ impl MemoryLog {
 }
 
 impl EntryLog for MemoryLog {
+    fn is_archive(&self) -> bool {
+        self.bucket.is_none()
+    }
+
     fn get_bucket_id(&self) -> Option<BucketId> {
         self.bucket
     }
@@ -239,8 +264,8 @@ impl EntryLog for MemoryLog {
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         assert!(blob.len() <= bucketlog_proof::limits::MAX_BLOB_BYTES);
-        async {
-            self.admit_append().await?;
+        let append = async {
+            self.admit_append().await.inspect_err(|_| self.failed_blobs.lock().push(blob.clone()))?;
             let mut entries = self.entries.lock();
             let blobs = entries.iter().filter(|entry| entry.kind == EntryKind::Blob);
             let live_bytes = blob.len() + blobs.map(|entry| entry.blob.len()).sum::<usize>();
@@ -249,6 +274,11 @@ impl EntryLog for MemoryLog {
                 return Err(Error::Refused { bucket: BucketId([0; 32]), refusal });
             }
             Ok(push_entry(&mut entries, EntryKind::Blob, blob, self.author))
+        };
+        async {
+            let result = append.await;
+            self.control.subscribe().wait_for(|control| !control.delays_replies).await.unwrap();
+            result
         }
         .boxed()
     }

@@ -1,0 +1,271 @@
+//! A queued edit applies once, in order and in its own bucket, and a cached read is current or an error.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bucketlog_proof::{NetworkId, Policy};
+use bucketlog_vault::Keys;
+use bucketlog_vault::files::{Vault, VaultOptions, VaultPath};
+
+use crate::documents::{flush_queue, open_note, read_texts};
+use crate::support::{Device, TestBucket, describe_tree, generate_bytes, parse_path};
+
+/// Opens `bucket` with the key and the state directory of `device`, whose own bucket is `home_bucket`.
+async fn open_process(bucket: &TestBucket, home_bucket: &TestBucket, device: &Device, is_archive: bool) -> Device {
+    let Device { mut log, home, .. } = bucket.open_device_with(&home_bucket.phrase, tempfile::tempdir().unwrap()).await;
+    log.bucket = log.bucket.filter(|_| !is_archive);
+    let options = VaultOptions { state_directory: Some(device.get_path("profile")), ..Default::default() };
+    let vault = Vault::open(log.clone(), &Keys::derive(&home_bucket.phrase), &bucket.get_access(), options).await;
+    Device { vault: vault.unwrap(), log, home }
+}
+
+async fn save_note(device: &Device, text: &str) {
+    device.vault.refresh().await.unwrap();
+    open_note(device).await.queue_contents(text.to_owned()).await.unwrap();
+    flush_queue(device).await;
+}
+
+fn read_files(root: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let read_file = |name: PathBuf| Some((root.join(&name), fs::read(root.join(name)).ok()?));
+    describe_tree(root).into_keys().filter_map(read_file).collect()
+}
+
+fn restore_files(files: &[(PathBuf, Vec<u8>)]) {
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+#[tokio::test]
+async fn edit_is_not_saved_in_a_bucket_of_another_owner_or_network() {
+    let bucket = TestBucket::new();
+    let others = [TestBucket::new(), TestBucket { network: NetworkId([2; 32]), ..bucket.copy_bucket() }];
+    others[0].set_policy(&Policy { writers: vec![bucket.get_access().owner], ..Policy::default() });
+    let device = bucket.open_device().await;
+    open_note(&device).await.queue_contents("private").await.unwrap();
+    for other in others {
+        assert_eq!(flush_queue(&open_process(&other, &bucket, &device, false).await).await, 0);
+    }
+    let imported = bucket.copy_bucket();
+    flush_queue(&imported.reopen_device(device).await).await;
+    assert_eq!(read_texts(&imported).await, ["private"]);
+}
+
+#[tokio::test]
+async fn archive_and_other_network_share_no_cache_with_the_bucket() {
+    for (network, is_archive) in [(1, true), (2, false)] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        save_note(&device, "first").await;
+        let other = TestBucket { network: NetworkId([network; 32]), bucket_index: 0, ..bucket.copy_bucket() };
+        save_note(&device, "live").await;
+        for text in ["earlier", "other"] {
+            save_note(&other.open_device().await, text).await;
+            assert_eq!(
+                open_process(&other, &bucket, &device, is_archive).await.read_remote("note").await,
+                text.as_bytes()
+            );
+        }
+        assert_eq!(bucket.reopen_device(device).await.read_remote("note").await, b"live");
+    }
+}
+
+#[tokio::test]
+async fn note_that_is_created_again_follows_its_removal() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    open_note(&device).await.queue_contents("text").await.unwrap();
+    open_note(&device).await.queue_removal().await.unwrap();
+    device.vault.create_document(&parse_path("note")).queue_contents("text").await.unwrap();
+    assert_eq!(open_note(&device).await.contents(), Some(&"text".into()));
+    flush_queue(&device).await;
+    assert_eq!(read_texts(&bucket).await, ["text"]);
+}
+
+#[tokio::test]
+async fn removal_applies_to_an_edit_that_its_process_has_not_seen_saved() {
+    for is_new_file in [false, true] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.vault.write_file(&parse_path(if is_new_file { "other" } else { "note" }), "x", None).await.unwrap();
+        let mut note = open_note(&device).await;
+        note.queue_contents("edit").await.unwrap();
+        device.log.fail_after(0);
+        assert!(device.vault.flush_queue().await.unwrap()[0].result.is_err());
+        device.log.save_failed_blobs();
+        device.log.resume();
+        note.queue_removal().await.unwrap();
+        assert_eq!(flush_queue(&device).await, 1);
+        assert_eq!(read_texts(&bucket).await, Vec::from_iter(is_new_file.then_some("x")));
+    }
+}
+
+#[tokio::test]
+async fn repeated_edit_does_not_undo_a_revert() {
+    for (is_removal, is_compacted) in [(false, false), (true, false), (false, true), (true, true)] {
+        let bucket = TestBucket::new();
+        let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+        save_note(&laptop, "open").await;
+        let mut note = open_note(&laptop).await;
+        if is_removal { note.queue_removal().await } else { note.queue_contents("closed").await }.unwrap();
+        let backup = read_files(&laptop.get_path("profile/queue"));
+        flush_queue(&laptop).await;
+        save_note(&phone, "open").await;
+        if is_compacted {
+            phone.vault.delete_tree(&parse_path("note")).await.unwrap();
+            save_note(&phone, "open").await;
+        }
+        restore_files(&backup);
+        assert_eq!(flush_queue(&bucket.reopen_device(laptop).await).await, 1);
+        assert_eq!(read_texts(&bucket).await, ["open"], "is_removal {is_removal}, is_compacted {is_compacted}");
+    }
+}
+
+#[tokio::test]
+async fn editor_that_has_saved_keeps_a_revert_to_its_first_contents() {
+    let bucket = TestBucket::new();
+    let laptop = bucket.open_device().await;
+    save_note(&laptop, "open").await;
+    let mut note = open_note(&laptop).await;
+    note.queue_contents("closed").await.unwrap();
+    flush_queue(&laptop).await;
+    save_note(&bucket.open_device().await, "open").await;
+    laptop.vault.refresh().await.unwrap();
+    note.queue_contents("done").await.unwrap();
+    flush_queue(&laptop).await;
+    assert_eq!(read_texts(&bucket).await, ["done", "open"]);
+}
+
+#[tokio::test]
+async fn restored_edit_does_not_replace_its_successor() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let mut note = open_note(&device).await;
+    note.queue_contents("draft").await.unwrap();
+    let backup = read_files(&device.get_path("profile/queue"));
+    note.queue_contents("final").await.unwrap();
+    flush_queue(&device).await;
+    restore_files(&backup);
+    flush_queue(&bucket.reopen_device(device).await).await;
+    assert_eq!(read_texts(&bucket).await, ["final"]);
+}
+
+#[tokio::test]
+async fn attempt_that_is_saved_after_its_successor_has_no_effect() {
+    for is_queued in [true, false] {
+        let (bucket, path) = (TestBucket::new(), parse_path("note"));
+        let device = bucket.open_device().await;
+        let base = Some(device.vault.write_file(&path, "first", None).await.unwrap().version);
+        device.log.fail_after(0);
+        if is_queued {
+            open_note(&device).await.queue_contents("second").await.unwrap();
+            assert!(device.vault.flush_queue().await.unwrap()[0].result.is_err());
+            device.log.resume();
+            save_note(&device, "third").await;
+        } else {
+            device.vault.write_file(&path, "second", base).await.unwrap_err();
+            device.log.resume();
+            device.vault.write_file(&path, "third", base).await.unwrap();
+        }
+        device.vault.collect_garbage(&Default::default()).await.unwrap();
+        device.log.save_failed_blobs();
+        assert_eq!(read_texts(&bucket).await, ["third"], "is_queued {is_queued}");
+    }
+}
+
+#[tokio::test]
+async fn edit_whose_record_is_compacted_before_the_reply_is_not_written_again() {
+    let bucket = TestBucket::new();
+    let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+    save_note(&laptop, "first").await;
+    open_note(&laptop).await.queue_contents("second").await.unwrap();
+    laptop.log.pause_after(0);
+    let delete_note = async {
+        laptop.log.wait_until_paused().await;
+        phone.vault.write_file(&parse_path("other"), "other", None).await.unwrap();
+        laptop.log.resume();
+        laptop.log.control.send_modify(|control| control.delays_replies = true);
+        phone.vault.wait_for_change().await.unwrap();
+        for name in ["other", "note"] {
+            phone.vault.delete_tree(&parse_path(name)).await.unwrap();
+        }
+        laptop.log.resume();
+    };
+    tokio::join!(flush_queue(&laptop), delete_note);
+    assert_eq!(read_texts(&bucket).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn edit_that_is_discarded_during_a_flush_is_not_sent() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    for text in ["sent", "discarded"] {
+        open_note(&device).await.queue_contents(text).await.unwrap();
+    }
+    device.log.pause_after(0);
+    let discard_edits = async {
+        device.log.wait_until_paused().await;
+        device.vault.discard_queued_edits(&parse_path("note")).await.unwrap();
+        device.log.resume();
+    };
+    tokio::join!(flush_queue(&device), discard_edits);
+    assert_eq!(read_texts(&bucket).await, ["sent"]);
+}
+
+#[tokio::test]
+async fn base_from_before_an_import_hides_no_conflict() {
+    let (bucket, path) = (TestBucket::new(), parse_path("note"));
+    let laptop = bucket.open_device().await;
+    let exported = laptop.vault.write_file(&path, "exported", None).await.unwrap().version;
+    let imported = bucket.copy_bucket();
+    let base = laptop.vault.write_file(&path, "rolled back", Some(exported)).await.unwrap().version;
+    save_note(&imported.open_device().await, "phone").await;
+    imported.reopen_device(laptop).await.vault.write_file(&path, "laptop", Some(base)).await.unwrap();
+    assert_eq!(read_texts(&imported).await, ["laptop", "phone"]);
+}
+
+#[tokio::test]
+async fn document_has_the_edit_that_another_process_has_flushed() {
+    let bucket = TestBucket::new();
+    let editor = bucket.open_device().await;
+    save_note(&editor, "old").await;
+    open_note(&editor).await.queue_contents("latest").await.unwrap();
+    flush_queue(&open_process(&bucket, &bucket, &editor, false).await).await;
+    editor.log.set_offline(true);
+    assert_eq!(open_note(&editor).await.contents().unwrap(), "latest");
+}
+
+#[tokio::test]
+async fn damaged_cache_file_gives_no_wrong_listing_and_is_repaired() {
+    let (bucket, root) = (TestBucket::new(), VaultPath::default());
+    let device = bucket.open_device().await;
+    device.vault.write_file(&parse_path("note"), generate_bytes(100_000), None).await.unwrap();
+    device.vault.cache_documents(&root).await.unwrap();
+    for (path, _) in read_files(&bucket.get_cache_directory(&device)) {
+        fs::write(&path, "").unwrap();
+        let process = open_process(&bucket, &bucket, &device, false).await;
+        process.log.set_offline(true);
+        assert!(!process.vault.list_documents(&root).await.is_ok_and(|documents| documents.is_empty()), "{path:?}");
+        process.log.set_offline(false);
+        process.vault.cache_documents(&root).await.unwrap();
+        let process = open_process(&bucket, &bucket, &device, false).await;
+        process.log.set_offline(true);
+        assert_eq!(open_note(&process).await.contents().unwrap().len(), 100_000);
+    }
+}
+
+#[tokio::test]
+async fn offline_start_lists_the_notes_after_each_snapshot_of_another_device() {
+    let bucket = TestBucket::new();
+    let (laptop, mut phone) = (bucket.open_device().await, bucket.open_device().await);
+    let mut note = open_note(&laptop).await;
+    for _ in 0..3 {
+        for _ in 0..30 {
+            note.queue_contents(generate_bytes(12_000)).await.unwrap();
+            flush_queue(&laptop).await;
+        }
+        phone.log.set_offline(false);
+        phone.vault.refresh().await.unwrap();
+        phone = bucket.reopen_device(phone).await;
+        phone.log.set_offline(true);
+        assert_eq!(phone.vault.list_documents(&VaultPath::default()).await.unwrap().len(), 1);
+    }
+}
