@@ -43,18 +43,6 @@ impl Device {
     }
 }
 
-/// Returns an archive of `bucket`, as the bucket that its import creates.
-fn export_bucket(bucket: &TestBucket) -> TestBucket {
-    let archive = TestBucket { phrase: bucket.phrase.clone(), ..TestBucket::new() };
-    archive.entries.lock().clone_from(&bucket.entries.lock());
-    archive
-}
-
-async fn switch_bucket(device: Device, bucket: &TestBucket) -> Device {
-    fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
-    bucket.reopen_device(device).await
-}
-
 #[tokio::test]
 async fn added_file_that_equals_a_deleted_version_stays_in_place() {
     let device = TestBucket::new().open_device().await;
@@ -198,10 +186,10 @@ async fn file_that_was_stored_again_after_the_export_is_uploaded_after_the_impor
     device.run_script("mkdir notes; echo text > notes/thesis; cp -p notes/thesis thesis");
     device.sync_path("notes").await;
     device.vault.delete_tree(&parse_path("notes/thesis")).await.unwrap();
-    let archive = export_bucket(&bucket);
+    let archive = bucket.copy_bucket();
     device.put_path_as("thesis", "notes").await;
     device.sync_path("notes").await;
-    let device = switch_bucket(device, &archive).await;
+    let device = archive.reopen_device(device).await;
     assert_eq!(device.sync_path("notes").await.uploaded, [parse_path("notes/thesis")]);
 }
 
@@ -211,16 +199,92 @@ async fn idle_device_follows_the_changes_after_an_import() {
     let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
     laptop.write_local("notes/readme", "text");
     laptop.sync_path("notes").await;
-    let archive = export_bucket(&bucket);
+    let archive = bucket.copy_bucket();
     for index in 0..10 {
         laptop.run_script(&format!("echo {index} | tee notes/plan notes/deleted"));
         laptop.sync_path("notes").await;
     }
     desktop.sync_path("notes").await;
-    let (laptop, desktop) = (switch_bucket(laptop, &archive).await, switch_bucket(desktop, &archive).await);
+    let (laptop, desktop) = (archive.reopen_device(laptop).await, archive.reopen_device(desktop).await);
     assert_eq!(laptop.sync_path("notes").await.uploaded.len(), 2);
     laptop.run_script("rm notes/deleted; echo new > notes/plan");
     laptop.sync_path("notes").await;
     let (downloaded, removed_locally) = (vec![parse_path("notes/plan")], vec![parse_path("notes/deleted")]);
     assert_eq!(desktop.sync_path("notes").await, SyncReport { downloaded, removed_locally, ..SyncReport::default() });
+}
+
+#[tokio::test]
+async fn second_bucket_has_its_own_bases() {
+    let bucket = TestBucket::new();
+    let backup = bucket.copy_bucket();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.run_script("mkdir notes; echo old | tee notes/plan notes/deleted");
+    laptop.sync_path("notes").await;
+    desktop.sync_path("notes").await;
+    desktop.write_local("notes/plan", "new");
+    desktop.sync_path("notes").await;
+    laptop.run_script("rm notes/deleted");
+    let laptop = backup.reopen_device(laptop).await;
+    laptop.put_path("notes").await;
+    bucket.reopen_device(laptop).await.sync_path("notes").await;
+    assert_eq!(desktop.read_remote_files().await, ["notes/plan=new"]);
+}
+
+#[tokio::test]
+async fn directory_keeps_its_bases_if_it_is_renamed_out_of_an_enclosing_target() {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir -p home/notes; echo old | tee home/notes/{plan,deleted}");
+    device.sync_path("home/notes").await;
+    device.get_path_as("home", "home").await;
+    device.write_local("home/notes/plan", "new");
+    device.sync_path("home/notes").await;
+    device.run_script("mv home/notes renamed; rm renamed/deleted; echo old > renamed/plan");
+    device.vault.sync_directory(&device.get_path("renamed"), &parse_path("home/notes")).await.unwrap();
+    assert_eq!(device.read_remote_files().await, ["home/notes/plan=old"]);
+}
+
+#[tokio::test]
+async fn nested_source_keeps_its_bases_during_a_put_of_the_outer_one() {
+    let device = TestBucket::new().open_device().await;
+    for script in [
+        "mkdir documents site; echo old | tee documents/a site/{page,deleted}",
+        "rm site/deleted; echo new > site/page",
+    ] {
+        device.run_script(script);
+        device.put_path_as("documents", "backup").await;
+        device.put_path_as("site", "backup/site").await;
+    }
+    assert_eq!(device.put_path_as("documents", "backup").await.unseen_count, 2);
+    assert_eq!(device.read_remote_files().await, ["backup/a=old", "backup/site/page=new"]);
+}
+
+#[tokio::test]
+async fn put_stores_an_earlier_directory_that_is_renamed_back() {
+    let device = TestBucket::new().open_device().await;
+    for script in [
+        "mkdir site; echo 1 > site/page",
+        "mv site old; mkdir site; echo 2 | tee site/{page,added}",
+        "rm -r site; mv old site",
+    ] {
+        device.run_script(script);
+        device.put_path("site").await;
+    }
+    assert_eq!(device.read_remote_files().await, ["site/page=1"]);
+}
+
+#[tokio::test]
+async fn nested_state_with_later_bases_wins_although_the_enclosing_one_has_seen_a_longer_log() {
+    let device = TestBucket::new().open_device().await;
+    // Version 2 kept a state for each target. Hiding each from the other has that result.
+    for (script, target) in [
+        ("mkdir -p home/notes; echo off > home/notes/setting", "home"),
+        ("mv profile/trees outer", "home/notes"),
+        ("echo on > home/notes/setting", "home/notes"),
+        ("mv profile/trees inner; mv outer profile/trees; echo notes > home/.bucketlogignore", "home"),
+        ("cp inner/*-* profile/trees; rm home/.bucketlogignore; echo off > home/notes/setting", "home/notes"),
+    ] {
+        device.run_script(script);
+        device.sync_path(target).await;
+    }
+    assert_eq!(device.read_remote("home/notes/setting").await, b"off\n");
 }

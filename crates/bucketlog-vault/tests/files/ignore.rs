@@ -138,3 +138,20 @@ async fn braces_are_literal() {
     assert!(!has_stored_secret(&device).await);
     assert_eq!(device.read_remote("home/a").await, b"text\n");
 }
+
+#[tokio::test]
+async fn outer_rule_for_a_whole_directory_does_not_apply_to_its_own_transfer() {
+    let [device, _] =
+        create_devices(&TestBucket::new(), "mkdir photos; touch photos/a; echo 'photos/*' > .bucketlogignore").await;
+    assert_eq!(device.put_path_as("home/photos", "pictures").await.file_count, 1);
+}
+
+#[tokio::test]
+async fn put_reports_what_only_stored_rules_ignore_until_it_has_replaced_them() {
+    let bucket = TestBucket::new();
+    create_devices(&bucket, "echo raw > .bucketlogignore").await;
+    let device = bucket.open_device().await;
+    device.run_script("mkdir home; touch home/raw; echo other > home/.bucketlogignore");
+    assert_eq!(device.put_path("home").await.skipped[0].reason, SkipReason::IgnoredByOtherRules);
+    assert_eq!(device.put_path("home").await.file_count, 2);
+}

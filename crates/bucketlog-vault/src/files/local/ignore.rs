@@ -16,7 +16,7 @@ use super::{PathMapping, is_temporary_name};
 use crate::files::VaultPath;
 
 /// Its rules apply to its directory and all below, and override those of outer directories.
-const IGNORE_FILE_NAME: &str = ".bucketlogignore";
+pub(in crate::files) const IGNORE_FILE_NAME: &str = ".bucketlogignore";
 pub(in crate::files) const MAX_IGNORE_FILE_BYTES: u64 = 1 << 20;
 
 /// The swap, lock and backup files of Vim, Emacs, Kate, GNOME, JetBrains, Chromium, LibreOffice and Microsoft Office.
@@ -74,7 +74,9 @@ impl IgnoreRules {
             }
             let rules = load_ignore_file(&path).map_err(|error| describe_error(&path, error))?;
             let prefix = root.local.strip_prefix(directory).expect("directory is an ancestor");
-            if rules.matched_path_or_any_parents(prefix, root.local.is_dir()).is_ignore() {
+            // No rule names this child, so only one for all children matches it.
+            let probe = if root.local.is_dir() { prefix.join("\0") } else { prefix.into() };
+            if rules.matched_path_or_any_parents(probe, false).is_ignore() {
                 break;
             }
             self.outer_files.push((prefix.into(), rules));
@@ -86,6 +88,18 @@ impl IgnoreRules {
     /// Returns true if a rule matches `path` itself. The caller checks its ancestors.
     pub(super) fn is_ignored(&self, path: &VaultPath, is_directory: bool) -> bool {
         self.is_ignored_without(path, is_directory, &BTreeSet::new())
+    }
+
+    /// Returns true if an ignore file that the user sees in the transferred directory, or an editor rule, matches `path`.
+    pub(super) fn has_local_rule(&self, path: &VaultPath, is_directory: bool) -> bool {
+        let mut files = path.list_ancestors().skip(1).filter_map(|directory| self.files.get_key_value(&directory));
+        let default_rules = Self { includes_editor_rules: self.includes_editor_rules, ..Self::default() };
+        default_rules.is_ignored(path, is_directory)
+            || files.any(|(directory, files)| {
+                files.iter().any(|(file, rules)| {
+                    file.is_some() && rules.matched(path.strip_ancestor(directory), is_directory).is_ignore()
+                })
+            })
     }
 
     /// Lists those of `removed_files` that match `path`, unless other rules ignore it too.

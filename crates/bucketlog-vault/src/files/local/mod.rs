@@ -21,7 +21,7 @@ pub(super) use self::identity::{
     DirectoryId, Fingerprint, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
 };
 pub(super) use self::ignore::{
-    IgnoreRules, MAX_IGNORE_FILE_BYTES, is_ignore_file_name, load_ignore_file, parse_ignore_file,
+    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, is_ignore_file_name, load_ignore_file, parse_ignore_file,
 };
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
@@ -91,6 +91,8 @@ pub enum SkipReason {
     PossiblyRenamed,
     /// It is an ignore file that the vault has removed, and local paths would be uploaded without it.
     IgnoresLocalPaths,
+    /// Only an ignore file in the vault, or above the transferred directory, ignores it.
+    IgnoredByOtherRules,
     /// Its upload or download failed, with this message.
     Failed(String),
 }
@@ -135,6 +137,7 @@ impl fmt::Display for SkipReason {
             Self::IgnoresLocalPaths => {
                 "it was removed from the bucket, but still ignores local files; remove those, or remove it to upload them"
             }
+            Self::IgnoredByOtherRules => "a .bucketlogignore in the bucket or in an enclosing directory ignores it",
             Self::Unreadable(message) | Self::Failed(message) => message,
         })
     }

@@ -140,7 +140,7 @@ impl LocalTree {
     /// Like [`Self::skip_path`] for a path without descendants, but nothing is reported.
     pub fn ignore_path(&mut self, path: VaultPath) {
         self.items.remove(&path);
-        self.skipped.insert(path, None);
+        self.skipped.entry(path).or_default();
     }
 
     /// Lists the roots of the skipped and the ignored subtrees.
@@ -193,7 +193,11 @@ impl LocalTree {
     ) {
         for Entry { path, is_directory, item } in entries {
             match item {
-                _ if !self.is_selected(&path, is_directory) => drop(self.skipped.insert(path, None)),
+                _ if !self.is_selected(&path, is_directory) => {
+                    let is_hidden = matches!(self.selection, Selection::Unignored { .. })
+                        && !self.rules.has_local_rule(&path, is_directory);
+                    self.skipped.insert(path, is_hidden.then_some(SkipReason::IgnoredByOtherRules));
+                }
                 Ok(item) if is_directory => directories.push((path, item, mount)),
                 Ok(item) => items.push((path, item)),
                 Err(reason) => self.skip_path(path, reason),

@@ -99,7 +99,7 @@ pub(super) fn find_upload(remote: &Catalog, path: &VaultPath, base: &Base, node:
 pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &mut SyncedTree) {
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
-        _ => find_summary(remote, path, base).is_none(),
+        _ => !path.is_root() && find_summary(remote, path, base).is_none(),
     };
     let unknown: Vec<_> =
         synced.walk_bases(root).filter(is_unknown).map(|(path, base)| (path.clone(), base.clone())).collect();

@@ -9,7 +9,7 @@ use super::bases::{infer_bases, remove_unknown_bases, resolve_intents};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk};
 use super::pass::Trees;
-use super::synced::SyncedTree;
+use super::synced::{Base, SyncedTree};
 use crate::files::catalog::Catalog;
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{DirectoryId, read_clock};
@@ -59,6 +59,12 @@ impl Trees {
             Command::Get if is_first_pass => drop(update_uncompared_paths(local, synced, &[root].into())),
             _ => {}
         }
+        // The vault's root has no versions, and its base only records the change time.
+        if let Some(item) =
+            local.items.get(&VaultPath::default()).filter(|_| self.command == Command::Sync && replica.log_size > 0)
+        {
+            synced.set_base(&VaultPath::default(), Some(Base::new(0, item.node.to_summary(), item)));
+        }
         Ok(())
     }
 
@@ -104,7 +110,7 @@ impl Trees {
         let mut is_identified = id.is_unique() || is_put_state && id.inode.is_some();
         // The state's key does not identify a subdirectory.
         if self.command == Command::Sync && root != state_root.mapping.remote && is_identified {
-            match is_replaced_directory(local, synced, id) {
+            match is_replaced_directory(&local.mapping, synced, id) {
                 Some(is_replaced) => copies.extend(is_replaced.then(|| root.clone())),
                 None => is_identified = false,
             }

@@ -7,7 +7,9 @@ use super::bases::has_content;
 use super::synced::{Base, Intent, SyncedTree};
 use crate::files::VaultPath;
 use crate::files::catalog::Catalog;
-use crate::files::local::{DirectoryId, LocalItem, LocalTree, PathMapping, is_same_time, read_change_time};
+use crate::files::local::{
+    DirectoryId, Fingerprint, LocalItem, LocalTree, PathMapping, is_same_time, read_change_time,
+};
 
 /// Returns true if `root`, which has no unique ID, lacks more of its stored files than it has unchanged or renamed.
 ///
@@ -47,14 +49,20 @@ pub(super) fn find_older_images(
     let is_older = |(path, base): &(&VaultPath, &Base)| {
         let Some((_, base_time)) = base.local_identity else { return false };
         // After a step of the clock, a new edit has an earlier time too.
-        let is_old_version = |item: &LocalItem| {
+        let is_old_version = |(path, item): (&VaultPath, &LocalItem)| {
             let mut nodes = remote.list_summaries(path).into_iter().filter_map(|summary| summary.node);
             nodes.any(|node| {
                 node.content_id == item.node.content.compute_id() && is_same_time(node.modified, item.node.modified)
             })
         };
         let is_candidate = match local.items.get(*path) {
-            Some(item) => item.fingerprint.changed < base_time && !has_content(item, base) && is_old_version(item),
+            Some(item) if item.fingerprint.changed >= base_time => false,
+            Some(item) if has_content(item, base) => {
+                let is_added =
+                    |child: &VaultPath| synced.get_base(child).is_none() && child.parent().as_ref() == Some(path);
+                local.items.range(path.get_descendant_range()).filter(|(child, _)| is_added(child)).any(is_old_version)
+            }
+            Some(item) => is_old_version((path, item)),
             None => local.is_known_absent(path, false),
         };
         let mut has_earlier_time = false;
@@ -75,13 +83,13 @@ pub(super) fn find_older_images(
     synced.walk_bases(&local.mapping.remote).filter(is_older).filter_map(|(path, _)| find_root(path)).collect()
 }
 
-/// Returns whether the scanned root, which has `id`, is another directory than its base describes, if the base tells.
-pub(super) fn is_replaced_directory(local: &LocalTree, synced: &SyncedTree, id: DirectoryId) -> Option<bool> {
-    let PathMapping { local: directory, remote: root } = &local.mapping;
+/// Returns whether `mapping.local`, which has `id`, is another directory than its base describes, if the base tells.
+pub(super) fn is_replaced_directory(mapping: &PathMapping, synced: &SyncedTree, id: DirectoryId) -> Option<bool> {
+    let PathMapping { local: directory, remote: root } = mapping;
     let (inode, base_time) = synced.get_base(root)?.local_identity?;
     // A new directory may reuse the inode number.
     let is_newer = read_change_time(directory).is_some() && id.created > Some(base_time);
-    Some(is_newer || local.items.get(root)?.fingerprint.inode != inode)
+    Some(is_newer || Fingerprint::new(&directory.metadata().ok()?).inode != inode)
 }
 
 /// Returns false if `directory` has nothing but directories below it.

@@ -71,7 +71,7 @@ impl Pass {
             state.tree.lower_first_unsynced_version(&VaultPath::default(), vault.refresh_history().await?);
         }
         let (rules, known_ignore_files) = match selection {
-            Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping).await?,
+            Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping, command).await?,
             Selection::Paths(_) => Default::default(),
         };
         let scan_tree = move |shared: &Shared| {

@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use itertools::Itertools;
+
 use super::pass::{Pass, Trees};
 use super::push::SpaceCheck;
 use super::{Command, Transfer};
@@ -55,7 +57,7 @@ impl Vault {
         }
         let selection = Selection::Unignored { includes_editor_rules: false };
         let pass = Pass::start(self, Command::Put, mapping, is_directory, selection).await?;
-        pass.run_step(Trees::check_source).await?;
+        let other_count = pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
         let (plan, summary) = pass.push_changes(&mut space).await?;
         pass.run_step(move |trees, _| {
@@ -69,7 +71,7 @@ impl Vault {
                 uploaded_bytes: summary.uploaded_bytes,
                 changed_count: report.uploaded.len(),
                 removed_count: report.removed_remotely.len(),
-                unseen_count: summary.unseen_count,
+                unseen_count: summary.unseen_count + other_count,
                 conflicts: report.conflicts,
                 skipped: report.skipped,
             };
@@ -87,7 +89,8 @@ impl Vault {
 }
 
 impl Trees {
-    fn check_source(&mut self, shared: &Shared) -> Result<()> {
+    /// Returns the number of stored paths that are left out, because they are from other sources.
+    fn check_source(&mut self, shared: &Shared) -> Result<usize> {
         self.check_root()?;
         let PathMapping { local, remote } = &self.local.mapping;
         if self.local.items.len() == 1
@@ -99,6 +102,10 @@ impl Trees {
                 local.display()
             )));
         }
-        self.state.set_put_source(&self.local)
+        let other_roots = self.state.set_put_source(&self.local)?;
+        other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));
+        let catalog = &shared.state.read().catalog;
+        let paths = other_roots.iter().flat_map(|root| catalog.walk_tree(root)).map(|(path, _)| path);
+        Ok(paths.filter(|path| catalog.get_current(path).is_some()).unique().count())
     }
 }

@@ -7,14 +7,15 @@ use std::os::unix::ffi::OsStrExt;
 
 use bucketlog_client::ErrorKind;
 
+use super::Command;
 use super::pass::Trees;
 use super::plan::Plan;
 use super::state::SyncState;
 use crate::files::catalog::Catalog;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{
-    IgnoreRules, MAX_IGNORE_FILE_BYTES, PathMapping, is_ignore_file_name, load_ignore_file, parse_ignore_file,
-    read_node,
+    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, PathMapping, is_ignore_file_name, load_ignore_file,
+    parse_ignore_file, read_node,
 };
 use crate::files::{Content, ContentId, Item, SkipReason, Vault, VaultPath};
 
@@ -30,6 +31,7 @@ impl Vault {
         &self,
         state: &SyncState,
         mapping: &PathMapping,
+        command: Command,
     ) -> Result<(IgnoreRules, BTreeSet<(VaultPath, ContentId)>)> {
         let (mut rules, state_mapping) = (IgnoreRules::default(), &state.root.mapping);
         // A corrected ignore file can always be stored.
@@ -41,6 +43,10 @@ impl Vault {
         for (path, items) in stored_rules {
             // The local file is either equal, or the user's later change.
             if items.iter().all(|item| is_base(state, item)) {
+                continue;
+            }
+            // `put` never downloads a conflict copy, so the user could not merge it.
+            if command == Command::Put && path.name() != IGNORE_FILE_NAME {
                 continue;
             }
             let (item, mut bytes) = (&items[items.len() - 1], Vec::new());

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use bucketlog_proof::{Digest, encode};
 
 use super::Command;
+use super::disks::is_replaced_directory;
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
@@ -124,8 +125,12 @@ impl SyncState {
         };
         for root in roots.iter().rev() {
             if root.has_state(store)? {
-                let state = Self::load(store, root.clone(), command)?;
+                let mut state = Self::load(store, root.clone(), command)?;
+                state.leave_enclosing_state(store)?;
                 if includes_target(root, &state.tree)? {
+                    if command == Command::Sync && !roots[0].has_state(store)? {
+                        state.link_nested_root(store, &roots[0])?;
+                    }
                     return Ok(state);
                 }
             }
@@ -173,14 +178,42 @@ impl SyncState {
                 continue;
             }
             let mut nested = Self::load(store, root, Command::Get)?;
+            if nested.tree.enclosing_state() == Some(&self.file.name) {
+                continue;
+            }
             nested.recover_downloads()?;
             nested.save()?;
-            if nested.tree.get_first_unsynced_version(&path) > self.tree.get_first_unsynced_version(&path) {
+            // In version 2, a command on any path raised the first unsynced version of all others.
+            let get_progress = |tree: &SyncedTree| {
+                (tree.walk_bases(&path).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(&path))
+            };
+            if get_progress(&nested.tree) > get_progress(&self.tree) {
                 self.tree.copy_tree(&nested.tree, &path);
                 self.save()?;
             }
             store.remove_state(&nested.file.name)?;
+            if nested.root.directory == nested.root.mapping.local {
+                self.link_nested_root(store, &nested.root)?;
+            }
         }
+        Ok(())
+    }
+
+    /// Lets `root`, which has no state, find its bases in this one after a rename.
+    fn link_nested_root(&self, store: &StateStore, root: &StateRoot) -> Result<()> {
+        let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
+        tree.add_update(Update::EnclosingState(Some(self.file.name.clone())));
+        file.save(&mut tree)
+    }
+
+    /// Takes the bases from the state that enclosed the directory before its rename, if they still describe it.
+    fn leave_enclosing_state(&mut self, store: &StateStore) -> Result<()> {
+        let Some(name) = self.tree.enclosing_state() else { return Ok(()) };
+        let enclosing = store.read_tree(name)?;
+        if is_replaced_directory(&self.root.mapping, &enclosing, self.root.directory_id) == Some(false) {
+            self.tree.copy_tree(&enclosing, &self.root.mapping.remote);
+        }
+        self.tree.add_update(Update::EnclosingState(None));
         Ok(())
     }
 
@@ -200,9 +233,11 @@ impl SyncState {
     }
 
     /// Records in the put state that its bases now describe `local`. Fails if the last source's disk is unmounted.
-    pub fn set_put_source(&mut self, local: &LocalTree) -> Result<()> {
+    ///
+    /// Returns the trees of other sources that `local` lacks. They keep their bases, so the pass must leave them out.
+    pub fn set_put_source(&mut self, local: &LocalTree) -> Result<BTreeSet<VaultPath>> {
         if !self.is_put_state() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let PathMapping { local: path, remote } = &local.mapping;
         // A program may have created the source again below an unmounted mount point.
@@ -225,7 +260,18 @@ impl SyncState {
             }
             None => self.tree.list_put_roots(remote).is_empty().then_some(None),
         };
-        for (path, base) in list_foreign_bases(&self.tree, &self.root, remote) {
+        let foreign_bases = list_foreign_bases(&self.tree, &self.root, remote);
+        let foreign_roots = foreign_bases.iter().filter_map(|(path, _)| find_put_root(&self.tree, path));
+        let other_roots: BTreeSet<_> =
+            foreign_roots.filter(|root| root > remote && !local.items.contains_key(root)).collect();
+        let is_included = |path: &VaultPath| !path.list_ancestors().any(|root| other_roots.contains(&root));
+        // The change times of a replaced directory say nothing about this one.
+        let outdated =
+            self.tree.walk_bases(remote).filter(|(path, _)| !self.root.is_put_source(&self.tree) && is_included(path));
+        for (path, base) in outdated.map(|(path, base)| (path.clone(), base.clone())).collect::<Vec<_>>() {
+            self.tree.set_base(&path, Some(Base { local_identity: None, ..base }));
+        }
+        for (path, base) in foreign_bases.into_iter().filter(|(path, _)| is_included(path)) {
             let is_replaced =
                 local.items.contains_key(&path) || Some(find_put_root(&self.tree, &path)) == replaced_root;
             self.tree.set_base(&path, is_replaced.then_some(Base { local_identity: None, ..base }));
@@ -237,13 +283,13 @@ impl SyncState {
         let is_mount_point = local.items.get(remote).is_some_and(|item| item.mount.is_some());
         let mount_path = is_mount_point.then(|| path.as_os_str().as_encoded_bytes().to_vec());
         let source = PutSource { state_key: self.root.key, mount_path, location: Some(self.root.read_location()) };
-        for root in self.tree.list_put_roots(remote).into_iter().filter(|root| root != remote) {
+        for root in self.tree.list_put_roots(remote).into_iter().filter(|root| root != remote && is_included(root)) {
             self.tree.add_update(Update::PutSource(root, None));
         }
         if is_root && self.tree.get_put_source(remote) != Some(&source) {
             self.tree.add_update(Update::PutSource(remote.clone(), Some(source)));
         }
-        Ok(())
+        Ok(other_roots)
     }
 
     fn load(store: &StateStore, root: StateRoot, command: Command) -> Result<Self> {

@@ -112,6 +112,15 @@ impl StateStore {
         Ok(())
     }
 
+    /// Reads the state `name` without waiting for a pass that uses it.
+    pub(super) fn read_tree(&self, name: &str) -> Result<SyncedTree> {
+        let Self::Directory(directory, extension) = self else { return Ok(StateFile::load(self, name)?.1) };
+        let Some(path) = find_file(&directory.join(name), extension).with_path(directory)? else {
+            return Ok(SyncedTree::default());
+        };
+        Ok(load_tree(&path).with_path(&path)?.0)
+    }
+
     /// Removes the state `name` of all logs.
     pub(super) fn remove_state(&self, name: &str) -> Result<()> {
         match self {

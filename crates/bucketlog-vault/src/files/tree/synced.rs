@@ -173,6 +173,7 @@ pub(in crate::files) enum Update {
     PutSource(VaultPath, Option<PutSource>),
     /// It also replaces the lower values of the subtrees.
     FirstUnsyncedVersion(VaultPath, u64),
+    EnclosingState(Option<String>),
 }
 
 #[derive(Default)]
@@ -187,6 +188,8 @@ pub(super) struct SyncedTree {
     unmounted_states: BTreeMap<MountKey, Vec<(VaultPath, PathState)>>,
     /// In a copied directory, what its source had at the paths that differed, while those have no base.
     source_contents: BTreeMap<VaultPath, ContentId>,
+    /// The name of the enclosing directory's state, if that holds this directory's bases.
+    enclosing_state: Option<String>,
     unsaved_updates: Vec<Update>,
     /// The subtree that the running command compares. It is not stored.
     pub compared_root: VaultPath,
@@ -201,6 +204,10 @@ impl SyncedTree {
 
     pub fn get_intent(&self, path: &VaultPath) -> Option<&Intent> {
         self.paths.get(path)?.intent.as_deref()
+    }
+
+    pub fn enclosing_state(&self) -> Option<&str> {
+        self.enclosing_state.as_deref()
     }
 
     pub fn source_contents(&self) -> &BTreeMap<VaultPath, ContentId> {
@@ -357,6 +364,7 @@ impl SyncedTree {
                 versions.extract_if(root.get_descendant_range(), |_, first| *first <= version).for_each(drop);
                 versions.insert(root, version);
             }
+            Update::EnclosingState(name) => self.enclosing_state = name,
             Update::WidenedDirectories(modes) => self.widened_directories = modes,
             Update::UnmountedStates(key, states) if states.is_empty() => drop(self.unmounted_states.remove(&key)),
             Update::UnmountedStates(key, states) => drop(self.unmounted_states.insert(key, states)),
@@ -377,7 +385,10 @@ impl SyncedTree {
             self.put_sources.iter().map(|(path, source)| Update::PutSource(path.clone(), Some(source.clone())));
         let versions =
             self.first_unsynced_versions.iter().map(|(root, first)| Update::FirstUnsyncedVersion(root.clone(), *first));
-        let fields = [Update::WidenedDirectories(self.widened_directories.clone())];
+        let fields = [
+            Update::WidenedDirectories(self.widened_directories.clone()),
+            Update::EnclosingState(self.enclosing_state.clone()),
+        ];
         let unmounted =
             self.unmounted_states.iter().map(|(key, states)| Update::UnmountedStates(key.clone(), states.clone()));
         let contents = self.source_contents.iter().map(|(path, id)| Update::SourceContent(path.clone(), Some(*id)));

@@ -103,3 +103,20 @@ fn incomplete_restore_of_a_lost_directory_causes_no_removal() {
     devices.run_passes(&[0]);
     assert_eq!(devices.list_texts(0, ""), ["DCIM/1", "DCIM/2", "vendor"]);
 }
+
+#[test]
+fn older_image_of_the_directory_restores_no_deleted_file() {
+    let devices = Devices::new();
+    ["kept", "deleted"].into_iter().for_each(|name| devices.write_file(0, name, name));
+    devices.run_passes(&[0]);
+    let (time, path, trash) =
+        (devices.machine.time.get(), devices.get_path(0, "deleted"), devices.directory.path().join("trash"));
+    devices.machine.time.set(time * 2);
+    fs::rename(&path, &trash).unwrap();
+    devices.run_passes(&[0]);
+    fs::rename(trash, path).unwrap();
+    devices.machine.time.set(time);
+    devices.machine.image_time.set(Some(devices.machine.get_time()));
+    devices.run_passes(&[0]);
+    assert_eq!(devices.list_texts(0, ""), ["kept"]);
+}
