@@ -46,13 +46,14 @@ mod migration;
 mod open;
 mod policy;
 mod read;
+mod replacement;
 mod state;
 mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
 pub use archive::{
-    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, Imported, is_import_of_granted_entry,
+    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, Imported, is_import_of_granted_entry,
 };
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
@@ -64,11 +65,12 @@ pub use config::ClientConfig;
 pub use directory::ProviderInfo;
 pub use disputes::ReceiptOutcome;
 pub use error::{
-    DestinationConflict, Error, ErrorKind, InputError, MigrationStall, Source, StoreError, UnavailableCause,
-    VerificationCause,
+    DestinationConflict, Error, ErrorKind, ImportConflict, InputError, MigrationStall, Source, StoreError,
+    UnavailableCause, VerificationCause,
 };
 pub use market::*;
 pub use migration::Migrated;
 pub use policy::POLICY_LEASE;
 pub use read::EntryStream;
+pub use replacement::Switched;
 pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};

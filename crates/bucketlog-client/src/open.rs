@@ -20,6 +20,9 @@ use crate::{Bucket, Client, Error, InputError};
 /// The number of bucket creation transactions in flight.
 const CREATION_PIPELINE_DEPTH: usize = 4;
 
+/// The number of an owner's bucket indexes that are searched for receipts. A store cannot list its keys.
+const MAX_SEARCHED_BUCKET_COUNT: u32 = 1024;
+
 /// The stored buckets that have a handle, so that opening one again shares its state.
 #[derive(Default)]
 pub(crate) struct OpenBuckets(Mutex<HashMap<BucketId, Weak<BucketState>>>);
@@ -42,6 +45,21 @@ impl OpenBuckets {
             *slot = Arc::downgrade(&state);
             state
         })
+    }
+}
+
+impl Bucket {
+    /// Returns this bucket and the owner's others of which the store has receipts, such as those that it has replaced.
+    ///
+    /// The client resumes watching their receipts. It needs no network.
+    pub async fn open_buckets_with_receipts(&self) -> Result<Vec<Bucket>, Error> {
+        let (owner, mut buckets) = (self.record().owner, vec![self.clone()]);
+        for id in (0..MAX_SEARCHED_BUCKET_COUNT).map(|index| BucketId::derive(&owner, index)) {
+            if id != self.id() && self.client.has_receipts(id).await? {
+                buckets.push(self.client.open_bucket(id, &self.key).await?);
+            }
+        }
+        Ok(buckets)
     }
 }
 
@@ -116,6 +134,11 @@ impl Client {
         let state = shared.open_buckets.insert_state(stored.into_state(key.clone())?);
         receipts.into_iter().for_each(|kept| watch_receipt(shared, &state, kept, CancellationToken::new()));
         Ok(self.build_handle(state, key.clone()))
+    }
+
+    /// Returns true if the store has receipts of `bucket`. It sends no request.
+    async fn has_receipts(&self, bucket: BucketId) -> Result<bool, Error> {
+        Ok(self.shared().persistence.load_bucket(bucket).await?.is_some_and(|stored| !stored.receipts.is_empty()))
     }
 
     /// Builds a handle from trusted state, without I/O. It never uses the store, and leaves nothing in the client.

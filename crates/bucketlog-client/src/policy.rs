@@ -10,14 +10,14 @@ use bucketlog_proof::{EntryKind, Policy, PublicKey, WriteId, encode};
 use bucketlog_protocol::api::Refusal;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 
-use crate::{Bucket, Error, Saved, UnavailableCause, VerificationCause, VerifiedHead};
+use crate::{Bucket, Error, InputError, Saved, UnavailableCause, VerificationCause, VerifiedHead};
 
 /// For how long after requesting a fresh policy a device may encrypt for its members. A revocation outlasts it.
 pub const POLICY_LEASE: Duration = Duration::from_secs(2);
 /// Allows for a device whose clock is 5% slow.
 const LEASE_MARGIN: Duration = Duration::from_millis(100);
 /// How often a change is applied again because another device changed the policy concurrently.
-const MAX_CHANGE_ATTEMPTS: usize = 8;
+pub(crate) const MAX_CHANGE_ATTEMPTS: usize = 8;
 /// The length of the first range that is searched for a policy. Each further range is twice as long.
 const FIRST_SEARCH_LENGTH: u64 = 64;
 
@@ -57,32 +57,48 @@ impl Bucket {
         self.update_policy(|policy| policy.set_access(key, access)).await
     }
 
-    /// Appends the next version. Primaries refuse it if another device has appended that version meanwhile.
-    pub(crate) async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
-        let is_owner = self.key.public_key() == self.record().owner;
+    /// Appends the next version, unless the bucket is replaced.
+    async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
         for _ in 0..MAX_CHANGE_ATTEMPTS {
-            let (mut policy, version) = self.fetch_policy().await?;
+            let (head, successor_index) = self.fetch_head_and_successor().await?;
+            if let Some(bucket_index) = successor_index {
+                return Err(InputError::BucketReplaced { bucket_index }.into());
+            }
+            let (mut policy, version) = self.fetch_policy_at(&head).await?;
+            if policy.get_successor_index(&self.id()).is_some() {
+                continue;
+            }
             let (owner, mut members) = (self.record().owner, [&policy.writers[..], &policy.readers].concat());
             members.retain(|key| policy.may_decrypt(&owner, key));
             update(&mut policy);
-            let is_revocation = members.iter().any(|key| !policy.may_decrypt(&owner, key));
-            let (blob, write_id) = (encode(&policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
-            Policy::from_blob(&blob).map_err(Error::from_input)?;
-            match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
-                Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => {}
-                Ok(saved) if is_revocation => {
-                    tokio::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
-                    return Ok(saved);
-                }
-                result => return result,
+            let Some(saved) = self.append_policy(&policy, version).await? else { continue };
+            if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {
+                tokio::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
             }
+            return Ok(saved);
         }
         Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
     }
 
+    /// Appends `policy` as the version after `version`. Returns `None` if another device has appended that version.
+    pub(crate) async fn append_policy(&self, policy: &Policy, version: u64) -> Result<Option<Saved>, Error> {
+        let (blob, write_id) = (encode(policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
+        Policy::from_blob(&blob).map_err(Error::from_input)?;
+        let is_owner = self.key.public_key() == self.record().owner;
+        match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
+            Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Returns a fresh policy and its version.
     pub(crate) async fn fetch_policy(&self) -> Result<(Policy, u64), Error> {
-        let VerifiedHead { checkpoint, policy_hash, .. } = self.head().await?;
+        self.fetch_policy_at(&self.head().await?).await
+    }
+
+    /// Returns the policy at the fresh `head` or later, and its version.
+    pub(crate) async fn fetch_policy_at(&self, head: &VerifiedHead) -> Result<(Policy, u64), Error> {
+        let &VerifiedHead { checkpoint, policy_hash, .. } = head;
         let is_current = |(policy, version): &(Policy, u64)| policy_hash == Some(hash_policy(policy, *version));
         let mut current = Some((Policy::default(), 0)).filter(is_current);
         if current.is_none() && policy_hash.is_some() {

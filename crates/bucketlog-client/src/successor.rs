@@ -1,195 +1,230 @@
-//! An import replaces a bucket. The old one's policy then names the new one, so no device goes on using it.
+//! Finds the bucket that has replaced another. The ledger names it, and [`crate::replacement`] commits it there.
 //!
-//! If the old bucket has no majority, the ledger names the new one. Primaries that return learn that from their feeds.
+//! Programs of format version 2 name a successor only in the replaced bucket's policy, so that is followed too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
-use bucketlog_proof::market::MarketAction;
-use bucketlog_proof::policy::Successor;
-use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, EntryKind, Policy, PublicKey, SigningKey, WriteId, encode};
-use tokio::time::timeout;
+use bucketlog_proof::market::{Agreement, MarketAnswer, MarketQuery, ReplacementState};
+use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Archive, Bucket, Client, Error, Imported, VerifiedHead};
+use crate::archive::is_unfinished_import;
+use crate::transaction::report_mismatch;
+use crate::{Bucket, Client, Error, ErrorKind, InputError, Refusal, UnavailableCause, VerifiedHead};
 
 /// How long an import waits for the bucket that it replaces, which is often lost.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a read waits for the ledger if only some primaries may have stated a successor. One of them may lie.
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a request without whose answer the caller can continue.
+const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A request waits for this many times `read_timeout` until a fence is committed or removed.
+const FENCE_TIMEOUT_FACTOR: u32 = 3;
 
-impl Bucket {
-    /// Returns the index of the owner's bucket that has replaced this one, according to a fresh policy or the ledger.
-    pub async fn get_successor_index(&self) -> Result<Option<u32>, Error> {
-        let head = self.head().await?;
-        if head.policy_hash == Some(hash_policy(&Policy::default(), 0)) {
-            return Ok(None);
+/// The end of a chain of successors.
+pub(crate) struct Lineage {
+    pub current_index: u32,
+    /// The buckets of the chain whose successors the ledger does not name. It has `current_index` if they form a cycle.
+    pub unrecorded_indexes: Vec<u32>,
+    /// Complete imports that may have replaced `current_index`, whose log cannot be read.
+    pub candidate_indexes: Vec<u32>,
+}
+
+impl Lineage {
+    pub fn get_unambiguous_index(&self) -> Result<u32, Error> {
+        let (bucket_index, candidate_indexes) = (self.current_index, self.candidate_indexes.clone());
+        match candidate_indexes.is_empty() {
+            true => Ok(bucket_index),
+            false => Err(UnavailableCause::AmbiguousSuccessor { bucket_index, candidate_indexes }.into()),
         }
-        match self.find_ledger_successor(&head).await? {
-            None => Ok(self.get_policy().await?.get_successor_index(&self.id())),
-            successor_index => Ok(successor_index),
-        }
-    }
-
-    /// Returns the successor's index if the ledger names one. It sends a request only if the fresh `head` suggests that.
-    pub async fn find_ledger_successor(&self, head: &VerifiedHead) -> Result<Option<u32>, Error> {
-        let request = self.client.get_agreement(self.id());
-        Ok(match head.policy_hash {
-            Some(REPLACED_POLICY_HASH) => request.await?.successor_index,
-            Some(_) => None,
-            None => timeout(LEDGER_TIMEOUT, request).await.ok().and_then(|result| result.ok()?.successor_index),
-        })
-    }
-
-    /// Makes the primaries refuse further blobs, and refers devices to the owner's bucket `bucket_index`.
-    pub async fn set_successor_index(&self, bucket_index: u32) -> Result<(), Error> {
-        let successor = Successor { replaced_bucket: self.id(), bucket_index };
-        self.update_policy(|policy| policy.successor = Some(successor.into())).await.map(drop)
-    }
-
-    /// Takes the current grants of `previous`, and accepts blobs again if this bucket was replaced.
-    pub async fn copy_access(&self, previous: &Bucket) -> Result<(), Error> {
-        self.replace_policy(previous.get_policy().await?).await?;
-        if self.client.get_agreement(self.id()).await?.successor_index.is_some() {
-            let action = MarketAction::SetSuccessor { bucket: self.id(), successor_index: None };
-            self.client.execute_action(&self.key, action).await?;
-        }
-        Ok(())
-    }
-
-    async fn replace_policy(&self, policy: Policy) -> Result<(), Error> {
-        // The skipped version tells a vault that this log lacks policy entries, which may have been revocations.
-        let write_id = WriteId::from_time(self.fetch_policy().await?.1.saturating_add(2), generate_bytes());
-        let blob = encode(&Policy { successor: None, ..policy });
-        self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await.map(drop)
     }
 }
 
-/// The bucket that an import replaces: the archive's, or its last successor.
-pub(crate) struct Predecessor {
-    bucket_index: u32,
-    /// Its fresh policy and the version of that. `None` if it is unavailable, or the archive is of another network.
-    pub policy: Option<(Policy, u64)>,
+impl Bucket {
+    /// Returns the index of the owner's bucket that has replaced this one, even if this one is lost or deleted.
+    pub async fn get_successor_index(&self) -> Result<Option<u32>, Error> {
+        match self.fetch_head_and_successor().await {
+            Err(Error::InvalidInput(InputError::BucketReplaced { bucket_index })) => Ok(Some(bucket_index)),
+            result => Ok(result?.1),
+        }
+    }
+
+    /// Returns a fresh head and the successor's index. If a replaced bucket has no head, the error is
+    /// [`InputError::BucketReplaced`].
+    ///
+    /// It waits while an import fences the bucket. With the owner's key, it removes a fence that has expired.
+    pub async fn fetch_head_and_successor(&self) -> Result<(VerifiedHead, Option<u32>), Error> {
+        let deadline = Instant::now() + FENCE_TIMEOUT_FACTOR * self.shared().config.read_timeout;
+        let is_other_bucket = |index: &u32| BucketId::derive(&self.record().owner, *index) != self.id();
+        let mut previous_state = ReplacementState::default();
+        loop {
+            let result = self.fetch_logged_successor().await;
+            let is_refused = matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }));
+            let is_fenced = match &result {
+                Ok((_, Some(index))) if is_other_bucket(index) => return result,
+                Ok((_, Some(_)) | (VerifiedHead { policy_hash: Some(REPLACED_POLICY_HASH), .. }, _)) => true,
+                // Only some primaries may know of the ledger's fence, or one of them lies.
+                Ok((VerifiedHead { policy_hash: None, .. }, _)) => false,
+                Err(error) if is_refused || error.kind() == ErrorKind::Unavailable => false,
+                _ => return result,
+            };
+            let request = Box::pin(self.client.get_replacement_state(self.id()));
+            let answer =
+                if is_fenced { Some(request.await?) } else { try_within(OPTIONAL_REQUEST_TIMEOUT, request).await };
+            let Some((state, agreement)) = answer else { return result };
+            if let Some(bucket_index) = agreement.successor_index.filter(is_other_bucket) {
+                let (head, _) = result.map_err(|_| InputError::BucketReplaced { bucket_index })?;
+                return Ok((head, Some(bucket_index)));
+            }
+            // A fence refuses every key but the owner's, and may have been removed since the refusal.
+            let may_be_fenced = state.fence_expiry_ms.is_some() || state != previous_state;
+            if !(is_fenced || is_refused && may_be_fenced) {
+                return result;
+            }
+            if is_fenced && state.is_unfinished_import {
+                return Err(InputError::UnfinishedImport { bucket: self.id() }.into());
+            }
+            if Instant::now() >= deadline {
+                return Err(UnavailableCause::BucketFenced { bucket: self.id() }.into());
+            }
+            if self.key.public_key() == self.record().owner {
+                Box::pin(self.remove_expired_fence()).await?;
+            }
+            previous_state = state;
+            sleep(FENCE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns a fresh head, and the successor's index in its policy, which for a fence is the bucket's own.
+    async fn fetch_logged_successor(&self) -> Result<(VerifiedHead, Option<u32>), Error> {
+        let head = self.head().await?;
+        if head.policy_hash.is_some() && head.policy_hash == *self.state.unfenced_policy_hash.lock() {
+            return Ok((head, None));
+        }
+        let (policy, version) = self.fetch_policy_at(&head).await?;
+        let successor_index = policy.get_successor_index(&self.id());
+        if successor_index.is_none() {
+            *self.state.unfenced_policy_hash.lock() = Some(hash_policy(&policy, version));
+        }
+        Ok((head, successor_index))
+    }
 }
 
 impl Client {
-    /// Returns the index of the last successor of `owner`'s bucket `bucket_index`, which `reader` may read.
+    /// Returns the index of the last successor of `owner`'s bucket 0, or `None` if it has no bucket.
+    ///
+    /// It fails if the owner has only an unfinished import.
+    pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
+        let bucket_index = match self.follow_successors(&owner.public_key(), 0, owner).await {
+            Err(Error::BucketNotFound { .. }) => return Ok(None),
+            result => result?,
+        };
+        let bucket = self.open_owned_bucket(owner, bucket_index).await?;
+        let (state, agreement) = self.get_replacement_state(bucket.id()).await?;
+        if !agreement.is_closed && (state.is_unfinished_import || state.generation == 0) {
+            let is_unfinished = try_within(OPTIONAL_REQUEST_TIMEOUT, is_unfinished_import(&bucket, &state)).await;
+            if is_unfinished.unwrap_or(state.is_unfinished_import) {
+                return Err(InputError::UnfinishedImport { bucket: bucket.id() }.into());
+            }
+        }
+        Ok(Some(bucket_index))
+    }
+
+    /// Returns the index of the last successor of `owner`'s bucket `bucket_index`. It needs only the ledger.
     pub async fn follow_successors(
         &self,
         owner: &PublicKey,
-        mut bucket_index: u32,
+        bucket_index: u32,
         reader: &SigningKey,
     ) -> Result<u32, Error> {
-        self.advance_to_successor(owner, &mut bucket_index, reader).await.map(|()| bucket_index)
+        self.resolve_lineage(owner, bucket_index, reader).await?.get_unambiguous_index()
     }
 
-    /// Makes `owner`'s bucket `successor_index` the successor of its bucket `bucket_index`, unless that has one or is
-    /// deleted. It needs either a majority of that bucket's primaries or the ledger.
-    pub async fn replace_bucket(
-        &self,
-        owner: &SigningKey,
-        bucket_index: u32,
-        successor_index: u32,
-    ) -> Result<(), Error> {
-        let id = BucketId::derive(&owner.public_key(), bucket_index);
-        if self
-            .get_agreement(id)
-            .await
-            .is_ok_and(|agreement| agreement.is_closed || agreement.successor_index.is_some())
-        {
-            return Ok(());
+    /// Returns the state of the replacement of `bucket`, and its agreement at the same instant.
+    pub async fn get_replacement_state(&self, bucket: BucketId) -> Result<(ReplacementState, Agreement), Error> {
+        match self.ledger().query_market(&MarketQuery::Replacement(bucket)).await? {
+            MarketAnswer::Replacement(answer) => Ok(*answer.ok_or(Error::BucketNotFound { bucket })?),
+            _ => Err(report_mismatch()),
         }
-        let update_policy = async {
-            let bucket = self.open_bucket(id, owner).await?;
-            match bucket.get_successor_index().await? {
-                Some(_) => Ok(()),
-                None => bucket.set_successor_index(successor_index).await,
-            }
-        };
-        if let Ok(Ok(())) = timeout(REPLACEMENT_TIMEOUT, update_policy).await {
-            return Ok(());
-        }
-        self.execute_action(owner, MarketAction::SetSuccessor { bucket: id, successor_index: Some(successor_index) })
-            .await
     }
 
-    /// After an error, `bucket_index` is that of the bucket that failed.
-    async fn advance_to_successor(
+    /// Returns the index of `bucket` among the consecutive buckets of `owner`.
+    pub(crate) async fn find_bucket_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
+        Ok((0..self.find_unused_bucket_index(owner).await?).find(|index| BucketId::derive(owner, *index) == bucket))
+    }
+
+    pub(crate) async fn resolve_lineage(
         &self,
         owner: &PublicKey,
-        bucket_index: &mut u32,
+        mut current_index: u32,
         reader: &SigningKey,
-    ) -> Result<(), Error> {
-        let mut visited = BTreeSet::new();
-        while visited.insert(*bucket_index) {
-            let id = BucketId::derive(owner, *bucket_index);
-            *bucket_index = match self.get_agreement(id).await?.successor_index {
-                Some(successor_index) => successor_index,
-                None => self.open_bucket(id, reader).await?.get_successor_index().await?.unwrap_or(*bucket_index),
+    ) -> Result<Lineage, Error> {
+        let (mut visited_indexes, mut unrecorded_indexes) = (BTreeSet::new(), Vec::new());
+        loop {
+            if !visited_indexes.insert(current_index) {
+                // Only a bucket without a successor on the ledger can be replaced.
+                current_index = unrecorded_indexes.last().copied().unwrap_or(current_index);
+                break;
+            }
+            let (state, agreement) = self.get_replacement_state(BucketId::derive(owner, current_index)).await?;
+            if let Some(successor_index) = agreement.successor_index.filter(|index| *index != current_index) {
+                current_index = successor_index;
+                continue;
+            }
+            let bucket = self.open_bucket(BucketId::derive(owner, current_index), reader).await?;
+            let read_successor = async |duration| match agreement.is_closed {
+                true => None,
+                false => try_within(duration, bucket.fetch_logged_successor()).await.map(|(_, index)| index),
             };
-        }
-        Ok(())
-    }
-
-    /// Returns `None` if the owner has no bucket with the ID of `archive` before `imported`.
-    pub(crate) async fn find_predecessor(&self, archive: &Archive, imported: &Imported) -> Option<Predecessor> {
-        let (owner, owner_key) = (imported.bucket.key.public_key(), &imported.bucket.key);
-        let mut bucket_index =
-            (0..imported.bucket_index).find(|index| BucketId::derive(&owner, *index) == archive.id())?;
-        let fetch_policy = async {
-            self.advance_to_successor(&owner, &mut bucket_index, owner_key).await?;
-            self.open_owned_bucket(owner_key, bucket_index).await?.fetch_policy().await
-        };
-        let policy = timeout(REPLACEMENT_TIMEOUT, fetch_policy).await.ok().and_then(Result::ok);
-        Some(Predecessor { bucket_index, policy: policy.filter(|_| archive.summary().network == *self.network_id()) })
-    }
-
-    /// Gives the complete copy `imported` its predecessor's grants, or none if those are unknown, and replaces that bucket.
-    pub(crate) async fn finish_import(
-        &self,
-        archive: &Archive,
-        imported: &mut Imported,
-        mut predecessor: Option<Predecessor>,
-    ) -> Result<(), Error> {
-        // Its policy may have changed during the copy.
-        if predecessor.as_ref().is_some_and(|predecessor| predecessor.policy.is_some()) {
-            predecessor = self.find_predecessor(archive, imported).await;
-        }
-        let bucket = &imported.bucket;
-        if predecessor.as_ref().is_some_and(|predecessor| predecessor.bucket_index == imported.bucket_index) {
-            return Ok(());
-        }
-        // The version of an imported policy is its sequence number.
-        let (policy, sequence) = bucket.fetch_policy().await?;
-        match &predecessor {
-            Some(Predecessor { bucket_index, policy: Some((current_policy, version)) }) => {
-                let is_source = BucketId::derive(&bucket.key.public_key(), *bucket_index) == archive.id();
-                let archived_version = if is_source { get_archived_version(archive, sequence).await } else { 0 };
-                if *version != archived_version || !policy.has_same_grants(current_policy) {
-                    bucket.replace_policy(current_policy.clone()).await?;
+            let mut successor_index = read_successor(OPTIONAL_REQUEST_TIMEOUT).await;
+            if successor_index.is_none() {
+                let first_index = if state.generation == 0 { 0 } else { current_index };
+                let mut candidate_indexes = Vec::new();
+                for index in first_index..self.find_unused_bucket_index(owner).await? {
+                    if !visited_indexes.contains(&index) && self.may_be_unrecorded_import(owner, index, reader).await? {
+                        candidate_indexes.push(index);
+                    }
+                }
+                successor_index = match candidate_indexes[..] {
+                    [] => Some(None),
+                    [index] if agreement.is_closed => Some(Some(index)),
+                    _ => read_successor(REPLACEMENT_TIMEOUT).await,
+                };
+                if successor_index.is_none() {
+                    return Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes });
                 }
             }
-            // An earlier attempt has added the entry below.
-            _ if imported.resumed_count > archive.checkpoint().size => {}
-            // Any key may have been granted and revoked after the export.
-            _ => {
-                bucket.replace_policy(Policy::default()).await?;
-                let Policy { writers, readers, .. } = policy.to_original();
-                imported.ungranted_keys = [writers, readers].concat();
-            }
+            let Some(successor_index) = successor_index.flatten().filter(|index| *index != current_index) else {
+                break;
+            };
+            unrecorded_indexes.push(std::mem::replace(&mut current_index, successor_index));
         }
-        match predecessor {
-            Some(predecessor) => {
-                self.replace_bucket(&bucket.key, predecessor.bucket_index, imported.bucket_index).await
-            }
-            None => Ok(()),
+        Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes: Vec::new() })
+    }
+
+    /// Returns false unless the bucket may be a complete import by a program of format version 2, without a successor.
+    async fn may_be_unrecorded_import(
+        &self,
+        owner: &PublicKey,
+        index: u32,
+        reader: &SigningKey,
+    ) -> Result<bool, Error> {
+        let (state, agreement) = self.get_replacement_state(BucketId::derive(owner, index)).await?;
+        if state.generation > 0 || agreement.is_closed || agreement.successor_index.is_some() {
+            return Ok(false);
         }
+        let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
+        let inspect_bucket = async {
+            let (head, successor_index) = bucket.fetch_logged_successor().await?;
+            Ok(head.checkpoint.size > 0 && successor_index.is_none() && !is_unfinished_import(&bucket, &state).await?)
+        };
+        let result = timeout(REPLACEMENT_TIMEOUT, inspect_bucket).await;
+        Ok(!matches!(result, Ok(Ok(false) | Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))))
     }
 }
 
-/// Returns the version of the policy entry `sequence` of `archive`, or 0 if it is none.
-async fn get_archived_version(archive: &Archive, sequence: u64) -> u64 {
-    let header = archive.read(sequence).await.ok().map(|entry| entry.header);
-    header.filter(|header| header.kind == EntryKind::Policy).map_or(0, |header| header.get_policy_version())
+/// Returns `None` if `request` fails or takes longer than `duration`.
+pub(crate) async fn try_within<T>(duration: Duration, request: impl Future<Output = Result<T, Error>>) -> Option<T> {
+    timeout(duration, request).await.ok()?.ok()
 }

@@ -118,12 +118,17 @@ impl Profile {
         self.get_network_directory(network).join("pinned").exists()
     }
 
-    /// Requires a stored access on `network`.
-    pub fn set_pinned(&self, network: &NetworkId, is_pinned: bool) -> Result<(), ProfileError> {
+    /// Returns the ledger's generation of the pinned bucket when it was selected. A pin of format version 2 has none.
+    pub fn load_pin(&self, network: &NetworkId) -> Option<u64> {
+        fs::read_to_string(self.get_network_directory(network).join("pinned")).ok()?.parse().ok()
+    }
+
+    /// Requires a stored access on `network`. `None` removes the pin.
+    pub fn save_pin(&self, network: &NetworkId, generation: Option<u64>) -> Result<(), ProfileError> {
         let path = self.get_network_directory(network).join("pinned");
-        let result = match (self.is_pinned(network), is_pinned) {
-            (false, true) => replace_file(&path, &[], PRIVATE_MODE),
-            (true, false) => fs::remove_file(&path),
+        let result = match (self.is_pinned(network), generation) {
+            (_, Some(generation)) => replace_file(&path, generation.to_string().as_bytes(), PRIVATE_MODE),
+            (true, None) => fs::remove_file(&path),
             _ => Ok(()),
         };
         result.map_err(|source| ProfileError::Io { path, source })

@@ -116,7 +116,13 @@ pub enum Command {
     Import {
         /// The archive; a profile without keys reads its recovery phrase from stdin
         file: PathBuf,
-        /// Fail if making the archive fit the new bucket's plan costs more
+        /// Copy only the archive, and leave all later changes behind in the current bucket
+        #[arg(long)]
+        roll_back: bool,
+        /// Pay for this long, such as 30d, and only for the copied bytes [default: the current bucket's term and plan]
+        #[arg(long, value_name = "DURATION", value_parser = crate::commands::market::parse_term)]
+        term: Option<u64>,
+        /// Fail if the new bucket's plan and term cost more
         #[arg(long, value_name = "CREDITS")]
         max_cost: Option<bucketlog_proof::Credits>,
         #[command(flatten)]

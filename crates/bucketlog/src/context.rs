@@ -17,6 +17,9 @@ use serde_json::Value;
 use crate::arguments::parse_duration;
 use crate::output;
 
+/// How long a pinned profile waits for the ledger before it keeps its pin.
+const PIN_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Args)]
 pub struct Context {
     /// Print the result as one JSON object
@@ -37,6 +40,9 @@ pub struct Context {
     /// The bucket of [`Self::open_session`].
     #[arg(skip)]
     pub opened_bucket: OnceLock<BucketId>,
+    /// Set if a failed command may have written a part of its data to stdout, and so must not be repeated.
+    #[arg(skip)]
+    pub streams_to_stdout: OnceLock<()>,
 }
 
 /// A profile's open bucket.
@@ -91,7 +97,9 @@ impl Context {
         })?;
         let keys = Keys::derive(&phrase);
         let bucket = self.open_bucket(genesis, &profile, &keys, &access).await?;
-        self.opened_bucket.get_or_init(|| bucket.id());
+        if self.opened_bucket.set(bucket.id()).is_ok() && profile.is_pinned(&network) {
+            refresh_pin(&profile, &network, &bucket).await?;
+        }
         Ok(Session { network, profile, keys, access, bucket })
     }
 
@@ -114,6 +122,19 @@ impl Context {
         }
         Ok(Client::new(genesis, config, store)?)
     }
+}
+
+/// Removes the profile's pin unless `bucket` has been replaced ever since the user selected it.
+async fn refresh_pin(profile: &Profile, network: &NetworkId, bucket: &Bucket) -> Result<()> {
+    let answer = tokio::time::timeout(PIN_TIMEOUT, bucket.client().get_replacement_state(bucket.id())).await;
+    let is_outdated = |generation| matches!(answer, Ok(Ok((state, _))) if state.generation != generation);
+    if profile.load_pin(network).is_none_or(is_outdated) {
+        return Ok(profile.save_pin(network, None)?);
+    }
+    output::print_diagnostic(
+        "warning: this profile uses a replaced bucket; `bucketlog switch` selects the current one",
+    );
+    Ok(())
 }
 
 pub fn get_default_cluster_directory() -> Result<PathBuf> {

@@ -1,38 +1,34 @@
-//! Copies an archive into a new bucket, with every entry at its original sequence number.
+//! Copies an archive into a new bucket, which then replaces the owner's current one.
 
-use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
-use bucketlog_proof::market::{Agreement, MONTH_MS, Plan, Purchase};
-use bucketlog_proof::{
-    BucketId, Checkpoint, Credits, Deletion, Entry, EntryHeader, EntryKind, Policy, Primaries, PublicKey, RangeEntry,
-    SignedEntry, SigningKey, WriteId, encode,
-};
-use futures::{StreamExt, TryStreamExt};
-use tokio_util::task::AbortOnDropHandle;
+use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_ENTRIES_PER_SIGNATURE};
+use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, ReplacementStep};
+use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
 
-use super::{Archive, CopyProgress, run_blocking};
-use crate::{Bucket, Client, EntryStream, Error, ErrorKind, InputError, LogEntry, UnavailableCause};
+use super::import_check::{Relation, check_unavailable_bucket, compare_bucket, find_write, refuse_import};
+use super::import_copy::{Copier, ImportedLog, ends_with_device_write, has_only_policies, is_import_of};
+use super::{Archive, CopyProgress};
+use crate::replacement::{FencedSource, Replacer};
+use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
 
-/// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
-/// of entries that follow in the archive, so an unfinished import is recognizable.
-const WRITE_ID_TAG: [u8; 4] = *b"impt";
-const REMAINING_COUNT_BYTES: usize = 6;
 /// Each failed import divides the entries that the next sends at once by this. Single entries cannot be reordered.
 const GROUP_LENGTH_DIVISOR: u64 = 32;
-/// The last bytes of the write ID of an imported entry that the owner did not write.
-const GRANTED_WRITER_TAG: [u8; 5] = *b"grant";
-
-/// Returns true if an import has copied the entry `sequence` from a writer other than the owner, who is now its writer.
-pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
-    header.write_id == WriteId::from_time(sequence, GRANTED_WRITER_TAG)
-}
+/// How often an import copies the writes that were saved meanwhile, before it fences the bucket for the rest.
+const CATCH_UP_COUNT: usize = 3;
 
 /// The options of [`Client::import_archive`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ImportOptions {
     /// The new bucket's primaries. The default is [`Client::select_primaries`].
     pub primaries: Option<Primaries>,
-    /// The most that the owner pays to make the archive fit, if a new bucket's initial plan is too small.
+    /// The most that the owner pays beyond a new bucket's initial plan and term.
     pub max_cost: Option<Credits>,
+    /// Copies only the archive, whatever else the replaced bucket holds or may hold.
+    pub is_rollback: bool,
+    /// Pays for this long and for the copied bytes, instead of for the replaced bucket's term and plan.
+    pub term_ms: Option<u64>,
+    /// The index of the bucket whose last successor is replaced. The default is the archive's bucket, or else 0.
+    pub replaced_index: Option<u32>,
 }
 
 /// The result of [`Client::import_archive`].
@@ -42,25 +38,97 @@ pub struct Imported {
     pub bucket: Bucket,
     /// Its index among the owner's buckets.
     pub bucket_index: u32,
-    /// The number of entries that an earlier attempt had copied.
+    /// The index of the bucket that this call has replaced.
+    pub replaced_index: Option<u32>,
+    /// The number of the archive's entries that an earlier attempt had copied.
     pub resumed_count: u64,
-    /// What the owner paid, beyond the bucket's creation, to make the archive fit.
+    /// The number of entries that were copied from the replaced bucket, after those of the archive.
+    pub later_count: u64,
+    /// What the owner paid beyond the bucket's creation.
     pub cost: Credits,
     /// The archive's granted keys, if no fresh policy could confirm them. They have no access to the new bucket.
     pub ungranted_keys: Vec<PublicKey>,
 }
 
+/// What the bucket of an import needs. It is the result of [`Client::plan_import`].
+#[derive(Clone, Debug, Default)]
+pub struct ImportPlan {
+    /// The number of entries to copy.
+    pub entry_count: u64,
+    /// The total length of their blobs.
+    pub byte_count: u64,
+    /// The replaced bucket's plan, unless [`ImportOptions::term_ms`] is set.
+    pub kept_plan: Plan,
+    /// The end of the replaced bucket's term, or of [`ImportOptions::term_ms`].
+    pub paid_until_ms: u64,
+    /// The replaced bucket's manager.
+    pub delegation: Option<Delegation>,
+}
+
+/// The bucket that an import replaces.
+struct Predecessor {
+    replacer: Replacer,
+    /// `None` if it has no majority or is deleted.
+    size: Option<u64>,
+    /// `None` if it is not compared with the archive.
+    relation: Option<Relation>,
+}
+
+impl ImportPlan {
+    /// Returns the plan to buy if the new bucket's is too small.
+    pub fn get_min_plan(&self) -> Plan {
+        // The import itself uses half of the month's writes.
+        let write_bytes =
+            self.byte_count.saturating_mul(2).saturating_add(self.entry_count.saturating_mul(ENTRY_CHARGE_BYTES));
+        Plan {
+            quota_bytes: self.byte_count.max(self.kept_plan.quota_bytes),
+            monthly_write_bytes: write_bytes.max(self.kept_plan.monthly_write_bytes),
+        }
+    }
+
+    /// Returns the quota for a sign-up request, whose payer buys twice as many bytes of monthly writes.
+    pub fn get_request_quota_bytes(&self) -> u64 {
+        let copy = Self { entry_count: self.entry_count, byte_count: self.byte_count, ..Self::default() };
+        copy.get_min_plan().monthly_write_bytes.div_ceil(2).max(self.kept_plan.quota_bytes)
+    }
+
+    /// Returns what `owner` has to buy for `bucket`, unless its `agreement` suffices.
+    fn build_purchase(
+        &self,
+        owner: &PublicKey,
+        bucket: BucketId,
+        &Agreement { payer, plan, limits, time_ms, .. }: &Agreement,
+        options: &ImportOptions,
+    ) -> Option<Purchase> {
+        let is_sufficient = limits.check_entry_count(EntryKind::Blob, 2 * self.entry_count, self.byte_count).is_ok()
+            && self.byte_count <= limits.write_limit_bytes
+            && self.get_min_plan().quota_bytes <= limits.quota_bytes
+            // A sign-up request cannot state a write allowance.
+            && (payer != *owner || self.kept_plan.monthly_write_bytes <= plan.monthly_write_bytes)
+            && self.paid_until_ms.max(time_ms + 1) <= limits.paid_until_ms;
+        let min_paid_until_ms = self.paid_until_ms.max(time_ms.saturating_add(options.term_ms.unwrap_or(MONTH_MS)));
+        let (buckets, min_plan) = (vec![bucket], self.get_min_plan());
+        (!is_sufficient).then_some(Purchase { buckets, min_plan, min_paid_until_ms, max_cost: Credits::ZERO })
+    }
+}
+
+impl Imported {
+    fn new(bucket: Bucket, bucket_index: u32, resumed_count: u64) -> Self {
+        let (cost, ungranted_keys) = (Credits::ZERO, Vec::new());
+        Self { bucket, bucket_index, replaced_index: None, resumed_count, later_count: 0, cost, ungranted_keys }
+    }
+}
+
 impl Client {
     /// Copies every entry of `archive` to the same sequence number of a new bucket of `owner`.
     ///
-    /// Kinds and blobs are unchanged, an outdated policy becomes [inactive](Policy::to_inactive), `owner` becomes the writer,
-    /// and a deleted entry gets an empty blob. A collapse
-    /// entry, a collapsed entry or a lost one becomes a delete entry that covers nothing. It continues
-    /// in `owner`'s last bucket if that is empty or holds the start of this import, and otherwise creates the next one
-    /// as [`Self::create_bucket`] does.
+    /// Kinds and blobs are unchanged, each policy becomes [inactive](Policy::to_inactive), `owner` becomes the writer, and
+    /// a deleted entry gets an empty blob. A collapse entry, a collapsed entry or a lost one becomes a delete entry that
+    /// covers nothing. It continues in `owner`'s last bucket if that is empty or holds the start of this import, and
+    /// otherwise creates the next one as [`Self::create_bucket`] does.
     ///
-    /// If `owner` has the archive's bucket, that gets the new one as its [successor](Bucket::get_successor_index) and
-    /// accepts no more blobs. If its grants changed after the export, the new bucket takes those in one more entry.
+    /// The new bucket becomes the [successor](Bucket::get_successor_index) of the current one, and takes its later entries,
+    /// grants, manager, plan and term. If that would discard a saved write, the error is [`InputError::ImportConflict`].
     pub async fn import_archive(
         &self,
         archive: &Archive,
@@ -68,257 +136,297 @@ impl Client {
         options: ImportOptions,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
-        let (mut imported, max_group_length) = self.select_destination(archive, owner, options.primaries).await?;
-        let total_byte_count = archive.summary().stored_byte_count;
-        imported.cost = self
-            .buy_capacity(imported.bucket.id(), owner, (archive.checkpoint().size, total_byte_count), options.max_cost)
-            .await?;
-        // A handle without stored state keeps no receipts, which would cost two updates of the store per entry.
-        let known = imported.bucket.get_checkpoint_with_peaks();
-        let (bucket, source) =
-            (self.resume_bucket(imported.bucket.record(), owner.clone(), known), archive.checkpoint());
-        let mut size = imported.resumed_count;
-        let predecessor = self.find_predecessor(archive, &imported).await;
-        let current_policy =
-            predecessor.as_ref().and_then(|predecessor| predecessor.policy.clone()).unwrap_or_default().0;
-        let spawn_signing = |entries, first_sequence: u64| {
-            // The first entry identifies the import and the last one completes it, so neither may be reordered.
-            let remaining_count = source.size.saturating_sub(first_sequence + 1);
-            let max_length = if first_sequence == 0 { 1 } else { remaining_count.clamp(1, max_group_length) };
-            AbortOnDropHandle::new(tokio::spawn(sign_group(
-                bucket.clone(),
-                entries,
-                max_length,
-                current_policy.clone(),
-            )))
-        };
-        let mut signing = spawn_signing(read_imported_entries(archive.clone(), size), size);
-        while size < source.size {
-            let byte_count = bucket.get_known_checkpoint().byte_count;
-            report_progress(CopyProgress { size, byte_count, total_size: source.size, total_byte_count });
-            let (group, remaining) = signing.await.map_err(|_| Error::from_shutdown())??;
-            signing = spawn_signing(remaining, size + group.len() as u64);
-            for saved in bucket.submit_batch(group).await? {
-                if saved.sequence != size {
-                    let (bucket, expected, actual) = (bucket.id(), size, saved.sequence);
-                    return Err(UnavailableCause::ImportReordered { bucket, expected, actual }.into());
-                }
-                size += 1;
-            }
-        }
-        imported.bucket.record_checkpoint(bucket.get_checkpoint_with_peaks()).await?;
-        self.finish_import(archive, &mut imported, predecessor).await?;
-        Ok(Imported { resumed_count: imported.resumed_count.min(source.size), ..imported })
-    }
-
-    /// Returns the index of `owner`'s last bucket that is not an unfinished import, or of its successor.
-    /// Returns `None` if it has no bucket.
-    pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
+        let archive_size = archive.checkpoint().size;
+        let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
+        let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
+        let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
+        let log =
+            ImportedLog { archive: archive.clone(), extension: extension.map(|item| item.replacer.source.clone()) };
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
-        for bucket_index in (1..bucket_count).rev() {
-            let bucket = self.open_owned_bucket(owner, bucket_index).await?;
-            let size = bucket.head().await?.checkpoint.size;
-            if size > 0 && !is_unfinished_import(&bucket, size).await? {
-                return self.follow_successors(&owner.public_key(), bucket_index, owner).await.map(Some);
+        let mut destination = None;
+        if let Some(predecessor) = &predecessor {
+            destination = predecessor.find_resumable(bucket_count.saturating_sub(1), &log, &plan, &options).await?;
+            if destination.is_none() && predecessor.is_result_of(archive, &options).await? {
+                let Replacer { source, source_index, .. } = &predecessor.replacer;
+                source.remove_expired_fence().await?;
+                return Ok(Imported::new(source.clone(), *source_index, archive_size));
             }
         }
-        Ok((bucket_count > 0).then_some(0))
+        let (mut imported, mut copier) = match destination {
+            Some(destination) => destination,
+            None => {
+                let primaries = match options.primaries {
+                    Some(primaries) => primaries,
+                    None => self.select_primaries_with_quota(plan.get_min_plan().quota_bytes).await?,
+                };
+                let bucket =
+                    self.create_bucket(owner, bucket_count, Some(primaries)).await.map_err(|error| match error {
+                        Error::InvalidInput(InputError::BucketExists { bucket, .. }) => {
+                            UnavailableCause::ReplacementConflict { bucket }.into()
+                        }
+                        error => error,
+                    })?;
+                let copier = Copier::new(log, &bucket, 0);
+                (Imported::new(bucket, bucket_count, 0), copier)
+            }
+        };
+        let target_index = imported.bucket_index;
+        let mut predecessor = match predecessor {
+            Some(predecessor) => predecessor,
+            None => {
+                let lineage = self.resolve_lineage(&owner.public_key(), target_index, owner).await?;
+                let mut replacer = Replacer::open(self, owner, lineage).await?;
+                // Another import may have created the same bucket.
+                replacer.state = Default::default();
+                Predecessor { replacer, size: Some(0), relation: None }
+            }
+        };
+        predecessor.replacer.begin_replacement(ReplacementStep::BeginImport { target_index }).await?;
+        imported.cost = self.buy_capacity(&imported.bucket, &plan, &options, Credits::ZERO).await?;
+
+        let max_group_length = self.select_group_length(&owner.public_key(), target_index).await?;
+        let mut copy_entries = async |copier: &mut Copier, total_size: u64| {
+            let report_size = |size, byte_count: u64| {
+                let total_byte_count = plan.byte_count.max(byte_count);
+                report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
+            };
+            copier.copy_entries(total_size, max_group_length, report_size).await
+        };
+        copy_entries(&mut copier, plan.entry_count).await?;
+        for _ in 0..if predecessor.extends_archive() { CATCH_UP_COUNT } else { 0 } {
+            let size = predecessor.replacer.source.head().await?.checkpoint.size;
+            predecessor.replacer.check_generation().await?;
+            copy_entries(&mut copier, size).await?;
+        }
+        let finish_import = async {
+            let mut grants = None;
+            if predecessor.replacer.source_index != target_index {
+                imported.replaced_index = Some(predecessor.replacer.source_index);
+                let fenced = predecessor.replacer.fence_source(predecessor.size.is_some()).await?;
+                if let Some(fenced) = fenced.as_ref().filter(|_| predecessor.extends_archive()) {
+                    copy_entries(&mut copier, fenced.size).await?;
+                }
+                predecessor.check_final_state(archive, fenced.as_ref(), &options).await?;
+                // The keys of an unrelated bucket must not gain access to another network's entries.
+                let is_related = archive.summary().network == *self.network_id() || predecessor.extends_archive();
+                grants = fenced.filter(|_| is_related).map(|fenced| fenced.grants);
+            }
+            let grants = grants.unwrap_or_else(|| {
+                imported.ungranted_keys = [&copier.grants.writers[..], &copier.grants.readers].concat();
+                Policy::default()
+            });
+            let (target, expected) = (&copier.target, copier.size);
+            let actual = predecessor.replacer.fence_target(target, target_index, &grants).await?;
+            if !has_only_policies(target.read_range(expected..actual)).await? {
+                return Err(UnavailableCause::ImportReordered { bucket: target.id(), expected, actual }.into());
+            }
+            // Another device may have paid for the replaced bucket during the copy.
+            if options.term_ms.is_none() {
+                let plan = self.build_plan(archive, Some(&predecessor), &options).await?;
+                imported.cost += self.buy_capacity(target, &plan, &options, imported.cost).await?;
+            }
+            predecessor.replacer.copy_delegation(target, true).await?;
+            predecessor.replacer.commit_target(target, target_index).await
+        };
+        if let Err(error) = Box::pin(finish_import).await {
+            if imported.replaced_index.is_some() {
+                predecessor.replacer.abort_replacement().await;
+            }
+            return Err(error);
+        }
+        imported.bucket.record_checkpoint(copier.target.get_checkpoint_with_peaks()).await?;
+        Ok(Imported { later_count: copier.size - archive_size, ..imported })
     }
 
-    /// Pays for `byte_count` bytes for a month, unless the bucket's limits already admit them. Returns the cost.
+    /// Returns what [`Self::import_archive`] needs, or its [`InputError::ImportConflict`]. It changes nothing.
+    pub async fn plan_import(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        options: ImportOptions,
+    ) -> Result<ImportPlan, Error> {
+        self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
+    }
+
+    /// Returns `None` if `owner` has no bucket.
+    async fn inspect_predecessor(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        options: &ImportOptions,
+    ) -> Result<Option<Predecessor>, Error> {
+        let first_index = match options.replaced_index {
+            Some(index) => index,
+            None => self.find_bucket_index(&owner.public_key(), archive.id()).await?.unwrap_or(0),
+        };
+        let mut lineage = match self.resolve_lineage(&owner.public_key(), first_index, owner).await {
+            Err(Error::BucketNotFound { .. }) if first_index == 0 => return Ok(None),
+            result => result?,
+        };
+        if first_index > 0 {
+            // The import records the chain on the ledger, which must include the part that recovery starts with.
+            let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
+            lineage = if whole.current_index == lineage.current_index { whole } else { lineage };
+        }
+        if !options.is_rollback {
+            lineage.get_unambiguous_index()?;
+        }
+        let replacer = Replacer::open(self, owner, lineage).await?;
+        if replacer.agreement.is_closed {
+            return Ok(Some(Predecessor { replacer, size: None, relation: None }));
+        }
+        let (source, mut relation) = (&replacer.source, None);
+        let head = try_within(REPLACEMENT_TIMEOUT, source.head()).await.map(|head| head.checkpoint);
+        match head {
+            _ if options.is_rollback => {}
+            Some(head) if replacer.state.is_unfinished_import && ends_with_device_write(source, head.size).await? => {
+                return Err(refuse_import(source, ImportConflict::OtherEntry { sequence: head.size - 1 }));
+            }
+            _ if replacer.state.is_unfinished_import => {}
+            Some(head) => relation = Some(compare_bucket(archive, source, &head).await?),
+            None => check_unavailable_bucket(archive, source).await?,
+        }
+        Ok(Some(Predecessor { replacer, size: head.map(|head| head.size), relation }))
+    }
+
+    async fn build_plan(
+        &self,
+        archive: &Archive,
+        predecessor: Option<&Predecessor>,
+        options: &ImportOptions,
+    ) -> Result<ImportPlan, Error> {
+        let (entry_count, byte_count) = (archive.checkpoint().size, archive.summary().stored_byte_count);
+        let mut plan = ImportPlan { entry_count, byte_count, ..ImportPlan::default() };
+        if let Some(Predecessor { replacer, size, relation }) = predecessor {
+            if let (Some(size), Some(Relation::Extension { byte_count, .. })) = (size, relation) {
+                (plan.entry_count, plan.byte_count) = (*size, plan.byte_count + byte_count);
+            }
+            let status = self.get_bucket_status(replacer.source.id()).await?;
+            plan.delegation = status.delegation.as_deref().cloned();
+            if let Agreement { is_closed: false, plan: kept_plan, limits, .. } = status.summary.agreement {
+                (plan.kept_plan, plan.paid_until_ms) = (kept_plan, limits.paid_until_ms);
+            }
+        }
+        if let Some(term_ms) = options.term_ms {
+            plan.paid_until_ms = self.get_ledger_time_ms().await?.saturating_add(term_ms);
+            plan.kept_plan = Plan::default();
+        }
+        Ok(plan)
+    }
+
+    /// Pays for `plan`, unless the agreement of `bucket` already admits it. Returns the cost, which adds to `paid`.
     async fn buy_capacity(
         &self,
-        bucket: BucketId,
-        owner: &SigningKey,
-        (entry_count, byte_count): (u64, u64),
-        max_cost: Option<Credits>,
+        bucket: &Bucket,
+        plan: &ImportPlan,
+        options: &ImportOptions,
+        paid: Credits,
     ) -> Result<Credits, Error> {
-        let Agreement { limits, time_ms, .. } = self.get_agreement(bucket).await?;
-        let has_entry_space = limits.check_entry_count(EntryKind::Blob, 2 * entry_count, byte_count).is_ok();
-        if has_entry_space
-            && byte_count <= limits.quota_bytes.min(limits.write_limit_bytes)
-            && time_ms < limits.paid_until_ms
-        {
+        let (owner, agreement) = (bucket.key.public_key(), self.get_agreement(bucket.id()).await?);
+        let Some(purchase) = plan.build_purchase(&owner, bucket.id(), &agreement, options) else {
             return Ok(Credits::ZERO);
-        }
-        // The import itself uses half of the month's writes.
-        let entry_bytes = if has_entry_space { 0 } else { entry_count.saturating_mul(ENTRY_CHARGE_BYTES) };
-        let monthly_write_bytes = byte_count.saturating_mul(2).saturating_add(entry_bytes);
-        let min_plan = Plan { quota_bytes: byte_count, monthly_write_bytes };
-        let purchase = Purchase {
-            buckets: vec![bucket],
-            min_plan,
-            min_paid_until_ms: time_ms + MONTH_MS,
-            max_cost: Credits::ZERO,
         };
-        let cost = self.quote_purchase(owner.public_key(), &purchase).await?;
-        let max_cost = max_cost.unwrap_or(cost + cost / 50);
+        let cost = self.quote_purchase(owner, &purchase).await?;
+        let max_cost = options.max_cost.map_or(cost + cost / 50, |max_cost| max_cost.saturating_sub(paid));
         if cost > max_cost {
-            return Err(InputError::CostTooHigh { byte_count, cost, max_cost }.into());
+            return Err(InputError::CostTooHigh { byte_count: purchase.min_plan.quota_bytes, cost, max_cost }.into());
         }
-        self.fund_buckets(owner, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
+        self.fund_buckets(&bucket.key, &Purchase { max_cost, ..purchase }).await.map(|()| cost)
     }
 
-    /// Returns the bucket, and the most entries to send at once.
-    async fn select_destination(
-        &self,
-        archive: &Archive,
-        owner: &SigningKey,
-        primaries: Option<Primaries>,
-    ) -> Result<(Imported, u64), Error> {
-        let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
-        let (bucket, bucket_index, resumed_count) =
-            match self.find_resumable(archive, owner, bucket_count, primaries).await? {
-                Some((bucket, resumed_count)) => (bucket, bucket_count - 1, resumed_count),
-                None => (self.create_bucket(owner, bucket_count, primaries).await?, bucket_count, 0),
-            };
-        let mut max_group_length = MAX_ENTRIES_PER_SIGNATURE as u64;
+    /// Returns the most entries to send at once to `owner`'s bucket `bucket_index`.
+    async fn select_group_length(&self, owner: &PublicKey, bucket_index: u32) -> Result<u64, Error> {
+        let mut max_length = MAX_ENTRIES_PER_SIGNATURE as u64;
         for index in (0..bucket_index).rev() {
-            let previous = self.open_owned_bucket(owner, index).await?;
-            let has_failed = async { is_unfinished_import(&previous, previous.head().await?.checkpoint.size).await };
-            if max_group_length == 1 || self.is_source(&previous, archive) || has_failed.await != Ok(true) {
+            if max_length == 1
+                || !self.get_replacement_state(BucketId::derive(owner, index)).await?.0.is_unfinished_import
+            {
                 break;
             }
-            max_group_length = max_group_length.div_ceil(GROUP_LENGTH_DIVISOR);
+            max_length = max_length.div_ceil(GROUP_LENGTH_DIVISOR);
         }
-        let imported =
-            Imported { bucket, bucket_index, resumed_count, cost: Credits::ZERO, ungranted_keys: Vec::new() };
-        Ok((imported, max_group_length))
+        Ok(max_length)
+    }
+}
+
+impl Predecessor {
+    fn extends_archive(&self) -> bool {
+        matches!(self.relation, Some(Relation::Extension { .. }))
     }
 
-    /// Returns the last of `owner`'s `bucket_count` buckets and its size, if it is empty or has the start of this import.
+    /// Returns true if an earlier call with the same arguments has made this bucket, and another would make its equal.
+    async fn is_result_of(&self, archive: &Archive, options: &ImportOptions) -> Result<bool, Error> {
+        let Replacer { source, state, .. } = &self.replacer;
+        let is_complete = matches!(self.relation, Some(Relation::Extension { has_gaps: false, .. }));
+        Ok(is_complete
+            && !state.is_unfinished_import
+            && has_primaries(source, options)
+            && is_import_of(source, archive).await?)
+    }
+
+    /// Returns the owner's last bucket, `bucket_index`, if it is unused or has the start of `log`, and can hold `plan`.
     async fn find_resumable(
         &self,
-        archive: &Archive,
-        owner: &SigningKey,
-        bucket_count: u32,
-        primaries: Option<Primaries>,
-    ) -> Result<Option<(Bucket, u64)>, Error> {
-        let Some(bucket_index) = bucket_count.checked_sub(1) else { return Ok(None) };
-        let bucket = self.open_owned_bucket(owner, bucket_index).await?;
-        let is_member = |provider: &PublicKey| bucket.record().primaries.0.contains(provider);
-        if self.is_source(&bucket, archive) || primaries.is_some_and(|primaries| !primaries.0.iter().all(is_member)) {
-            return Ok(None);
-        }
-        match count_imported_entries(&bucket, archive).await {
-            // The bucket may be the one that is lost.
-            Err(error) if error.kind() == ErrorKind::Unavailable => Ok(None),
-            result => Ok(result?.map(|size| (bucket, size))),
-        }
-    }
-
-    fn is_source(&self, bucket: &Bucket, archive: &Archive) -> bool {
-        (bucket.id(), *self.network_id()) == (archive.id(), archive.summary().network)
-    }
-}
-
-/// Returns true if `bucket`, which has `size` entries, starts with an import that lacks its last entry.
-async fn is_unfinished_import(bucket: &Bucket, size: u64) -> Result<bool, Error> {
-    match get_remaining_count(bucket.read(0).await?.header.write_id) {
-        None | Some(0) => Ok(false),
-        Some(last_sequence) if last_sequence >= size => Ok(true),
-        Some(last_sequence) => {
-            let entry = bucket.read(last_sequence).await?;
-            Ok(entry.collapsed_run.is_none() && entry.header.write_id.get_time_us() != last_sequence)
-        }
-    }
-}
-
-/// Returns how many entries an earlier import of `archive` added to `bucket`, or `None` if it holds anything else.
-async fn count_imported_entries(bucket: &Bucket, archive: &Archive) -> Result<Option<u64>, Error> {
-    let source = archive.checkpoint();
-    let total_size = bucket.head().await?.checkpoint.size;
-    let size = total_size.min(source.size);
-    // An import that cannot confirm the grants ends with a policy entry that has none.
-    let is_final_policy =
-        |entry: LogEntry| entry.header.kind == EntryKind::Policy && entry.blob == encode(&Policy::default());
-    if total_size > size && (total_size > size + 1 || !is_final_policy(bucket.read(size).await?)) {
-        return Ok(None);
-    }
-    // An import checks the order of each group before it sends the next, so only the last can be out of order.
-    // The first entry identifies the archive.
-    let last_group = bucket.read_range(size.saturating_sub(MAX_ENTRIES_PER_SIGNATURE as u64)..size);
-    let mut entries = bucket.read_range(0..size.min(1)).chain(last_group);
-    while let Some(LogEntry { sequence, header, .. }) = entries.try_next().await? {
-        let is_expected =
-            header.write_id == derive_write_id(&source, sequence) || is_import_of_granted_entry(sequence, &header);
-        if !is_expected || header.writer != bucket.key.public_key() {
-            return Ok(None);
-        }
-    }
-    Ok(Some(total_size))
-}
-
-/// Returns the entries from `first_sequence` on, with the kinds and blobs that they get in the new bucket.
-fn read_imported_entries(archive: Archive, first_sequence: u64) -> EntryStream {
-    let entries = archive.read_range(first_sequence..);
-    let read_next = async |(archive, mut entries): (Archive, EntryStream)| {
-        let sequence = match entries.try_next().await {
-            Ok(Some(entry)) if entry.collapsed_run.is_some() || entry.header.kind == EntryKind::Collapse => {
-                entry.sequence
-            }
-            Err(Error::EntryLost { sequence }) => {
-                entries = archive.read_range(sequence + 1..);
-                sequence
-            }
-            result => return Ok(result?.map(|entry| (entry, (archive, entries)))),
-        };
-        // Unlike an empty blob, this can be collapsed again.
-        let mut entry = Entry::for_collapsed(archive.id());
-        (entry.header.kind, entry.blob) = (EntryKind::Delete, Deletion::default().to_blob());
-        let entry = RangeEntry { sequence, entry, deleted_by: None, collapsed_run: None };
-        Ok(Some((LogEntry::new(entry, archive.checkpoint()), (archive, entries))))
-    };
-    Box::pin(futures::stream::try_unfold((archive, entries), read_next))
-}
-
-/// Signs up to `max_length` of `entries`, as far as they fit in one round, and returns the rest.
-async fn sign_group(
-    bucket: Bucket,
-    mut entries: EntryStream,
-    max_length: u64,
-    current_policy: Policy,
-) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
-    let (mut group, mut byte_count) = (Vec::new(), 0);
-    while (group.len() as u64) < max_length
-        && byte_count + MAX_BLOB_BYTES <= MAX_ROUND_BYTES
-        && let Some(LogEntry { sequence, header, mut blob, checkpoint, .. }) = entries.try_next().await?
-    {
-        // Otherwise a revoked key would have access until the next policy entry is copied.
-        if header.kind == EntryKind::Policy
-            && let Ok(policy) = Policy::from_blob(&blob)
-            && !policy.has_same_grants(&current_policy)
+        bucket_index: u32,
+        log: &ImportedLog,
+        plan: &ImportPlan,
+        options: &ImportOptions,
+    ) -> Result<Option<(Imported, Copier)>, Error> {
+        let Bucket { client, key, .. } = &self.replacer.source;
+        let (owner, bucket) = (key.public_key(), client.open_owned_bucket(key, bucket_index).await?);
+        let (state, agreement) = client.get_replacement_state(bucket.id()).await?;
+        // Devices may write to the current bucket even if it is empty, unless a payer has just created it on request.
+        let is_unused =
+            state.generation == 0 && (bucket_index != self.replacer.source_index || agreement.payer != owner);
+        if agreement.is_closed
+            || agreement.successor_index.is_some()
+            || !(state.is_unfinished_import || is_unused)
+            || !has_primaries(&bucket, options)
         {
-            blob = encode(&policy.to_inactive()).into();
+            return Ok(None);
         }
-        byte_count += blob.len();
-        let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
-        // Entry 0 precedes every grant, and has no writer if it is collapsed.
-        let write_id = match is_granted && sequence > 0 {
-            true => WriteId::from_time(sequence, GRANTED_WRITER_TAG),
-            false => derive_write_id(&checkpoint, sequence),
+        if let Some(purchase) = plan.build_purchase(&owner, bucket.id(), &agreement, options)
+            && options.primaries.is_none()
+            && let Err(Error::LedgerRejected(_)) = client.quote_purchase(owner, &purchase).await
+        {
+            return Ok(None);
+        }
+        let size = match bucket.head().await {
+            // Its primaries may be the reason for which the earlier attempt failed.
+            Err(error) if error.kind() == ErrorKind::Unavailable => return Ok(None),
+            result => result?.checkpoint.size,
         };
-        group.push(
-            Entry::new(bucket.id(), header.kind, write_id, bucket.key.public_key(), blob).map_err(Error::from_input)?,
-        );
+        let mut copier = Copier::new(log.clone(), &bucket, size);
+        let is_resumable = (size == 0 || state.is_unfinished_import) && copier.can_resume(plan.entry_count).await?;
+        let resumed_count = copier.size.min(log.archive.checkpoint().size);
+        Ok(is_resumable.then(|| (Imported::new(bucket, bucket_index, resumed_count), copier)))
     }
-    let sign = move || Ok(SignedEntry::sign_entries(group, &bucket.key, bucket.client.network_id()));
-    Ok((run_blocking(sign).await?, entries))
+
+    /// Checks that the `fenced` bucket has saved no write that the import has not copied.
+    async fn check_final_state(
+        &self,
+        archive: &Archive,
+        fenced: Option<&FencedSource>,
+        options: &ImportOptions,
+    ) -> Result<(), Error> {
+        let Replacer { source, state, agreement, .. } = &self.replacer;
+        if options.is_rollback || agreement.is_closed || state.is_unfinished_import {
+            return Ok(());
+        }
+        let Some((fenced, compared_size)) = fenced.zip(self.size) else {
+            return check_unavailable_bucket(archive, source).await;
+        };
+        // Primaries save a delete entry that they had admitted before the fence.
+        let start = if self.extends_archive() { fenced.size } else { compared_size };
+        match find_write(source, start..source.head().await?.checkpoint.size).await? {
+            Some(_) => Err(self.replacer.report_conflict()),
+            None => Ok(()),
+        }
+    }
 }
 
-/// Returns the same ID in every attempt. Requires `sequence < source.size`.
-fn derive_write_id(source: &Checkpoint, sequence: u64) -> WriteId {
-    if sequence > 0 {
-        // A time that rises, and stays below those of later writes, spares the primaries a search for a duplicate.
-        return WriteId::from_time(sequence, std::array::from_fn(|index| source.root.0[index]));
-    }
-    let remaining_count = (source.size - 1).to_le_bytes();
-    let bytes = [&WRITE_ID_TAG, &source.root.0[..6], &remaining_count[..REMAINING_COUNT_BYTES]].concat();
-    WriteId(bytes.try_into().expect("the parts have 16 bytes"))
-}
-
-/// Returns the number of entries that follow the first entry of an import, or `None` if it was not imported.
-fn get_remaining_count(write_id: WriteId) -> Option<u64> {
-    let count = u128::from_le_bytes(write_id.0) >> (8 * (write_id.0.len() - REMAINING_COUNT_BYTES));
-    write_id.0.starts_with(&WRITE_ID_TAG).then_some(count as u64)
+/// Returns true unless `options` name other primaries than those of `bucket`.
+fn has_primaries(bucket: &Bucket, options: &ImportOptions) -> bool {
+    let primaries = bucket.record().primaries.0;
+    options.primaries.is_none_or(|requested| requested.0.iter().all(|provider| primaries.contains(provider)))
 }

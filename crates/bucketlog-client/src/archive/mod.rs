@@ -2,6 +2,8 @@
 
 mod export;
 mod import;
+mod import_check;
+mod import_copy;
 mod partial;
 mod reader;
 mod salvage;
@@ -12,7 +14,9 @@ use std::path::Path;
 use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
-pub use self::import::{ImportOptions, Imported, is_import_of_granted_entry};
+pub use self::import::{ImportOptions, ImportPlan, Imported};
+pub use self::import_copy::is_import_of_granted_entry;
+pub(crate) use self::import_copy::is_unfinished_import;
 pub use self::reader::{Archive, DamagedEntry};
 use crate::{Error, Source, VerificationCause};
 

@@ -51,6 +51,18 @@ pub enum UnavailableCause {
          another device wrote; a retry starts over in a new bucket"
     )]
     ImportReordered { bucket: BucketId, expected: u64, actual: u64 },
+    #[error("another device has changed or replaced bucket {bucket:.12} meanwhile")]
+    ReplacementConflict { bucket: BucketId },
+    #[error(
+        "an import or a switch is replacing bucket {bucket:.12}; if it was interrupted, the owner's next command reopens \
+         the bucket"
+    )]
+    BucketFenced { bucket: BucketId },
+    #[error(
+        "bucket {bucket_index} cannot be read, and an import by an earlier release may have replaced it with one of the \
+         buckets {candidate_indexes:?}; select one with --bucket-index"
+    )]
+    AmbiguousSuccessor { bucket_index: u32, candidate_indexes: Vec<u32> },
     #[error("entry {sequence}: {cause}")]
     AtEntry { sequence: u64, cause: Box<Self> },
     /// A failure of code that is built on the SDK. The SDK itself never returns it.
@@ -124,15 +136,39 @@ pub enum InputError {
     FirstEpoch,
     #[error("record {index} is not a verdict on a challenge")]
     NotChallengeVerdict { index: u64 },
-    #[error("a month of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}")]
+    #[error("the term of a quota of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}")]
     CostTooHigh { byte_count: u64, cost: Credits, max_cost: Credits },
     #[error("{} {conflict}; choose another file name", path.display())]
     Destination { path: PathBuf, conflict: DestinationConflict },
     #[error("an archive is read-only; import it to change its files")]
     ReadOnlyArchive,
+    #[error("an import has replaced the bucket with the owner's bucket {bucket_index}")]
+    BucketReplaced { bucket_index: u32 },
+    #[error("bucket {bucket:.12} holds an unfinished import; repeat that import to finish it")]
+    UnfinishedImport { bucket: BucketId },
+    #[error("bucket {bucket:.12} is deleted, and cannot become the current one")]
+    DeletedTarget { bucket: BucketId },
+    #[error("the current bucket {bucket:.12} {conflict}")]
+    ImportConflict { bucket: BucketId, conflict: ImportConflict },
     /// A failure of code that is built on the SDK. The SDK itself never returns it.
     #[error(transparent)]
     Application(Source),
+}
+
+/// Why only a rollback may replace a bucket with an archive.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ImportConflict {
+    #[error("has an entry {sequence} that the archive lacks")]
+    OtherEntry { sequence: u64 },
+    #[error("has deleted blobs that the archive holds")]
+    Deletion,
+    #[error("has no majority, and a remaining copy may have writes that the archive lacks")]
+    NoMajority,
+    #[error("may have saved entries from {first_sequence} on that neither the archive nor a reachable primary has")]
+    MissingEntries { first_sequence: u64 },
+    #[error("has no primary that answers, so it may have writes that the archive lacks")]
+    NoCopy,
 }
 
 /// Why an export may not replace a file.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use bucketlog_proof::market::Listing;
+use bucketlog_proof::market::{Listing, Plan};
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
@@ -60,10 +60,14 @@ impl Client {
     /// It prefers providers that are not avoided for their track record, then healthy ones, then those
     /// that cost at most twice the median.
     pub async fn select_primaries(&self) -> Result<Primaries, Error> {
+        self.select_primaries_with_quota(0).await
+    }
+
+    /// Like [`Self::select_primaries`], among providers that can also reserve `quota_bytes`.
+    pub async fn select_primaries_with_quota(&self, quota_bytes: u64) -> Result<Primaries, Error> {
         let (listings, config) = (self.list_listings().await?, &self.genesis().market);
-        let quote_cost = |listing: &Listing| {
-            Some(listing.quote_prices(config, &config.initial_plan).ok()?.get_monthly_cost(&config.initial_plan))
-        };
+        let plan = Plan { quota_bytes: quota_bytes.max(config.initial_plan.quota_bytes), ..config.initial_plan };
+        let quote_cost = |listing: &Listing| Some(listing.quote_prices(config, &plan).ok()?.get_monthly_cost(&plan));
         let build_candidate =
             |listing| Some(Candidate { listing, monthly_cost: quote_cost(listing)?, latency: None, is_primary: false });
         let mut candidates: Vec<Candidate> = listings.iter().filter_map(build_candidate).collect();

@@ -31,6 +31,8 @@ pub(crate) struct BucketState {
     pub verified: Arc<bucketlog_client_core::BucketState>,
     /// Only a stored bucket has them, because its writes cost far more than the copies.
     pub signatures: Option<Box<Mutex<LatestSignatures>>>,
+    /// The hash of the latest policy that was seen to name no successor.
+    pub unfenced_policy_hash: Mutex<Option<bucketlog_proof::Digest>>,
 }
 
 impl BucketState {
@@ -41,7 +43,7 @@ impl BucketState {
     ) -> Self {
         let (id, is_stored) = (verified.id(), verified.is_stored());
         let signatures = is_stored.then(|| Box::new(Mutex::new(LatestSignatures::new(signed))));
-        Self { id, key, is_stored, verified: Arc::new(verified), signatures }
+        Self { id, key, is_stored, verified: Arc::new(verified), signatures, unfenced_policy_hash: Mutex::default() }
     }
 }
 

@@ -104,7 +104,7 @@ impl<S: Store> Ledger<S> {
         Ok(Outcome::Decisions(decisions))
     }
 
-    /// Decides the submitted value if it qualifies, and returns the bucket's latest decision.
+    /// Decides the submitted value if it qualifies, and returns the bucket's latest decision unless it is fenced.
     fn submit_round(
         &mut self,
         sender: &ProviderId,
@@ -123,7 +123,8 @@ impl<S: Store> Ledger<S> {
             }
             BUCKETS.put(&mut self.store, &value.bucket, &row);
         }
-        Ok(row.to_decision(value.bucket))
+        let is_fenced = self.view().is_fenced(&value.bucket)?;
+        Ok(row.to_decision(value.bucket).filter(|_| !is_fenced))
     }
 
     fn is_decidable(&self, row: &BucketRow, sender: &ProviderId, submission: &VerifiedSubmission) -> bool {

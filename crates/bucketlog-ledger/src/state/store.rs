@@ -114,6 +114,7 @@ pub(crate) enum TableId {
     EscrowShares = 107,
     UnacceptedDelegations = 108,
     ReplacedBuckets = 120,
+    Replacements = 121,
     MarketConfig = 200,
     Accounts = 201,
     Supply = 202,

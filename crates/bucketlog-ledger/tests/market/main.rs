@@ -14,5 +14,6 @@ mod overdue;
 mod payer;
 mod repair_choice;
 mod repair_timeouts;
+mod replacement;
 mod retention;
 mod rotation;

@@ -4,6 +4,7 @@ mod faults;
 mod management;
 mod offer;
 mod query;
+mod replacement;
 
 use std::num::NonZeroU32;
 
@@ -20,6 +21,7 @@ pub use self::query::{
     Ineligibility, Listing, MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery, MissedRecords, RenewalQuote,
     TrackRecord,
 };
+pub use self::replacement::{Replacement, ReplacementState, ReplacementStep};
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
 pub const GIB: u64 = 1 << 30;
@@ -253,7 +255,7 @@ pub enum MarketAction {
     Renew(Renewal),
     /// Names the sender's bucket that replaces its `bucket`, which then turns read-only. `None` undoes that.
     ///
-    /// Unlike a [`crate::policy::Successor`], it needs no majority of the bucket's primaries.
+    /// Programs of format version 2 send it. [`Self::Replace`] supersedes it.
     SetSuccessor {
         bucket: BucketId,
         successor_index: Option<u32>,
@@ -266,6 +268,7 @@ pub enum MarketAction {
     TakeOver {
         predecessor: PublicKey,
     },
+    Replace(Replacement),
 }
 
 impl MarketAction {
@@ -273,7 +276,9 @@ impl MarketAction {
         match self {
             Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
             Self::Renew(renewal) => &renewal.purchase.buckets,
-            Self::SetSuccessor { bucket, .. } => std::slice::from_ref(bucket),
+            Self::SetSuccessor { bucket, .. } | Self::Replace(Replacement { bucket, .. }) => {
+                std::slice::from_ref(bucket)
+            }
             _ => &[],
         }
     }
@@ -281,7 +286,7 @@ impl MarketAction {
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
             Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) | Self::SetSuccessor { .. } => None,
-            Self::NameSuccessor { .. } | Self::TakeOver { .. } => None,
+            Self::NameSuccessor { .. } | Self::TakeOver { .. } | Self::Replace(_) => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }
             | Self::Unstake { provider }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{Delegation, FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal};
+use super::{Delegation, FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal, ReplacementState};
 use crate::migration::{AbortReason, Custody};
 use crate::{
     BucketId, BucketRecord, Credits, MigrationRecord, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey,
@@ -38,6 +38,8 @@ pub enum MarketQuery {
     PostedCheckpoint(BucketId),
     /// Like `AccountBuckets`, and with its answer, but only the buckets that the account has agreed to pay for.
     AcceptedBuckets(BucketFilter, BucketId),
+    /// The state of this bucket's replacement, with its agreement at the same instant.
+    Replacement(BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -56,6 +58,7 @@ pub enum MarketAnswer {
     Buckets(BucketSummaries),
     MissedRecords(MissedRecords),
     PostedCheckpoint(Option<crate::Checkpoint>),
+    Replacement(Option<Box<(ReplacementState, Agreement)>>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.
@@ -158,7 +161,7 @@ pub struct Agreement {
     pub kept_until_ms: u64,
     /// True once the owner has deleted the bucket, or a primary has closed it after `kept_until_ms`. Its data is then gone.
     pub is_closed: bool,
-    /// The value of the last [`super::MarketAction::SetSuccessor`].
+    /// The index of the bucket that has replaced this one, or its own index while the ledger fences it.
     pub successor_index: Option<u32>,
     /// The ledger time of this answer.
     pub time_ms: u64,

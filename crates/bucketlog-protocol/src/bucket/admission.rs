@@ -27,11 +27,12 @@ impl Bucket {
         entry: SignedEntry,
         check: EntryCheck,
     ) -> Result<(), StorageError> {
+        let kind = entry.entry.header.kind;
         match self.admit_entry(context, check, entry, false)? {
             Admission::Queued => self.add_waiter(context, &check.id(), token),
             Admission::Duplicate { sequence } => {
                 let reply = self.prove_saved(context, sequence)?;
-                context.send_reply(token, reply);
+                context.send_reply(token, self.withhold_if_fenced(kind, reply));
             }
             Admission::Refused(refusal) => context.refuse_append(token, refusal),
         }
@@ -152,8 +153,7 @@ impl Bucket {
                 },
             );
         }
-        let is_replaced = self.info.limits.is_some_and(|limits| limits.is_replaced());
-        if is_replaced && !is_delegated && entry.entry.header.kind == bucketlog_proof::EntryKind::Blob {
+        if !is_delegated && self.is_blocked_by_fence(&entry.entry.header) {
             return Err(Refusal::Unauthorized);
         }
         if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {

@@ -159,7 +159,8 @@ impl Bucket {
             if let Some(sequence) = self.find_in_log(context, &queued.entry.entry.header, id)? {
                 saved_ids.insert(*id);
                 for token in &queued.tokens {
-                    context.send_reply(*token, self.prove_saved(context, sequence)?);
+                    let reply = self.prove_saved(context, sequence)?;
+                    context.send_reply(*token, self.withhold_if_fenced(queued.entry.entry.header.kind, reply));
                 }
             }
         }
@@ -220,11 +221,12 @@ impl Bucket {
         for ((id, entry), sequence) in list.ids.iter().zip(list.entries.iter()).zip(start.frontier.size()..) {
             if let Some(queued) = self.queue.get_mut(id) {
                 queued.is_saved = true;
-                for token in &queued.tokens {
+                for token in std::mem::take(&mut queued.tokens) {
                     let path = paths.build_path(sequence);
                     let proof = EntryProof { sequence, byte_offset, path };
                     let later_peaks = self.end.frontier.get_later_peaks(sequence).to_vec();
-                    context.send_reply(*token, AppendReply::Saved { checkpoint: signed.clone(), proof, later_peaks });
+                    let reply = AppendReply::Saved { checkpoint: signed.clone(), proof, later_peaks };
+                    context.send_reply(token, self.withhold_if_fenced(entry.entry.header.kind, reply));
                 }
             }
             byte_offset += u64::from(entry.entry.header.blob_length);

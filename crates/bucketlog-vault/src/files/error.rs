@@ -12,7 +12,7 @@ use crate::VaultError;
 pub enum FileError {
     /// The bucket could not be read or written. Repeating the operation continues it.
     #[error(transparent)]
-    Client(#[from] bucketlog_client::Error),
+    Client(bucketlog_client::Error),
     /// A local file or directory could not be accessed.
     #[error("cannot access {}", path.display())]
     Io { path: PathBuf, source: io::Error },
@@ -88,6 +88,16 @@ impl From<VaultError> for FileError {
             VaultError::ContentDeleted { path, version } => Self::ContentDeleted { path, version },
             VaultError::MissingKey { sequence } => Self::MissingKey { sequence },
             VaultError::Malformed { sequence, reason } => Self::Malformed { sequence, reason },
+        }
+    }
+}
+
+impl From<bucketlog_client::Error> for FileError {
+    fn from(error: bucketlog_client::Error) -> Self {
+        use bucketlog_client::{Error, InputError};
+        match error {
+            Error::InvalidInput(InputError::BucketReplaced { bucket_index }) => Self::BucketReplaced { bucket_index },
+            error => Self::Client(error),
         }
     }
 }

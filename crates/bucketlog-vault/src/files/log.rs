@@ -20,7 +20,7 @@ pub struct LogHead {
     pub size: u64,
     /// The [`hash_policy`] of the latest policy entry, if the log states it.
     pub policy_hash: Option<Digest>,
-    /// The index of the bucket that replaces this one according to the ledger. The policy may also name one.
+    /// The index of the bucket that replaces this one.
     pub successor_index: Option<u32>,
 }
 
@@ -124,8 +124,7 @@ impl EntryLog for Bucket {
 
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
         async {
-            let head = self.head().await?;
-            let successor_index = self.find_ledger_successor(&head).await?;
+            let (head, successor_index) = self.fetch_head_and_successor().await?;
             let policy_hash = head.policy_hash.filter(|hash| *hash != REPLACED_POLICY_HASH);
             Ok(LogHead { size: head.checkpoint.size, policy_hash, successor_index })
         }

@@ -8,7 +8,7 @@ use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 
 use super::init::read_phrase;
-use super::switch::warn_if_replaced;
+use super::switch::{open_selected_session, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -21,7 +21,7 @@ pub struct ArchiveSession {
 }
 
 pub async fn export_bucket(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
-    let session = context.open_session().await?;
+    let session = open_selected_session(context).await?;
     let bar = create_byte_bar("exporting", None);
     let report_progress = |progress| set_copy_progress(&bar, progress);
     let result = session.bucket.export_archive(path, options, report_progress).await;

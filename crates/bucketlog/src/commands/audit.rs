@@ -17,6 +17,7 @@ use bucketlog_vault::{Keys, Profile};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 
+use super::switch::open_selected_session;
 use crate::context::Context;
 use crate::output::format_table;
 
@@ -117,7 +118,7 @@ fn get_summary_path(profile: &Profile, network: &NetworkId, bucket: &BucketId) -
 }
 
 async fn open_audited_bucket(context: &Context, profile: &Profile, bucket: Option<BucketId>) -> Result<Bucket> {
-    let Some(bucket) = bucket else { return Ok(context.open_session().await?.bucket) };
+    let Some(bucket) = bucket else { return Ok(open_selected_session(context).await?.bucket) };
     let phrase = profile.load_phrase()?.context("this profile has no key; run `bucketlog key`, or check --profile")?;
     Ok(context.create_transient_client()?.open_bucket(bucket, Keys::derive(&phrase).signing_key()).await?)
 }

@@ -1,5 +1,6 @@
 //! `dispute`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::evidence::collect_receipts;
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
@@ -20,36 +22,35 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Resolves every kept receipt, and writes all evidence against the bucket's primaries to `directory`.
 pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()> {
-    let bucket = context.open_session().await?.bucket;
-    let receipts = bucket.list_receipts().await?;
-    if !receipts.is_empty() {
-        // Only a receipt that this does not release has to wait for its deadline.
-        timeout(RELEASE_TIMEOUT, bucket.release_saved_receipts()).await.ok();
-    }
-    let open_receipts = bucket.list_receipts().await?;
+    let buckets = context.open_session().await?.bucket.open_buckets_with_receipts().await?;
+    let receipts = collect_receipts(&buckets).await?;
+    // Only a receipt that this does not release has to wait for its deadline.
+    timeout(RELEASE_TIMEOUT, join_all(buckets.iter().map(Bucket::release_saved_receipts))).await.ok();
+    let open_receipts = collect_receipts(&buckets).await?;
     if !open_receipts.is_empty() {
         let count = open_receipts.len();
         print_diagnostic(&format!("Receipts to resolve: {count}. A verdict takes about 40 s from the receipt."));
     }
-    let outcomes = join_all(open_receipts.iter().map(|kept| bucket.resolve_receipt(kept))).await;
+    let outcomes = join_all(open_receipts.iter().map(|(bucket, kept)| bucket.resolve_receipt(kept))).await;
     let (mut written, mut first_error) = (Vec::new(), None);
     let (mut honored_count, mut invalidated_count, mut expired_count) =
         (receipts.len().saturating_sub(open_receipts.len()), 0, 0);
-    for (kept, outcome) in open_receipts.iter().zip(outcomes) {
+    for ((bucket, kept), outcome) in open_receipts.iter().zip(outcomes) {
         match outcome {
             Ok(ReceiptOutcome::Honored) => honored_count += 1,
             Ok(ReceiptOutcome::Invalidated) => invalidated_count += 1,
             Ok(ReceiptOutcome::Expired) => expired_count += 1,
             Ok(ReceiptOutcome::Lapsed(file)) => {
-                written.push(write_evidence(&bucket, &file, directory)?);
+                written.push(write_evidence(bucket, &file, directory)?);
                 bucket.release_receipt(kept).await?;
             }
             Err(error) => first_error = first_error.or(Some(error)),
         }
     }
-    for provider in bucket.record().primaries.0 {
+    let bucket = &buckets[0];
+    for provider in BTreeSet::from_iter(buckets.iter().flat_map(|bucket| bucket.record().primaries.0)) {
         match bucket.client().fetch_equivocation_evidence(&provider).await {
-            Ok(file) => written.extend(file.map(|file| write_evidence(&bucket, &file, directory)).transpose()?),
+            Ok(file) => written.extend(file.map(|file| write_evidence(bucket, &file, directory)).transpose()?),
             Err(error) => {
                 first_error = first_error.or(Some(error));
                 break;

@@ -8,9 +8,11 @@ use bucketlog::files::read_bounded;
 use bucketlog_client::{Bucket, KeptReceipt};
 use bucketlog_proof::file::archive::{is_archive, verify_archive};
 use bucketlog_proof::limits::MAX_FILE_BYTES;
+use futures::future::join_all;
 use serde_json::json;
 
 use super::open_input;
+use super::switch::open_selected_session;
 use crate::context::Context;
 use crate::output::{format_table, print_diagnostic, write_stdout};
 use crate::progress::create_byte_bar;
@@ -18,7 +20,7 @@ use crate::progress::create_byte_bar;
 const ARCHIVE_BUFFER_BYTES: usize = 128 << 10;
 
 pub async fn prove_entry(context: &Context, sequence: u64) -> Result<()> {
-    let session = context.open_session().await?;
+    let session = open_selected_session(context).await?;
     write_stdout(session.bucket.prove(sequence).await?.to_json().as_bytes())
 }
 
@@ -46,10 +48,8 @@ pub fn verify_file(context: &Context, path: &Path) -> Result<()> {
 
 /// Lists the receipts even if the providers are unavailable, which is when they matter.
 pub async fn list_receipts(context: &Context, export_directory: Option<&Path>) -> Result<()> {
-    let session = context.open_session().await?;
-    let bucket = &session.bucket;
-    if !bucket.list_receipts().await?.is_empty()
-        && let Err(error) = bucket.release_saved_receipts().await
+    let buckets = context.open_session().await?.bucket.open_buckets_with_receipts().await?;
+    for error in join_all(buckets.iter().map(Bucket::release_saved_receipts)).await.into_iter().filter_map(Result::err)
     {
         print_diagnostic(&format!("warning: cannot check which of these writes are saved by now: {error}"));
     }
@@ -57,7 +57,7 @@ pub async fn list_receipts(context: &Context, export_directory: Option<&Path>) -
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let (mut receipts, mut rows) = (Vec::new(), Vec::new());
-    for kept in bucket.list_receipts().await? {
+    for (bucket, kept) in collect_receipts(&buckets).await? {
         let (entry_id, proposal) = (kept.header.id(), &kept.receipt.proposal);
         let name = format!("receipt-{entry_id:.16}-{:.16}.json", proposal.proposer);
         let path = export_directory.map(|directory| directory.join(name));
@@ -80,6 +80,15 @@ pub async fn list_receipts(context: &Context, export_directory: Option<&Path>) -
         false => format_table(["ENTRY", "PROVIDER", "BYTES", "FILE"], rows),
     };
     context.print_result(json!({ "receipts": receipts }), &text)
+}
+
+/// Returns the kept receipts of `buckets`, each with its bucket.
+pub async fn collect_receipts(buckets: &[Bucket]) -> Result<Vec<(&Bucket, KeptReceipt)>> {
+    let mut receipts = Vec::new();
+    for bucket in buckets {
+        receipts.extend(bucket.list_receipts().await?.into_iter().map(|kept| (bucket, kept)));
+    }
+    Ok(receipts)
 }
 
 pub async fn write_receipt_file(bucket: &Bucket, kept: &KeptReceipt, path: &Path) -> Result<()> {

@@ -3,9 +3,9 @@
 use std::io::{self, BufRead, IsTerminal};
 use std::path::Path;
 
-use anyhow::{Context as _, Result, bail};
-use bucketlog_client::Bucket;
-use bucketlog_proof::Primaries;
+use anyhow::{Context as _, Result, bail, ensure};
+use bucketlog_client::{Bucket, Client, Error, InputError, UnavailableCause};
+use bucketlog_proof::{BucketId, Primaries, SigningKey};
 use bucketlog_vault::{BucketAccess, Keys, PhraseError, RecoveryPhrase};
 use serde_json::{Value, json};
 
@@ -35,7 +35,8 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> R
     };
     let phrase = profile.load_or_create_phrase()?;
     let keys = Keys::derive(&phrase);
-    let access = keys.derive_owner_access();
+    let bucket_index = client.find_current_bucket_index(keys.signing_key()).await?.unwrap_or(0);
+    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
     client.create_bucket(keys.signing_key(), access.bucket_index, primaries).await?;
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     // This is the last step that can fail, because after it a repeated `init` does not print the phrase.
@@ -53,9 +54,12 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let phrase = read_phrase()?;
     let keys = Keys::derive(&phrase);
-    let is_pinned = bucket_index.is_some();
+    let mut pinned_generation = None;
     let bucket_index = match bucket_index {
-        Some(index) => client.open_owned_bucket(keys.signing_key(), index).await.map(|_| index)?,
+        Some(index) => {
+            pinned_generation = find_replaced_generation(&client, keys.signing_key(), index).await?;
+            index
+        }
         None => client.find_current_bucket_index(keys.signing_key()).await?.with_context(|| {
             format!("the phrase is valid but owns no bucket on network {:.12}; check --network", client.network_id())
         })?,
@@ -64,12 +68,23 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
     profile.save_phrase(&phrase)?;
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     profile.save_access(client.network_id(), &access)?;
-    profile.set_pinned(client.network_id(), is_pinned)?;
+    profile.save_pin(client.network_id(), pinned_generation)?;
     if let Err(error) = check_not_deleted(&client.get_agreement(bucket.id()).await?) {
         print_diagnostic(&format!("warning: {error}"));
     }
     let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
+}
+
+/// Returns the ledger's generation of `owner`'s bucket `bucket_index`, unless that is known to have no successor.
+async fn find_replaced_generation(client: &Client, owner: &SigningKey, bucket_index: u32) -> Result<Option<u64>> {
+    let bucket = BucketId::derive(&owner.public_key(), bucket_index);
+    let (state, _) = client.get_replacement_state(bucket).await?;
+    ensure!(!state.is_unfinished_import, Error::InvalidInput(InputError::UnfinishedImport { bucket }));
+    match client.follow_successors(&owner.public_key(), bucket_index, owner).await {
+        Err(Error::Unavailable(UnavailableCause::AmbiguousSuccessor { .. })) => Ok(Some(state.generation)),
+        result => Ok((result? != bucket_index).then_some(state.generation)),
+    }
 }
 
 pub fn describe_bucket(bucket: &Bucket) -> (Value, String) {

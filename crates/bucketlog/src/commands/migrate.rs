@@ -8,13 +8,14 @@ use bucketlog_proof::{BucketRecord, Primaries};
 use serde_json::json;
 
 use super::market::{describe_plan, describe_term, plan_to_json};
+use super::switch::open_ledger_session;
 use crate::arguments::MigrateOptions;
 use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_stdout};
 use crate::progress::{create_byte_bar, set_copy_progress};
 
 pub async fn migrate_bucket(context: &Context, options: MigrateOptions) -> Result<()> {
-    let session = context.open_session().await?;
+    let session = open_ledger_session(context).await?;
     let primaries = match options.to {
         Some(primaries) => primaries,
         None if options.cancel => return cancel_migration(context, &session).await,
@@ -42,7 +43,7 @@ pub async fn migrate_bucket(context: &Context, options: MigrateOptions) -> Resul
 
 /// Writes the continuity proof of `epoch`, by default the active one, to stdout.
 pub async fn prove_continuity(context: &Context, epoch: Option<u32>) -> Result<()> {
-    let bucket = context.open_session().await?.bucket;
+    let bucket = open_ledger_session(context).await?.bucket;
     let active_epoch = bucket.refresh_record().await?.epoch;
     ensure!(active_epoch > 0, "bucket {} has never migrated", bucket.id());
     write_stdout(bucket.prove_continuity(epoch.unwrap_or(active_epoch)).await?.to_json().as_bytes())

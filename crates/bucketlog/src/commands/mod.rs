@@ -37,6 +37,9 @@ const MAX_WORKER_THREADS: usize = 8;
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run_command(context: &Context, command: Command) -> Result<()> {
+    if matches!(&command, Command::Files(files::FileCommand::Get { local, .. }) if local == Path::new("-")) {
+        context.streams_to_stdout.get_or_init(|| ());
+    }
     match command {
         Command::Demo => block_on(demo::run_demo(context)),
         Command::Cluster { dir, command } => block_on(cluster::run_cluster_command(context, dir, command)),
@@ -76,12 +79,17 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             };
             block_on_threads(archive::export_bucket(context, &file, options))
         }
-        Command::Import { file, providers, max_cost, request } => block_on_threads(import::import_archive(
-            context,
-            &file,
-            ImportOptions { primaries: providers, max_cost },
-            request,
-        )),
+        Command::Import { file, providers, max_cost, roll_back, term, request } => {
+            // The phrase recovers the last successor of bucket 0.
+            let options = ImportOptions {
+                primaries: providers,
+                max_cost,
+                is_rollback: roll_back,
+                term_ms: term,
+                replaced_index: Some(0),
+            };
+            block_on_threads(import::import_archive(context, &file, options, request))
+        }
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),
         Command::Dispute { evidence_dir } => block_on(dispute::dispute_receipts(context, &evidence_dir)),
@@ -104,16 +112,13 @@ pub fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow
     else {
         return error;
     };
-    if let Ok(Some(bucket_index)) =
-        block_on(async { timeout(AGREEMENT_TIMEOUT, switch::find_later_bucket(context)).await? })
-    {
-        return error.context(format!(
-            "the owner has created bucket {bucket_index}, which `bucketlog switch` selects after an import"
-        ));
-    }
     let fetch_agreement =
         async { Ok(timeout(AGREEMENT_TIMEOUT, context.create_transient_client()?.get_agreement(*bucket)).await??) };
-    block_on(fetch_agreement).ok().and_then(|agreement| market::check_not_deleted(&agreement).err()).unwrap_or(error)
+    block_on(fetch_agreement)
+        .ok()
+        .filter(|agreement| agreement.successor_index.is_none())
+        .and_then(|agreement| market::check_not_deleted(&agreement).err())
+        .unwrap_or(error)
 }
 
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {

@@ -1,55 +1,94 @@
 //! `switch`, and how other commands continue in the bucket that an import has created.
 
+use std::time::Duration;
+
 use anyhow::{Context as _, Result};
-use bucketlog_client::Client;
-use bucketlog_proof::{BucketId, SigningKey};
+use bucketlog_client::{Bucket, Error, InputError, Refusal};
+use bucketlog_proof::file::format_time;
+use bucketlog_proof::{BucketId, Policy};
 use bucketlog_vault::BucketAccess;
 use bucketlog_vault::files::FileError;
-use futures::future::try_join_all;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
 
+use super::files::open_vault;
 use super::init::describe_bucket;
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 
-/// The most successors that one command follows. Concurrent switches could make two buckets name each other.
+/// The most successors that one command follows. Programs of format version 2 can make two buckets name each other.
 const MAX_SUCCESSOR_COUNT: usize = 64;
+/// How long a command that can continue without the ledger, or without a majority, waits for that.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A command also asks the ledger for a successor if the primaries take longer than this.
+const LEDGER_DELAY: Duration = Duration::from_millis(300);
 
-/// Runs `command`. If that finds the profile's bucket replaced, it selects the successor and runs it again.
+/// Runs `command`. If that fails because the profile's bucket is replaced, it selects the successor and runs it again.
 pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn() -> Result<T>) -> Result<T> {
     for _ in 0..MAX_SUCCESSOR_COUNT {
-        let result = command().await;
-        let Some(&FileError::BucketReplaced { bucket_index }) =
-            result.as_ref().err().and_then(|error| error.downcast_ref())
-        else {
-            return result;
+        let error = match command().await {
+            Err(error) if context.opened_bucket.get().is_some() => error,
+            result => return result,
         };
-        let Session { network, profile, access, .. } = context.open_session().await?;
-        print_diagnostic(&format!(
-            "warning: an import has replaced bucket {0}, so this profile now uses bucket {bucket_index}; what was saved \
-             after the export stays in the old one, which `bucketlog init --recover --bucket-index {0}` reads",
-            access.bucket_index
-        ));
-        profile.save_access(&network, &BucketAccess { bucket_index, ..access })?;
+        let reported_index = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(&FileError::BucketReplaced { bucket_index }), _)
+            | (_, Some(&Error::InvalidInput(InputError::BucketReplaced { bucket_index }))) => Some(bucket_index),
+            (_, Some(Error::Unavailable(_) | Error::Refused { refusal: Refusal::Unauthorized, .. })) => None,
+            _ => return Err(error),
+        };
+        let Session { network, profile, access, keys, bucket } = context.open_session().await?;
+        if profile.is_pinned(&network) {
+            return Err(error);
+        }
+        let request = bucket.client().follow_successors(&access.owner, access.bucket_index, keys.signing_key());
+        let bucket_index = match reported_index {
+            Some(index) => index,
+            None => match timeout(LOOKUP_TIMEOUT, request).await {
+                Ok(Ok(index)) if index != access.bucket_index => index,
+                _ => return Err(error),
+            },
+        };
+        if bucket_index != access.bucket_index {
+            print_diagnostic(&format!(
+                "warning: an import has replaced bucket {}, so this profile now uses bucket {bucket_index}",
+                access.bucket_index
+            ));
+            profile.save_access(&network, &BucketAccess { bucket_index, ..access })?;
+        }
+        if reported_index.is_none() && context.streams_to_stdout.get().is_some() {
+            return Err(error);
+        }
     }
     command().await
 }
 
-/// Opens the profile's bucket or its last successor.
+/// Opens the profile's bucket or its last successor, which must have a majority.
 pub async fn open_current_session(context: &Context) -> Result<Session> {
-    let open_session = async || {
-        let session = context.open_session().await?;
-        check_not_replaced(&session).await.map(|()| session)
+    open_checked_session(context, check_not_replaced).await
+}
+
+/// Like [`open_current_session`], for a command that needs the ledger and no primary.
+pub async fn open_ledger_session(context: &Context) -> Result<Session> {
+    let check_session = async |session: &Session| {
+        let Session { access, keys, bucket, .. } = session;
+        let index = bucket.client().follow_successors(&access.owner, access.bucket_index, keys.signing_key()).await?;
+        report_successor(session, Some(index).filter(|index| *index != access.bucket_index))
     };
-    run_on_current_bucket(context, open_session).await
+    open_checked_session(context, check_session).await
+}
+
+/// Like [`open_current_session`], for a command that also works without a majority and without the ledger.
+pub async fn open_selected_session(context: &Context) -> Result<Session> {
+    let check_session = async |session: &Session| {
+        let result = timeout(LEDGER_DELAY + LOOKUP_TIMEOUT, find_successor_index(&session.bucket)).await;
+        report_successor(session, result.ok().and_then(|result| result.ok()?))
+    };
+    open_checked_session(context, check_session).await
 }
 
 /// Fails with [`FileError::BucketReplaced`] if the bucket has a successor, unless the user has selected it by its index.
 pub async fn check_not_replaced(session: &Session) -> Result<()> {
-    let successor_index = session.bucket.get_successor_index().await?;
-    match successor_index.filter(|_| !session.profile.is_pinned(&session.network)) {
-        Some(bucket_index) => Err(FileError::BucketReplaced { bucket_index }.into()),
-        None => Ok(()),
-    }
+    report_successor(session, find_successor_index(&session.bucket).await?)
 }
 
 /// With `bucket_index`, the owner selects the bucket for all devices, and any other key for this profile.
@@ -58,51 +97,51 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
         (context.open_session().await?, context.create_transient_client()?);
     let key = keys.signing_key();
     let is_owner = key.public_key() == access.owner;
-    let find_current = async {
-        match is_owner {
-            true => Ok(client.find_current_bucket_index(key).await?.unwrap_or(access.bucket_index)),
-            false => client.follow_successors(&access.owner, access.bucket_index, key).await,
+    let selected_index = match bucket_index {
+        Some(index) => Ok(index),
+        None if is_owner => {
+            client.find_current_bucket_index(key).await.map(|index| index.unwrap_or(access.bucket_index))
         }
+        None => client.follow_successors(&access.owner, access.bucket_index, key).await,
     };
-    let (bucket_index, current_index) = match bucket_index {
-        Some(index) if is_owner => (index, find_current.await.ok()),
-        Some(index) => (index, None),
-        None => {
-            (find_current.await.context("cannot find the current bucket; pass --bucket-index if it is known")?, None)
-        }
-    };
-    let access = BucketAccess { bucket_index, ..access };
+    let selected_index =
+        selected_index.context("cannot find the current bucket; pass --bucket-index if it is known")?;
+    let access = BucketAccess { bucket_index: selected_index, ..access };
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await;
     let bucket = bucket.with_context(|| {
-        format!("cannot select bucket {bucket_index}; indexes start at 0, and each import adds one")
+        format!("cannot select bucket {selected_index}; indexes start at 0, and each import adds one")
     })?;
-    let is_replaced = bucket.get_successor_index().await?.is_some();
-    if is_owner {
-        let current_index = current_index.unwrap_or(bucket_index);
-        if is_replaced || current_index != bucket_index {
-            bucket.copy_access(&client.open_owned_bucket(key, current_index).await?).await?;
-        }
-        replace_other_buckets(&client, key, bucket_index, bucket_index.max(current_index)).await?;
+    let is_replacement = is_owner && bucket_index.is_some();
+    if !is_owner {
+        bucket.get_successor_index().await?;
+    } else if is_replacement && !client.switch_bucket(key, selected_index).await?.has_grants {
+        print_diagnostic(
+            "warning: no other key has access, because the previous bucket's grants cannot be read; repeat each \
+             `bucketlog grant`",
+        );
     }
-    profile.save_access(&network, &access)?;
-    profile.set_pinned(&network, false)?;
-    let (mut json, text) = describe_bucket(&bucket);
-    json["bucket_index"] = bucket_index.into();
+    let (json, text) = adopt_bucket(&Session { network, profile, keys, access, bucket }, is_replacement).await?;
     context.print_result(json, &text)
 }
 
-/// Makes `bucket_index` the successor of each other bucket up to `last_index` that has none.
-pub async fn replace_other_buckets(
-    client: &Client,
-    owner: &SigningKey,
-    bucket_index: u32,
-    last_index: u32,
-) -> Result<()> {
-    let replace_bucket = async |index: u32| {
-        let result = client.replace_bucket(owner, index, bucket_index).await;
-        result.with_context(|| format!("bucket {index} is still writable; run `bucketlog switch` to make it read-only"))
+/// Makes the bucket of `session` the profile's, and describes it. After `is_replacement`, its members get the file key.
+pub async fn adopt_bucket(session: &Session, is_replacement: bool) -> Result<(Value, String)> {
+    let Session { network, profile, access, bucket, .. } = session;
+    profile.save_access(network, access)?;
+    profile.save_pin(network, None)?;
+    let share_key = async {
+        if is_replacement && !bucket.get_policy().await?.has_same_grants(&Policy::default()) {
+            open_vault(session).await?.share_file_key().await?;
+        }
+        anyhow::Ok(())
     };
-    try_join_all((0..=last_index).filter(|index| *index != bucket_index).map(replace_bucket)).await.map(drop)
+    if let Err(error) = share_key.await {
+        print_diagnostic(&format!("warning: a recently granted key can decrypt only after the next write: {error:#}"));
+    }
+    let paid_until_ms = bucket.client().get_agreement(bucket.id()).await?.limits.paid_until_ms;
+    let (mut json, text) = describe_bucket(bucket);
+    (json["bucket_index"], json["paid_until_ms"]) = (access.bucket_index.into(), paid_until_ms.into());
+    Ok((json, format!("{text}\nPaid until: {}", format_time(paid_until_ms))))
 }
 
 /// For commands that work on a replaced bucket. An unavailable policy is left for the command to report.
@@ -112,10 +151,32 @@ pub async fn warn_if_replaced(session: &Session) {
     }
 }
 
-/// Returns the index after that of the profile's bucket, if the ledger has such a bucket.
-pub async fn find_later_bucket(context: &Context) -> Result<Option<u32>> {
-    let client = context.create_transient_client()?;
-    let access = context.get_profile()?.load_access(client.network_id())?.context("the profile has no bucket")?;
-    let bucket_index = access.bucket_index.checked_add(1).context("the bucket has the highest index")?;
-    Ok(client.ledger().get_bucket(BucketId::derive(&access.owner, bucket_index)).await?.map(|_| bucket_index))
+async fn open_checked_session(
+    context: &Context,
+    check_session: impl AsyncFn(&Session) -> Result<()>,
+) -> Result<Session> {
+    let open_session = async || {
+        let session = context.open_session().await?;
+        check_session(&session).await.map(|()| session)
+    };
+    run_on_current_bucket(context, open_session).await
+}
+
+async fn find_successor_index(bucket: &Bucket) -> Result<Option<u32>, Error> {
+    let ask_ledger = async {
+        sleep(LEDGER_DELAY).await;
+        let index = bucket.client().get_agreement(bucket.id()).await.ok()?.successor_index?;
+        (BucketId::derive(&bucket.record().owner, index) != bucket.id()).then_some(index)
+    };
+    tokio::select! {
+        result = bucket.get_successor_index() => result,
+        Some(index) = ask_ledger => Ok(Some(index)),
+    }
+}
+
+fn report_successor(session: &Session, successor_index: Option<u32>) -> Result<()> {
+    match successor_index.filter(|_| !session.profile.is_pinned(&session.network)) {
+        Some(bucket_index) => Err(FileError::BucketReplaced { bucket_index }.into()),
+        None => Ok(()),
+    }
 }

@@ -314,7 +314,7 @@ fn bucket_that_an_import_replaced_without_a_majority_refers_devices_to_the_new_o
     owner.get_json(&["revoke", &revoked_key]);
     primaries[..2].iter().for_each(|primary| cluster.kill_node(primary));
     let destination = list_other_providers(&owner, &primaries).join(",");
-    let imported = owner.get_json(&["import", "archive", "--providers", &destination]);
+    let imported = owner.get_json(&["import", "archive", "--providers", &destination, "--roll-back"]);
     assert_eq!(imported["ungranted_keys"], serde_json::json!([guest_key, revoked_key]));
     owner.get_json(&["grant", &guest_key]);
 

@@ -5,7 +5,7 @@ use std::fs;
 use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_client::{Archive, CopyProgress, EntryStream, ExportOptions, ImportOptions, LogEntry};
 use bucketlog_proof::market::{Allocation, MarketConfig, Plan, Purchase};
-use bucketlog_proof::{Credits, EntryKind, SigningKey};
+use bucketlog_proof::{Credits, EntryKind, Policy, SigningKey, encode};
 use bucketlog_vault::{BlobCipher, Keys};
 use futures::TryStreamExt;
 
@@ -60,8 +60,8 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     importer.get_stdout(&["import", file], phrase.as_bytes());
     assert_eq!(importer.get_json(&["import", file])["resumed_count"], 6);
     assert!((0..).zip(&blobs).all(|(sequence, blob)| importer.read_blob(sequence) == *blob));
-    // A policy entry and a key entry replace the owner key, which a grant on the first network may have revealed.
-    assert_eq!(importer.append_blob(b"next"), 8);
+    // Two policy entries and a key entry replace the owner key, which a grant on the first network may have revealed.
+    assert_eq!(importer.append_blob(b"next"), 9);
     let keys = Keys::derive(&phrase.parse().unwrap());
     let can_decrypt = |sequence| {
         let client = create_client(&other_cluster);
@@ -71,8 +71,8 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
             cipher.decrypt_blob(&entry.blob).is_ok()
         }
     };
-    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(8).await] }), [false, false]);
-    assert_eq!(importer.read_blob(8), b"next");
+    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(9).await] }), [false, false]);
+    assert_eq!(importer.read_blob(9), b"next");
 }
 
 #[test]
@@ -130,11 +130,13 @@ fn last_primary_restores_into_a_new_bucket_and_the_missing_entries_are_named() {
     );
 
     let destination = list_other_providers(&user, &[survivor, first, second]);
-    assert_eq!(user.get_json(&["import", "rest", "--providers", &destination.join(",")])["bucket_index"], 1);
-    // A policy entry and a key entry come first, because the lost entries may have included a revocation.
-    assert_eq!(user.append_blob(b"next"), 5);
+    let arguments = ["import", "rest", "--providers", &destination.join(","), "--roll-back"];
+    user.assert_failure(&arguments[..4], b"", 1, "may have saved entries from 3 on");
+    assert_eq!(user.get_json(&arguments)["bucket_index"], 1);
+    // Two policy entries and a key entry come first, because the lost entries may have included a revocation.
+    assert_eq!(user.append_blob(b"next"), 6);
     let device = cluster.recover_user(&phrase);
-    assert_eq!((device.read_blob(2), device.read_blob(5)), (blobs[2].clone(), b"next".to_vec()));
+    assert_eq!((device.read_blob(2), device.read_blob(6)), (blobs[2].clone(), b"next".to_vec()));
 }
 
 /// Returns each entry's kind and blob, and whether it is deleted.
@@ -189,7 +191,11 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
         let expected = collect_entries(bucket.read_range(..)).await;
         assert!(collect_entries(archive.read_range(..)).await == expected);
 
-        let options = ImportOptions { primaries: Some(bucket.record().primaries), max_cost: Some(Credits::ZERO) };
+        let options = ImportOptions {
+            primaries: Some(bucket.record().primaries),
+            max_cost: Some(Credits::ZERO),
+            ..Default::default()
+        };
         let error = client.import_archive(&archive, &owner, options, |_| ()).await.unwrap_err();
         assert!(error.to_string().contains("above the maximum"), "{error}");
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(0)));
@@ -200,7 +206,12 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
         };
         let options = ImportOptions { max_cost: None, ..options };
         let imported = client.import_archive(&archive, &owner, options, crash_once).await.unwrap();
-        assert!(imported.cost > Credits::ZERO && collect_entries(imported.bucket.read_range(..)).await == expected);
+        let mut actual = collect_entries(imported.bucket.read_range(..)).await;
+        // The fence and the grants follow the archive's entries, whose policy is copied inactive.
+        let added = actual.split_off(expected.len());
+        assert!(added.len() == 2 && added[1] == expected[20_000]);
+        actual[20_000].1 = encode(&Policy::from_blob(&actual[20_000].1).unwrap().to_original());
+        assert!(imported.cost > Credits::ZERO && actual == expected);
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
     });
 }

@@ -23,6 +23,7 @@ mod market;
 mod migration;
 mod migration_sdk;
 mod repair;
+mod replacement;
 mod salvage;
 mod stored_formats;
 mod trees;

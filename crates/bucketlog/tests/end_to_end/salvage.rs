@@ -19,7 +19,7 @@ fn get_data_directory(cluster: &TestCluster, provider: &str) -> PathBuf {
 }
 
 /// Flips two bits, which no CRC corrects, in each copy of `pattern` in the journal of `provider`.
-fn damage_pattern(cluster: &TestCluster, provider: &str, pattern: &[u8]) {
+pub fn damage_pattern(cluster: &TestCluster, provider: &str, pattern: &[u8]) {
     let mut copy_count = 0;
     for path in list_files(&get_data_directory(cluster, provider).join("journal")) {
         let mut bytes = fs::read(&path).unwrap();

@@ -88,6 +88,12 @@ impl Copies {
 }
 
 impl OpenRound {
+    /// Returns true if a proposal has a blob or a delete entry, which may be saved.
+    pub fn has_writes(&self) -> bool {
+        let mut entries = self.candidates.iter().flat_map(|(_, entries)| entries);
+        entries.any(|signed| matches!(signed.entry.header.kind, EntryKind::Blob | EntryKind::Delete))
+    }
+
     /// Selects the entries that follow `partial`, which ends at the head.
     ///
     /// They are those of the round's winner. While that is unknown, they are those of every proposal that may have won.

@@ -7,6 +7,7 @@ mod agreements;
 mod escrow;
 mod listings;
 mod purchases;
+mod replacement;
 mod rotation;
 mod shares;
 mod successors;
@@ -222,6 +223,7 @@ impl<S: Store> Ledger<S> {
             &MarketAction::SetSuccessor { bucket, successor_index } => {
                 self.set_successor(sender, bucket, successor_index)?
             }
+            MarketAction::Replace(replacement) => self.advance_replacement(sender, replacement)?,
             MarketAction::NameSuccessor { successor } => self.name_successor(sender, successor)?,
             MarketAction::TakeOver { predecessor } => self.take_over_account(sender, predecessor)?,
         }
@@ -258,6 +260,10 @@ impl<S: Store> View<'_, S> {
             }
             MarketQuery::PostedCheckpoint(bucket) => {
                 MarketAnswer::PostedCheckpoint(self.list_posted_checkpoints(bucket, 1)?.pop().map(|posted| posted.0))
+            }
+            MarketQuery::Replacement(bucket) => {
+                let state = self.get_replacement_state(bucket)?;
+                MarketAnswer::Replacement(self.get_agreement(bucket)?.map(|agreement| Box::new((state, agreement))))
             }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),

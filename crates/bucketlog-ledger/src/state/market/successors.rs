@@ -1,4 +1,4 @@
-//! The buckets that an import has replaced while they had no majority to save that in their own logs.
+//! The buckets that are replaced or fenced.
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::market::{AgreementRecord, Limits};
@@ -8,7 +8,7 @@ use super::MarketRejection;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError};
 
-/// The index of each such bucket's successor among its owner's buckets.
+/// The index of each such bucket's successor among its owner's buckets. A fenced bucket has its own index.
 pub(super) const REPLACED_BUCKETS: Table<BucketId, u32> = Table::new(TableId::ReplacedBuckets);
 
 impl<S: Store> Ledger<S> {

@@ -1,19 +1,19 @@
 //! An owner's commands about its payer and manager: `manager`, `delete-bucket`, and `--request` of `init` and `import`.
 
 use anyhow::{Context as _, Result};
-use bucketlog_client::Client;
-use bucketlog_proof::file::archive::ArchiveSummary;
+use bucketlog_client::{Archive, Client, ImportOptions};
 use bucketlog_proof::market::{Delegation, SignUpRequest};
 use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
 use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
+use crate::commands::switch::open_ledger_session;
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
 
 pub async fn run_manager_command(context: &Context, command: Option<ManagerCommand>) -> Result<()> {
-    let (session, client) = (context.open_session().await?, context.create_transient_client()?);
+    let (session, client) = (open_ledger_session(context).await?, context.create_transient_client()?);
     let (bucket, key) = (session.bucket.id(), session.keys.signing_key());
     match command {
         Some(ManagerCommand::Set { manager, operators }) => {
@@ -43,7 +43,7 @@ pub async fn print_bucket_request(
     options: RequestOptions,
 ) -> Result<()> {
     let client = context.create_transient_client()?;
-    let (primaries, delegation) = resolve_options(&client, primaries, &options).await?;
+    let (primaries, delegation) = resolve_options(&client, primaries, 0, &options).await?;
     let keys = Keys::derive(&context.get_profile()?.load_or_create_phrase()?);
     let bucket_index = keys.derive_owner_access().bucket_index;
     print_request(
@@ -57,17 +57,18 @@ pub async fn print_bucket_request(
 pub async fn print_import_request(
     context: &Context,
     owner: &SigningKey,
-    archive: &ArchiveSummary,
-    primaries: Option<Primaries>,
+    archive: &Archive,
+    import_options: ImportOptions,
     options: &RequestOptions,
 ) -> Result<()> {
     let client = context.create_transient_client()?;
-    let (primaries, delegation) = resolve_options(&client, primaries, options).await?;
-    let source = client.get_bucket_statuses(&[archive.checkpoint.bucket]).await?.swap_remove(0);
-    let delegation = delegation.or_else(|| source?.delegation.as_deref().cloned());
+    let plan = client.plan_import(archive, owner, import_options).await?;
+    let quota_bytes = plan.get_request_quota_bytes();
+    let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
     let bucket_index = client.find_unused_bucket_index(&owner.public_key()).await?;
-    let request = SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation);
-    print_request(context, &SignUpRequest { quota_bytes: archive.stored_byte_count, ..request }, "import")
+    let request =
+        SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
+    print_request(context, &SignUpRequest { quota_bytes, ..request }, "import")
 }
 
 pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
@@ -87,11 +88,12 @@ fn print_request(context: &Context, request: &SignUpRequest, command: &str) -> R
 async fn resolve_options(
     client: &Client,
     primaries: Option<Primaries>,
+    quota_bytes: u64,
     options: &RequestOptions,
 ) -> Result<(Primaries, Option<Delegation>)> {
     let primaries = match primaries {
         Some(primaries) => primaries,
-        None => client.select_primaries().await?,
+        None => client.select_primaries_with_quota(quota_bytes).await?,
     };
     match options.manager {
         Some(manager) => Ok((primaries, Some(build_delegation(client, manager, &options.operators).await?))),

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::arguments::FundOptions;
 use super::failures::Failures;
+use crate::commands::switch::open_ledger_session;
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
 use crate::progress::create_count_bar;
@@ -58,7 +59,7 @@ impl FundOptions {
 }
 
 pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result<()> {
-    let session = context.open_session().await?;
+    let session = open_ledger_session(context).await?;
     fund_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], &[], options).await
 }
 

@@ -17,7 +17,7 @@ mod status;
 
 use anyhow::Result;
 
-pub use self::arguments::{MarketCommand, OperatorCommand, RequestOptions};
+pub use self::arguments::{MarketCommand, OperatorCommand, RequestOptions, parse_term};
 pub use self::delegation::{print_bucket_request, print_import_request};
 pub use self::genesis::MarketOptions;
 pub use self::operator::run_operator_command;

@@ -10,12 +10,13 @@ use serde_json::json;
 use super::delegation::describe_delegation;
 use super::providers::describe_status;
 use crate::commands::audit::{AuditSummary, load_last_audit};
+use crate::commands::switch::open_ledger_session;
 use crate::context::Context;
 use crate::output::format_table;
 
 /// The ledger's part is shown even if the primaries do not answer, because that is when it is most needed.
 pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
-    let (session, client) = (context.open_session().await?, context.create_transient_client()?);
+    let (session, client) = (open_ledger_session(context).await?, context.create_transient_client()?);
     let bucket = session.bucket.id();
     let (record, status, listings) =
         futures::try_join!(session.bucket.refresh_record(), client.get_bucket_status(bucket), client.list_listings())?;

@@ -63,7 +63,7 @@ fn directory_continues_after_the_import_of_an_older_archive() {
     device.run_script(
         "mkdir notes; echo old | tee notes/{synced,unsynced,deleted}; bucketlog sync notes tree; bucketlog export archive
         echo new | tee notes/{synced,added}; bucketlog sync notes tree
-        echo new > notes/unsynced; rm notes/deleted; bucketlog import archive; bucketlog sync notes tree",
+        echo new > notes/unsynced; rm notes/deleted; bucketlog import archive --roll-back; bucketlog sync notes tree",
     );
     assert_eq!(
         device.read_remote_files("tree"),

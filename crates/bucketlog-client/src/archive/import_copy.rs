@@ -1,0 +1,290 @@
+//! Appends entries to an import's bucket, each at its original sequence number.
+
+use std::ops::Range;
+
+use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ROUND_BYTES};
+use bucketlog_proof::market::ReplacementState;
+use bucketlog_proof::{
+    Checkpoint, Deletion, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry, WriteId, encode,
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Archive, run_blocking};
+use crate::replacement::extract_grants;
+use crate::{Bucket, EntryStream, Error, LogEntry, UnavailableCause};
+
+/// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
+/// of entries that follow in the archive, so an unfinished import is recognizable.
+const WRITE_ID_TAG: [u8; 4] = *b"impt";
+const REMAINING_COUNT_BYTES: usize = 6;
+/// The last bytes of the write ID of an imported entry that the owner did not write.
+const GRANTED_WRITER_TAG: [u8; 5] = *b"grant";
+/// An imported entry's write ID has its sequence number as its time, which is below this. No clock's time is.
+const MAX_IMPORTED_TIME_US: u64 = 1 << 40;
+
+/// Returns true if an import has copied the entry `sequence` from a writer other than the owner, who is now its writer.
+pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
+    header.write_id == WriteId::from_time(sequence, GRANTED_WRITER_TAG)
+}
+
+/// The log that an import copies: an archive, and then the later entries of a bucket that extends it.
+#[derive(Clone)]
+pub(super) struct ImportedLog {
+    pub archive: Archive,
+    pub extension: Option<Bucket>,
+}
+
+/// Copies an [`ImportedLog`] to one bucket.
+pub(super) struct Copier {
+    pub log: ImportedLog,
+    /// It has no stored state, and so keeps no receipts, which would cost two updates of the store per entry.
+    pub target: Bucket,
+    /// The number of entries that `target` is known to have in common with `log`.
+    pub size: u64,
+    /// The number of entries that earlier attempts have appended.
+    resumed_size: u64,
+    /// The grants of the last policy among the first `size` entries.
+    pub grants: Policy,
+}
+
+impl ImportedLog {
+    /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
+    pub fn read_range(&self, range: Range<u64>) -> EntryStream {
+        let archive_size = self.archive.checkpoint().size;
+        let archived = read_archived_entries(&self.archive, range.start..range.end.min(archive_size));
+        match self.extension.as_ref().filter(|_| range.end > range.start.max(archive_size)) {
+            Some(bucket) => {
+                archived.chain(read_bucket_entries(bucket, range.start.max(archive_size)..range.end)).boxed()
+            }
+            None => archived,
+        }
+    }
+}
+
+impl Copier {
+    pub fn new(log: ImportedLog, bucket: &Bucket, resumed_size: u64) -> Self {
+        let target =
+            bucket.client.resume_bucket(bucket.record(), bucket.key.clone(), bucket.get_checkpoint_with_peaks());
+        Self { log, target, size: 0, resumed_size, grants: Policy::default() }
+    }
+
+    /// Returns true if the target holds only a prefix of the log's first `end` entries, and fences of earlier attempts.
+    pub async fn can_resume(&mut self, end: u64) -> Result<bool, Error> {
+        if self.resumed_size == 0 {
+            return Ok(true);
+        }
+        if !is_import_of(&self.target, &self.log.archive).await? || !self.skip_copied_entries(end).await? {
+            return Ok(false);
+        }
+        let is_fenced = self.target.get_policy().await?.get_successor_index(&self.target.id()).is_some();
+        // Only a policy entry can follow a fence.
+        let next_range = self.size..end.min(self.size + u64::from(is_fenced));
+        Ok(has_only_policies(self.log.read_range(next_range)).await?
+            && has_only_policies(self.target.read_range(self.size..self.resumed_size)).await?)
+    }
+
+    /// Copies the log up to `end`, at most `max_group_length` entries at once. It reports each size and byte count.
+    pub async fn copy_entries(
+        &mut self,
+        end: u64,
+        max_group_length: u64,
+        mut report_progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        let (target, source) = (self.target.clone(), self.log.archive.checkpoint());
+        let report_reordering =
+            |expected, actual| UnavailableCause::ImportReordered { bucket: target.id(), expected, actual }.into();
+        if !self.skip_copied_entries(end).await? {
+            return Err(report_reordering(self.size, self.resumed_size));
+        }
+        let spawn_signing = |entries, first_sequence: u64| {
+            // The archive's first entry identifies the import and its last one completes it, so neither may be reordered.
+            let max_length = match source.size.checked_sub(first_sequence + 1) {
+                _ if first_sequence == 0 => 1,
+                Some(remaining_count) => remaining_count.clamp(1, max_group_length),
+                None => max_group_length,
+            };
+            AbortOnDropHandle::new(tokio::spawn(sign_group(target.clone(), source, entries, max_length)))
+        };
+        let mut signing = spawn_signing(self.log.read_range(self.size..end), self.size);
+        while self.size < end {
+            report_progress(self.size, target.get_known_checkpoint().byte_count);
+            let (group, remaining) = signing.await.map_err(|_| Error::from_shutdown())??;
+            let last = &group.last().ok_or(Error::EntryNotFound { sequence: self.size, size: self.size })?.entry;
+            self.record_grants(last.header.kind, &last.blob);
+            signing = spawn_signing(remaining, self.size + group.len() as u64);
+            for saved in target.submit_batch(group).await? {
+                if saved.sequence != self.size {
+                    return Err(report_reordering(self.size, saved.sequence));
+                }
+                self.size += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Advances over the entries below `end` that earlier attempts have appended. Returns false if one differs.
+    async fn skip_copied_entries(&mut self, end: u64) -> Result<bool, Error> {
+        let range = self.size..end.min(self.resumed_size).max(self.size);
+        let mut pairs = self.log.read_range(range.clone()).zip(self.target.read_range(range));
+        while let Some((expected, actual)) = pairs.next().await {
+            let (expected, actual) = (expected?, actual?);
+            let is_equal = match expected.header.kind {
+                kind if kind != actual.header.kind => false,
+                // The target's fence stands for the source's.
+                EntryKind::Policy => true,
+                EntryKind::Blob => {
+                    expected.deleted_by.is_some() || expected.header.blob_hash == actual.header.blob_hash
+                }
+                _ => expected.blob == actual.blob,
+            };
+            if !is_equal {
+                return Ok(false);
+            }
+            self.record_grants(expected.header.kind, &expected.blob);
+            self.size += 1;
+        }
+        Ok(true)
+    }
+
+    fn record_grants(&mut self, kind: EntryKind, blob: &[u8]) {
+        if kind == EntryKind::Policy
+            && let Ok(policy) = Policy::from_blob(blob)
+        {
+            self.grants = policy.to_original();
+        }
+    }
+}
+
+/// Returns true if `bucket`, which has `state` on the ledger, holds an import that no device may select.
+pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementState) -> Result<bool, Error> {
+    let size = bucket.head().await?.checkpoint.size;
+    // A program of format version 2 can finish an import without the ledger.
+    if size == 0 || state.is_unfinished_import && !ends_with_device_write(bucket, size).await? {
+        return Ok(state.is_unfinished_import);
+    }
+    match get_remaining_count(bucket.read_header(0).await?.write_id) {
+        None | Some(0) => Ok(false),
+        Some(last_sequence) if last_sequence >= size => Ok(true),
+        Some(last_sequence) => {
+            let entry = bucket.read(last_sequence).await?;
+            Ok(entry.collapsed_run.is_none() && entry.header.write_id.get_time_us() != last_sequence)
+        }
+    }
+}
+
+/// Returns true if the last blob among the `size` entries of `bucket` is followed only by policies, and is not imported.
+pub(super) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result<bool, Error> {
+    for sequence in (0..size).rev() {
+        let EntryHeader { kind, write_id, .. } = bucket.read_header(sequence).await?;
+        if kind != EntryKind::Policy {
+            let is_imported = get_remaining_count(write_id).is_some() || write_id.get_time_us() < MAX_IMPORTED_TIME_US;
+            return Ok(kind == EntryKind::Blob && !is_imported);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.
+pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive) -> Result<bool, Error> {
+    let source = archive.checkpoint();
+    Ok(source.size > 0 && bucket.read_header(0).await?.write_id == derive_write_id(&source, 0))
+}
+
+pub(super) async fn has_only_policies(entries: EntryStream) -> Result<bool, Error> {
+    entries.try_all(|entry| future::ready(entry.header.kind == EntryKind::Policy)).await
+}
+
+/// Returns the blob of the delete entry that stands for the lost entry `sequence`. It covers only itself, so nothing.
+pub(super) fn build_loss_marker(sequence: u64) -> Bytes {
+    Deletion::split_ranges(Some(sequence..sequence + 1)).swap_remove(0).to_blob()
+}
+
+/// Returns the entries of `range`, with the kinds and blobs that they get in a new bucket.
+pub(super) fn read_bucket_entries(bucket: &Bucket, range: Range<u64>) -> EntryStream {
+    let owner = bucket.record().owner;
+    bucket.read_range(range).map_ok(move |entry| convert_entry(entry, &owner)).boxed()
+}
+
+/// Like [`read_bucket_entries`], for an archive.
+pub(super) fn read_archived_entries(archive: &Archive, range: Range<u64>) -> EntryStream {
+    let (end, entries) = (range.end, archive.read_range(range));
+    let read_next = move |(archive, mut entries): (Archive, EntryStream)| async move {
+        let entry = match entries.try_next().await {
+            Err(Error::EntryLost { sequence }) => {
+                entries = archive.read_range(sequence + 1..end);
+                Some(build_placeholder(sequence, build_loss_marker(sequence), archive.checkpoint()))
+            }
+            result => result?.map(|entry| convert_entry(entry, &archive.summary().owner)),
+        };
+        Ok(entry.map(|entry| (entry, (archive, entries))))
+    };
+    Box::pin(futures::stream::try_unfold((archive.clone(), entries), read_next))
+}
+
+/// Converts an entry of a bucket of `owner`. The hash and length in its header stay those of the original blob.
+fn convert_entry(mut entry: LogEntry, owner: &PublicKey) -> LogEntry {
+    if entry.collapsed_run.is_some() || entry.header.kind == EntryKind::Collapse {
+        return build_placeholder(entry.sequence, Deletion::default().to_blob(), entry.checkpoint);
+    }
+    // No key but the owner's has access before the commit.
+    if entry.header.kind == EntryKind::Policy
+        && let Ok(policy) = Policy::from_blob(&entry.blob)
+    {
+        entry.blob = encode(&extract_grants(&policy.to_original(), owner).to_inactive()).into();
+    }
+    entry
+}
+
+/// Returns a delete entry with `blob`. Unlike an empty blob, that can be collapsed again.
+fn build_placeholder(sequence: u64, blob: Bytes, checkpoint: Checkpoint) -> LogEntry {
+    let mut entry = Entry::for_collapsed(checkpoint.bucket);
+    (entry.header.kind, entry.blob) = (EntryKind::Delete, blob);
+    LogEntry::new(RangeEntry { sequence, entry, deleted_by: None, collapsed_run: None }, checkpoint)
+}
+
+/// Signs up to `max_length` of `entries`, as far as they fit in one round, and returns the rest.
+async fn sign_group(
+    bucket: Bucket,
+    source: Checkpoint,
+    mut entries: EntryStream,
+    max_length: u64,
+) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
+    let (mut group, mut byte_count) = (Vec::<Entry>::new(), 0);
+    while (group.len() as u64) < max_length
+        && byte_count + MAX_BLOB_BYTES <= MAX_ROUND_BYTES
+        && group.last().is_none_or(|last| !last.header.kind.ends_round())
+        && let Some(LogEntry { sequence, header, blob, .. }) = entries.try_next().await?
+    {
+        byte_count += blob.len();
+        let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
+        // Entry 0 precedes every grant, and has no writer if it is collapsed.
+        let write_id = match is_granted && sequence > 0 {
+            true => WriteId::from_time(sequence, GRANTED_WRITER_TAG),
+            false => derive_write_id(&source, sequence),
+        };
+        group.push(
+            Entry::new(bucket.id(), header.kind, write_id, bucket.key.public_key(), blob).map_err(Error::from_input)?,
+        );
+    }
+    let sign = move || Ok(SignedEntry::sign_entries(group, &bucket.key, bucket.client.network_id()));
+    Ok((run_blocking(sign).await?, entries))
+}
+
+/// Returns the same ID in every attempt to import the archive whose checkpoint is `source`.
+fn derive_write_id(source: &Checkpoint, sequence: u64) -> WriteId {
+    if sequence > 0 {
+        // A time that rises, and stays below those of later writes, spares the primaries a search for a duplicate.
+        return WriteId::from_time(sequence, std::array::from_fn(|index| source.root.0[index]));
+    }
+    let remaining_count = source.size.saturating_sub(1).to_le_bytes();
+    let bytes = [&WRITE_ID_TAG, &source.root.0[..6], &remaining_count[..REMAINING_COUNT_BYTES]].concat();
+    WriteId(bytes.try_into().expect("the parts have 16 bytes"))
+}
+
+/// Returns the number of entries that follow the first entry of an import, or `None` if it was not imported.
+fn get_remaining_count(write_id: WriteId) -> Option<u64> {
+    let count = u128::from_le_bytes(write_id.0) >> (8 * (write_id.0.len() - REMAINING_COUNT_BYTES));
+    write_id.0.starts_with(&WRITE_ID_TAG).then_some(count as u64)
+}

@@ -1,0 +1,307 @@
+//! Replaces an owner's current bucket, the source, with another one, the target. An import and a switch both do this:
+//!
+//! 1. Fence the source. Its entries and grants are then final.
+//! 2. Give the target those grants, behind a fence.
+//! 3. Commit on the ledger, unless the source's generation has changed.
+//! 4. Remove the target's fence.
+//!
+//! A fence is a policy that names its own bucket as the successor, and holds the grants with inverted keys. Any device of
+//! the owner removes one that has expired. It increments the generation first, so a paused replacement cannot commit.
+
+use bucketlog_proof::market::{Agreement, Delegation, MarketAction, Replacement, ReplacementState, ReplacementStep};
+use bucketlog_proof::policy::Successor;
+use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
+
+use crate::archive::is_unfinished_import;
+use crate::policy::MAX_CHANGE_ATTEMPTS;
+use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
+use crate::{Bucket, Client, Error, InputError, POLICY_LEASE, UnavailableCause};
+
+/// The result of [`Client::switch_bucket`].
+#[derive(Clone, Copy, Debug)]
+pub struct Switched {
+    /// False if the previous bucket's grants could not be read, so that no other key has access.
+    pub has_grants: bool,
+}
+
+/// One attempt to replace a bucket.
+pub(crate) struct Replacer {
+    pub source: Bucket,
+    pub source_index: u32,
+    /// The source's state when it was opened, with the generation of this attempt's latest step.
+    pub state: ReplacementState,
+    pub agreement: Agreement,
+    lineage: Lineage,
+    /// The policy version of this attempt's fence in the source's log.
+    fence_version: Option<u64>,
+}
+
+/// The final state of a fenced source.
+pub(crate) struct FencedSource {
+    /// The number of entries before the fence.
+    pub size: u64,
+    pub grants: Policy,
+}
+
+impl Client {
+    /// Makes `owner`'s bucket `bucket_index` the current one for all devices, which undoes an import.
+    ///
+    /// That bucket takes the current one's grants and manager, but none of its entries.
+    pub async fn switch_bucket(&self, owner: &SigningKey, bucket_index: u32) -> Result<Switched, Error> {
+        let target = self.open_owned_bucket(owner, bucket_index).await?;
+        let (state, agreement) = self.get_replacement_state(target.id()).await?;
+        if agreement.is_closed {
+            return Err(InputError::DeletedTarget { bucket: target.id() }.into());
+        }
+        if is_unfinished_import(&target, &state).await? {
+            return Err(InputError::UnfinishedImport { bucket: target.id() }.into());
+        }
+        let mut replacer =
+            Replacer::open(self, owner, self.resolve_lineage(&owner.public_key(), 0, owner).await?).await?;
+        if replacer.source_index == bucket_index && !replacer.is_in_cycle() {
+            replacer.record_lineage().await?;
+            return target.get_successor_index().await.map(|_| Switched { has_grants: true });
+        }
+        replacer.begin_replacement(ReplacementStep::BeginSwitch { target_index: bucket_index }).await?;
+        let switch = async {
+            let grants = replacer.fence_source(true).await?.map(|fenced| fenced.grants);
+            let has_grants = grants.is_some();
+            replacer.fence_target(&target, bucket_index, &grants.unwrap_or_default()).await?;
+            replacer.copy_delegation(&target, false).await?;
+            replacer.commit_target(&target, bucket_index).await.map(|()| Switched { has_grants })
+        };
+        let result = switch.await;
+        if result.is_err() {
+            replacer.abort_replacement().await;
+        }
+        result
+    }
+
+    /// Executes `step` for `owner`'s bucket `bucket_index`, if that still has `generation`.
+    async fn execute_step(
+        &self,
+        owner: &SigningKey,
+        bucket_index: u32,
+        generation: u64,
+        step: ReplacementStep,
+    ) -> Result<(), Error> {
+        let bucket = BucketId::derive(&owner.public_key(), bucket_index);
+        let action = MarketAction::Replace(Replacement { bucket, bucket_index, generation, step });
+        let result = self.execute_action(owner, action).await;
+        if let Err(Error::LedgerRejected(_)) = result {
+            self.check_generation(bucket, generation).await?;
+        }
+        result
+    }
+
+    async fn check_generation(&self, bucket: BucketId, generation: u64) -> Result<(), Error> {
+        let is_current = self.get_replacement_state(bucket).await?.0.generation == generation;
+        if is_current { Ok(()) } else { Err(UnavailableCause::ReplacementConflict { bucket }.into()) }
+    }
+}
+
+impl Replacer {
+    /// Changes nothing.
+    pub async fn open(client: &Client, owner: &SigningKey, lineage: Lineage) -> Result<Self, Error> {
+        let source = client.open_owned_bucket(owner, lineage.current_index).await?;
+        let (state, agreement) = client.get_replacement_state(source.id()).await?;
+        if agreement.successor_index.is_some_and(|index| index != lineage.current_index) {
+            return Err(UnavailableCause::ReplacementConflict { bucket: source.id() }.into());
+        }
+        Ok(Self { source, source_index: lineage.current_index, state, agreement, lineage, fence_version: None })
+    }
+
+    /// Invalidates every earlier attempt, and removes its fence.
+    pub async fn begin_replacement(&mut self, step: ReplacementStep) -> Result<(), Error> {
+        self.record_lineage().await?;
+        if self.state.fence_expiry_ms.is_some() {
+            self.abort_replacement().await;
+        }
+        self.execute_step(step).await
+    }
+
+    /// Fails if another device has begun or aborted a replacement since this attempt's latest step.
+    pub async fn check_generation(&self) -> Result<(), Error> {
+        self.source.client.check_generation(self.source.id(), self.state.generation).await
+    }
+
+    /// Fences the source in its log, or else on the ledger. Returns `None` if its final state cannot be read.
+    pub async fn fence_source(&mut self, may_have_majority: bool) -> Result<Option<FencedSource>, Error> {
+        if self.agreement.is_closed {
+            return Ok(None);
+        }
+        if may_have_majority {
+            self.execute_step(ReplacementStep::Fence { is_enforced: false }).await?;
+            match tokio::time::timeout(REPLACEMENT_TIMEOUT, self.append_source_fence()).await {
+                Ok(Ok(fenced)) => return Ok(Some(fenced)),
+                Ok(Err(error)) if error == self.report_conflict() => return Err(error),
+                _ => {}
+            }
+        }
+        self.execute_step(ReplacementStep::Fence { is_enforced: true }).await?;
+        // Primaries that only this device cannot reach receive the fence meanwhile.
+        tokio::time::sleep(POLICY_LEASE).await;
+        let read_source = async {
+            let head = self.source.head().await?;
+            let grants = extract_grants(&self.source.fetch_policy_at(&head).await?.0, &self.source.record().owner);
+            Ok(FencedSource { size: head.checkpoint.size, grants })
+        };
+        Ok(if may_have_majority { try_within(REPLACEMENT_TIMEOUT, read_source).await } else { None })
+    }
+
+    /// Appends a fence with `grants` to `target`, and returns its sequence number.
+    pub async fn fence_target(&self, target: &Bucket, target_index: u32, grants: &Policy) -> Result<u64, Error> {
+        for _ in 0..MAX_CHANGE_ATTEMPTS {
+            // In this order, the entry cannot follow a revocation in a target that another device has committed.
+            let (_, version) = target.fetch_policy().await?;
+            self.check_generation().await?;
+            if let Some(saved) = target.append_policy(&build_fence(grants, target.id(), target_index), version).await? {
+                return Ok(saved.sequence);
+            }
+        }
+        Err(self.report_conflict())
+    }
+
+    /// Gives `target` the source's manager. With `is_new`, it keeps one that its sign-up request has chosen.
+    pub async fn copy_delegation(&self, target: &Bucket, is_new: bool) -> Result<(), Error> {
+        let client = &target.client;
+        let (source_status, status) =
+            futures::try_join!(client.get_bucket_status(self.source.id()), client.get_bucket_status(target.id()))?;
+        // The owner may have changed the source's delegation since it signed the request.
+        let is_chosen = |requested: &Delegation| match &source_status.delegation {
+            _ if status.summary.agreement.payer != self.agreement.payer => true,
+            Some(current) => requested.manager == current.manager && allows_no_more_operators(requested, current),
+            None => source_status.summary.delegation_version == 0,
+        };
+        if status.delegation == source_status.delegation
+            || is_new && status.delegation.as_deref().is_some_and(is_chosen)
+        {
+            return Ok(());
+        }
+        client.set_delegation(&target.key, target.id(), source_status.delegation.as_deref().cloned()).await
+    }
+
+    /// Makes the fenced `target` the current bucket, and removes its fence.
+    pub async fn commit_target(&mut self, target: &Bucket, target_index: u32) -> Result<(), Error> {
+        self.execute_step(ReplacementStep::Commit { target_index }).await?;
+        target.remove_expired_fence().await?;
+        // This refers the owner's devices to the target without the ledger, and those of format version 2 at all.
+        if let Some(version) = self.fence_version.filter(|_| target_index != self.source_index) {
+            let successor = Successor { replaced_bucket: self.source.id(), bucket_index: target_index };
+            let policy = Policy { successor: Some(successor.into()), ..Policy::default() };
+            try_within(REPLACEMENT_TIMEOUT, self.source.append_policy(&policy, version)).await;
+        }
+        Ok(())
+    }
+
+    /// Removes the source's fence, unless the commit or another replacement has happened. If that fails, it expires.
+    pub async fn abort_replacement(&mut self) {
+        if !self.state.is_unfinished_import && !self.agreement.is_closed {
+            self.execute_step(ReplacementStep::Commit { target_index: self.source_index }).await.ok();
+            let removal = self.source.remove_fence(Some(self.state.generation));
+            try_within(REPLACEMENT_TIMEOUT, removal).await;
+        }
+    }
+
+    pub fn report_conflict(&self) -> Error {
+        UnavailableCause::ReplacementConflict { bucket: self.source.id() }.into()
+    }
+
+    fn is_in_cycle(&self) -> bool {
+        self.lineage.unrecorded_indexes.contains(&self.source_index)
+    }
+
+    /// Makes the source the successor, on the ledger, of the buckets that programs of format version 2 have left.
+    async fn record_lineage(&mut self) -> Result<(), Error> {
+        let indexes = self.lineage.unrecorded_indexes.iter().chain(&self.lineage.candidate_indexes);
+        for target_index in Vec::from_iter(indexes.copied().filter(|index| *index != self.source_index)) {
+            self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
+        }
+        Ok(())
+    }
+
+    async fn execute_step(&mut self, step: ReplacementStep) -> Result<(), Error> {
+        self.source.client.execute_step(&self.source.key, self.source_index, self.state.generation, step).await?;
+        self.state.generation += 1;
+        Ok(())
+    }
+
+    /// It appends a fence even after another one, which outdates any removal of that one in flight.
+    async fn append_source_fence(&mut self) -> Result<FencedSource, Error> {
+        for _ in 0..MAX_CHANGE_ATTEMPTS {
+            let (id, (policy, version)) = (self.source.id(), self.source.fetch_policy().await?);
+            self.check_generation().await?;
+            if policy.get_successor_index(&id).is_some_and(|index| index != self.source_index) && !self.is_in_cycle() {
+                break;
+            }
+            let grants = extract_grants(&policy, &self.source.record().owner);
+            if let Some(saved) =
+                self.source.append_policy(&build_fence(&grants, id, self.source_index), version).await?
+            {
+                self.fence_version = Some(version.saturating_add(1));
+                return Ok(FencedSource { size: saved.sequence, grants });
+            }
+        }
+        Err(self.report_conflict())
+    }
+}
+
+impl Bucket {
+    /// Removes the fence of the owner's current bucket if it has expired. It does nothing if another device is faster.
+    pub(crate) async fn remove_expired_fence(&self) -> Result<(), Error> {
+        self.remove_fence(None).await
+    }
+
+    /// `aborted_generation` is one that the caller's own abort has produced, and that no replacement can therefore hold.
+    async fn remove_fence(&self, aborted_generation: Option<u64>) -> Result<(), Error> {
+        // In this order, a fence that is appended after the increment outdates the removal.
+        let (policy, version) = self.fetch_policy().await?;
+        let (state, agreement) = self.client.get_replacement_state(self.id()).await?;
+        let (owner, logged_index) = (self.record().owner, policy.get_successor_index(&self.id()));
+        let is_expired = state.fence_expiry_ms.is_none_or(|time_ms| time_ms <= agreement.time_ms);
+        let fence_index = agreement.successor_index.or(logged_index);
+        let own_index = match fence_index {
+            Some(index) => Some(index).filter(|index| BucketId::derive(&owner, *index) == self.id()),
+            None => self.client.find_bucket_index(&owner, self.id()).await?,
+        };
+        let Some(index) = own_index.filter(|_| is_expired && !state.is_unfinished_import) else { return Ok(()) };
+        let removal = async {
+            let mut generation = state.generation;
+            if fence_index.is_some() && aborted_generation != Some(generation) {
+                let abort = ReplacementStep::Commit { target_index: index };
+                self.client.execute_step(&self.key, index, generation, abort).await?;
+                generation += 1;
+            }
+            if logged_index == Some(index) {
+                self.append_policy(&extract_grants(&policy, &owner), version).await?;
+            }
+            self.client.execute_step(&self.key, index, generation, ReplacementStep::Finish).await
+        };
+        match removal.await {
+            Err(Error::Unavailable(UnavailableCause::ReplacementConflict { .. })) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// Returns the grants that `policy`, of a bucket of `owner`, has in force or behind a fence.
+pub(crate) fn extract_grants(policy: &Policy, owner: &PublicKey) -> Policy {
+    match policy.successor.as_deref() {
+        Some(successor) if BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket => {
+            Policy { successor: None, ..policy.to_inactive() }
+        }
+        _ if policy.to_original() != *policy => Policy::default(),
+        _ => Policy { successor: None, ..policy.clone() },
+    }
+}
+
+fn build_fence(grants: &Policy, replaced_bucket: BucketId, bucket_index: u32) -> Policy {
+    Policy { successor: Some(Successor { replaced_bucket, bucket_index }.into()), ..grants.to_inactive() }
+}
+
+fn allows_no_more_operators(delegation: &Delegation, other: &Delegation) -> bool {
+    match &delegation.operators {
+        Some(operators) => operators.iter().all(|operator| other.allows_operator(operator)),
+        None => other.operators.is_none(),
+    }
+}

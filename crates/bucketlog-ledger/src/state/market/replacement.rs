@@ -1,0 +1,92 @@
+//! The commit point of an import or a switch: one transaction selects the bucket that replaces another.
+
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::market::{Replacement, ReplacementState, ReplacementStep};
+use bucketlog_proof::{BucketId, PublicKey};
+
+use super::MarketRejection;
+use super::successors::REPLACED_BUCKETS;
+use crate::state::store::{Table, TableId};
+use crate::state::{ApplyError, Ledger, Rejection, RulesVersion, Store, StoreError, View};
+
+const REPLACEMENTS: Table<BucketId, ReplacementState> = Table::new(TableId::Replacements);
+
+impl<S: Store> Ledger<S> {
+    /// Only a bucket without a successor gets one, and its target then has none, so successors form no cycle.
+    pub(super) fn advance_replacement(
+        &mut self,
+        sender: &PublicKey,
+        &Replacement { bucket, bucket_index, generation, step }: &Replacement,
+    ) -> Result<(), ApplyError> {
+        check_field("bucket", BucketId::derive(sender, bucket_index), bucket)?;
+        let agreement = self.view().get_agreement(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
+        let mut state = self.view().get_replacement_state(&bucket)?;
+        check_field("generation", state.generation, generation)?;
+        check_field("current bucket index", agreement.successor_index.unwrap_or(bucket_index), bucket_index)?;
+        state.generation += u64::from(step != ReplacementStep::Finish);
+        let target_index = match step {
+            ReplacementStep::BeginImport { target_index }
+            | ReplacementStep::BeginSwitch { target_index }
+            | ReplacementStep::Commit { target_index } => target_index,
+            ReplacementStep::Fence { .. } | ReplacementStep::Finish => bucket_index,
+        };
+        let target = BucketId::derive(sender, target_index);
+        let mut target_state = state;
+        if target != bucket {
+            let agreement = self.view().get_agreement(&target)?.ok_or(Rejection::UnknownBucket { bucket: target })?;
+            if agreement.is_closed && !matches!(step, ReplacementStep::BeginSwitch { .. }) {
+                return Err(MarketRejection::Closed { bucket: target }.into());
+            }
+            REPLACEMENTS.put(&mut self.store, &bucket, &state);
+            target_state = self.view().get_replacement_state(&target)?;
+            target_state.generation += 1;
+        }
+        match step {
+            ReplacementStep::BeginImport { .. } => target_state.is_unfinished_import = true,
+            ReplacementStep::BeginSwitch { .. } => self.store_successor(target, Some(bucket_index))?,
+            ReplacementStep::Fence { is_enforced } => {
+                target_state.fence_expiry_ms = Some(self.summary.clock.time_ms + ReplacementState::FENCE_TIMEOUT_MS);
+                if is_enforced {
+                    self.store_successor(bucket, Some(bucket_index))?;
+                }
+            }
+            ReplacementStep::Commit { .. } => {
+                // Any device of the owner may now remove the fence from the target's log.
+                (target_state.is_unfinished_import, target_state.fence_expiry_ms) = (false, Some(0));
+                if target != bucket {
+                    self.store_successor(bucket, Some(target_index))?;
+                }
+                self.store_successor(target, None)?;
+            }
+            ReplacementStep::Finish => target_state.fence_expiry_ms = None,
+        }
+        REPLACEMENTS.put(&mut self.store, &target, &target_state);
+        Ok(())
+    }
+
+    fn store_successor(&mut self, bucket: BucketId, successor_index: Option<u32>) -> Result<(), StoreError> {
+        let agreement = self.view().get_agreement(&bucket)?;
+        match successor_index {
+            Some(index) => _ = REPLACED_BUCKETS.put(&mut self.store, &bucket, &index),
+            None => REPLACED_BUCKETS.delete(&mut self.store, &bucket),
+        }
+        if let Some((agreement, (record, _))) = agreement.zip(self.view().find_active_epoch(&bucket)?)
+            && !agreement.is_closed
+            && agreement.successor_index.is_some() != successor_index.is_some()
+        {
+            self.publish_limits(bucket, record.primaries, agreement.limits)?;
+        }
+        Ok(())
+    }
+}
+
+impl<S: Store> View<'_, S> {
+    pub fn get_replacement_state(&self, bucket: &BucketId) -> Result<ReplacementState, StoreError> {
+        Ok(REPLACEMENTS.get(self.store, bucket)?.unwrap_or_default())
+    }
+
+    /// Returns true if primaries must learn the decisions of `bucket` from their feeds, in which its fence is earlier.
+    pub(in crate::state) fn is_fenced(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        Ok(self.summary.rules >= RulesVersion::V3 && REPLACED_BUCKETS.get(self.store, bucket)?.is_some())
+    }
+}

@@ -1,0 +1,70 @@
+//! The commit point of imports and switches.
+
+use bucketlog_ledger::state::{Command, ManagementCommand};
+use bucketlog_proof::PublicKey;
+use bucketlog_proof::market::ReplacementStep::*;
+use bucketlog_proof::market::*;
+
+use crate::harness::*;
+
+impl Harness {
+    fn with_three_buckets() -> Self {
+        let mut harness = Self::with_offers();
+        assert_eq!(harness.create_buckets(PAYER, 0..3, [0, 1, 2]), [None, None, None]);
+        harness
+    }
+
+    fn try_step(&mut self, sender: PublicKey, bucket_index: u32, generation: u64, step: ReplacementStep) -> bool {
+        let replacement = Replacement { bucket: get_bucket_id(bucket_index), bucket_index, generation, step };
+        self.apply_command(&self.build_command(sender, MarketAction::Replace(replacement))).is_ok()
+    }
+
+    fn get_replacement_state(&self, bucket_index: u32) -> ReplacementState {
+        self.view().get_replacement_state(&get_bucket_id(bucket_index)).unwrap()
+    }
+
+    fn list_successors(&self) -> [Option<u32>; 3] {
+        [0, 1, 2].map(|bucket_index| self.get_agreement(bucket_index).successor_index)
+    }
+}
+
+#[test]
+fn only_the_latest_of_concurrent_replacements_commits() {
+    let mut harness = Harness::with_three_buckets();
+    assert!(!harness.try_step(PAYER, 0, 0, BeginImport { target_index: 1 }));
+    assert!(harness.try_step(OWNER, 0, 0, BeginImport { target_index: 1 }));
+    assert!(harness.try_step(OWNER, 0, 1, BeginImport { target_index: 2 }));
+    assert!(!harness.try_step(OWNER, 0, 1, Commit { target_index: 1 }));
+    assert!(harness.try_step(OWNER, 0, 2, Commit { target_index: 2 }));
+    assert!(!harness.try_step(OWNER, 0, 3, Commit { target_index: 1 }));
+    assert_eq!(harness.list_successors(), [Some(2), None, None]);
+    assert_eq!([1, 2].map(|index| harness.get_replacement_state(index).is_unfinished_import), [true, false]);
+
+    let generation = harness.get_replacement_state(2).generation;
+    assert!(harness.try_step(OWNER, 2, generation, Commit { target_index: 0 }));
+    assert_eq!(harness.list_successors(), [None, None, Some(0)]);
+}
+
+#[test]
+fn abort_removes_the_fence_and_invalidates_the_commit() {
+    let mut harness = Harness::with_three_buckets();
+    assert!(harness.try_step(OWNER, 0, 0, Fence { is_enforced: true }));
+    assert_eq!(harness.list_successors(), [Some(0), None, None]);
+    assert!(harness.try_step(OWNER, 0, 1, Commit { target_index: 0 }));
+    assert!(!harness.try_step(OWNER, 0, 1, Commit { target_index: 1 }));
+    assert!(harness.try_step(OWNER, 0, 2, Finish));
+    assert_eq!((harness.list_successors(), harness.get_replacement_state(0).fence_expiry_ms), ([None; 3], None));
+}
+
+#[test]
+fn deleted_bucket_gets_a_successor_and_is_never_one() {
+    let mut harness = Harness::with_three_buckets();
+    for bucket in [0, 1].map(get_bucket_id) {
+        harness.apply_command(&Command::Management(ManagementCommand::DeleteBucket { sender: OWNER, bucket })).unwrap();
+    }
+    assert_eq!(
+        [1, 3, 2].map(|target_index| harness.try_step(OWNER, 0, 0, Commit { target_index })),
+        [false, false, true]
+    );
+    assert_eq!(harness.list_successors(), [Some(2), None, None]);
+}

@@ -1,0 +1,46 @@
+//! The ledger's part in replacing one of an owner's buckets with another. See `docs/export.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::BucketId;
+
+/// One step in the replacement of the sender's bucket, which must have no successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Replacement {
+    pub bucket: BucketId,
+    /// The index from which `bucket` is derived.
+    pub bucket_index: u32,
+    /// The ledger rejects the step unless this is the bucket's [`ReplacementState::generation`].
+    pub generation: u64,
+    pub step: ReplacementStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum ReplacementStep {
+    /// Marks the sender's bucket `target_index` as an unfinished import. It may be the bucket itself.
+    BeginImport { target_index: u32 },
+    /// Makes the bucket the successor of the sender's other bucket `target_index`, until that is committed.
+    BeginSwitch { target_index: u32 },
+    /// Announces a fence. With `is_enforced`, the primaries confirm no further write, even if the log has no fence.
+    Fence { is_enforced: bool },
+    /// Makes `target_index` the bucket's successor, and removes the target's. The bucket's own index aborts instead.
+    Commit { target_index: u32 },
+    /// States that the log's fence is removed.
+    Finish,
+}
+
+/// What the ledger stores about the replacement of one bucket. A bucket that never took part in one has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplacementState {
+    /// Each step but [`ReplacementStep::Finish`] increments it, and so invalidates any concurrent replacement.
+    pub generation: u64,
+    /// True from [`ReplacementStep::BeginImport`] until the bucket is the target of a commit.
+    pub is_unfinished_import: bool,
+    /// Set while the bucket may be fenced: the ledger time from which another device may abort the replacement.
+    pub fence_expiry_ms: Option<u64>,
+}
+
+impl ReplacementState {
+    /// How long other devices wait for the commit after [`ReplacementStep::Fence`].
+    pub const FENCE_TIMEOUT_MS: u64 = 25_000;
+}

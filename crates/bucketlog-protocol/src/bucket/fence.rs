@@ -1,0 +1,44 @@
+//! The ledger's fence, with which an import replaces a bucket that has no majority to save a fence in its log.
+//!
+//! Open rounds still finish, so receipts are honored and the bucket stays readable and movable. But their writers get no
+//! confirmation, because the bucket's successor lacks their entries. Any primary can confirm a write, so each must know
+//! of the fence when such a round ends. One that knows of it therefore lets only the ledger decide, and the ledger
+//! reports that decision in the feeds alone, after the fence.
+
+use bucketlog_proof::{EntryHeader, EntryKind};
+
+use super::Bucket;
+use crate::api::{AppendReply, Refusal};
+
+impl Bucket {
+    /// Returns true if the ledger has fenced the bucket and its log has not.
+    pub(super) fn is_fenced_by_ledger(&self) -> bool {
+        self.is_replaced() && !self.is_fenced_by_policy()
+    }
+
+    /// Returns true if a client may not submit the entry because the bucket has either fence.
+    pub(super) fn is_blocked_by_fence(&self, header: &EntryHeader) -> bool {
+        // A final refusal would be false for an entry that the open round may still append.
+        let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);
+        matches!(header.kind, EntryKind::Blob | EntryKind::Delete)
+            && (self.is_fenced_by_policy() || self.is_fenced_by_ledger())
+            && !candidates
+                .flat_map(|candidate| candidate.list.entries.iter())
+                .any(|signed| signed.entry.header == *header)
+    }
+
+    /// Replaces `reply`, which confirms an entry of `kind`, by a refusal that leaves its outcome open, while the ledger's
+    /// fence lasts. Only a switch, which fences its target's log before the commit, still gets a confirmation.
+    pub(super) fn withhold_if_fenced(&self, kind: EntryKind, reply: AppendReply) -> AppendReply {
+        let is_exempt = kind == EntryKind::Policy && self.is_fenced_by_policy();
+        if self.is_replaced() && !is_exempt { AppendReply::Refused(Refusal::NoQuorum) } else { reply }
+    }
+
+    fn is_replaced(&self) -> bool {
+        self.info.limits.is_some_and(|limits| limits.is_replaced())
+    }
+
+    fn is_fenced_by_policy(&self) -> bool {
+        self.info.policy.get_successor_index(&self.id()).is_some()
+    }
+}

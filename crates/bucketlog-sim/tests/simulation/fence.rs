@@ -1,0 +1,31 @@
+//! The ledger's fence of a bucket that an import has replaced.
+
+use bucketlog_proof::market::Limits;
+use bucketlog_sim::client::Outcome;
+
+use crate::script::*;
+
+const OPEN_LIMITS: Limits = Limits { quota_bytes: 1 << 40, write_limit_bytes: 1 << 40, paid_until_ms: u64::MAX };
+const FENCED_LIMITS: Limits = Limits { quota_bytes: Limits::REPLACED_QUOTA_BYTES, ..OPEN_LIMITS };
+
+#[test]
+fn one_primary_that_knows_of_the_fence_prevents_a_direct_decision_and_the_round_finishes_unconfirmed() {
+    for (fenced_index, writer_index) in [(X, A), (A, B), (B, X), (A, X), (B, A), (X, B)] {
+        let mut script = Script::start_honest();
+        let bucket = script.bucket;
+        script.ledger.is_available = false;
+        script.set_limits(fenced_index, bucket, FENCED_LIMITS);
+        script.run_for(SECOND_US);
+        let request_index = script.start_write_at(writer_index, false);
+        script.run_for(5 * SECOND_US);
+        assert_eq!(script.get_history().entries.len(), 0);
+
+        [X, A, B].into_iter().for_each(|index| script.set_limits(index, bucket, FENCED_LIMITS));
+        script.ledger.is_available = true;
+        script.run_for(10 * SECOND_US);
+        assert_eq!((script.get_history().entries.len(), script.get_outcome(request_index)), (1, None));
+
+        [X, A, B].into_iter().for_each(|index| script.set_limits(index, bucket, OPEN_LIMITS));
+        assert_eq!(script.wait_for_outcome(request_index), Outcome::Saved { sequence: 0 });
+    }
+}

@@ -1,0 +1,86 @@
+//! What an import takes from the bucket that it replaces, and when it refuses.
+
+use super::{get_file, invite_guest, put_file};
+use crate::harness::{Owner, TestCluster};
+
+#[test]
+fn import_copies_later_writes_and_keeps_the_term_the_quota_and_the_manager() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    put_file(&user, "first", "first");
+    user.get_json(&["export", "archive"]);
+    let (guest, key) = invite_guest(&cluster, &user);
+    put_file(&guest, "later", "later");
+    let sequence = user.append_blob(b"later");
+    let limits = user.get_json(&["fund", "--term", "3000d", "--quota", "200GiB"])["limits"].take();
+    let old = user.get_json(&["manager", "set", &key]);
+
+    user.assert_failure(&["import", "archive", "--max-cost", "1"], b"", 1, "see --term");
+    assert_eq!(user.get_json(&["import", "archive"])["paid_until_ms"], limits["paid_until_ms"]);
+    user.get_json(&["delete-bucket", old["bucket"].as_str().unwrap()]);
+    assert_eq!(user.get_json(&["import", "archive"])["bucket_index"], 1);
+    let device = cluster.recover_user(&phrase);
+    assert_eq!((get_file(&device, "later"), device.read_blob(sequence)), ("later".into(), b"later".into()));
+    assert_eq!(device.get_json(&["manager"])["delegation"], old["delegation"]);
+    assert_eq!(device.get_json(&["fund"])["limits"]["quota_bytes"], limits["quota_bytes"]);
+}
+
+#[test]
+fn only_a_rollback_undoes_a_deletion_or_discards_another_history() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    put_file(&user, "note", "text");
+    user.get_json(&["export", "first"]);
+    user.get_json(&["rm", "note"]);
+    let (guest, _) = invite_guest(&cluster, &user);
+    user.get_json(&["export", "second"]);
+    user.assert_failure(&["import", "first"], b"", 1, "has deleted blobs that the archive holds");
+    assert_eq!(user.get_json(&["import", "first", "--roll-back"])["bucket_index"], 1);
+    // The archive has no file key for this guest.
+    assert_eq!(get_file(&guest, "note"), "text");
+    user.assert_failure(&["import", "second"], b"", 1, "that the archive lacks");
+}
+
+#[test]
+fn import_from_another_network_replaces_no_unrelated_bucket_and_says_that_the_old_one_stays_writable() {
+    let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let mut user = first_cluster.create_owner().user;
+    put_file(&user, "first", "first");
+    user.get_json(&["export", "archive"]);
+    user.network_file = Some(second_cluster.cluster.network_file());
+    user.get_json(&["init"]);
+    put_file(&user, "second", "second");
+    invite_guest(&second_cluster, &user);
+    user.assert_failure(&["import", "archive"], b"", 1, "that the archive lacks");
+    assert_eq!(get_file(&user, "second"), "second");
+    let output = user.run_command(&["import", "archive", "--roll-back"], b"");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not replaced: its devices still write"), "{output:?}");
+    assert_eq!(get_file(&user, "first"), "first");
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+}
+
+#[test]
+fn no_request_or_switch_restores_a_revoked_manager() {
+    let cluster = TestCluster::start_minimal();
+    let (user, company) = (cluster.create_user(), cluster.create_user());
+    let manager = company.get_json(&["account", "--key-file", "key"])["account"].take();
+    let create_bucket = |arguments: &[&str]| {
+        let request = user.get_stdout(&[arguments, &["--request"]].concat(), b"");
+        company.get_stdout(&["account", "--key-file", "key", "create-buckets", "-"], &request);
+    };
+    create_bucket(&["init", "--manager", manager.as_str().unwrap()]);
+    user.get_json(&["init"]);
+    user.append_blob(b"note");
+    user.get_json(&["export", "archive"]);
+    // The revocation follows the second request, and precedes the third.
+    for bucket_index in 1..=3 {
+        create_bucket(&["import", "archive"]);
+        if bucket_index == 2 {
+            user.get_json(&["manager", "revoke"]);
+        }
+        assert_eq!(user.get_json(&["import", "archive"])["bucket_index"], bucket_index);
+        assert_eq!(user.get_json(&["manager"])["delegation"].is_null(), bucket_index > 1);
+    }
+    user.get_json(&["switch", "--bucket-index", "0"]);
+    assert!(user.get_json(&["manager"])["delegation"].is_null());
+}

@@ -1,0 +1,76 @@
+//! Replacing a bucket that has no majority.
+
+use super::{get_file, invite_guest, put_file, start_large_cluster};
+use crate::harness::{Owner, block_on, generate_bytes, wait_until};
+use crate::migration::list_other_providers;
+use crate::salvage::damage_pattern;
+
+#[test]
+fn bucket_that_the_ledger_has_replaced_confirms_no_write_when_it_returns_during_a_ledger_outage() {
+    let cluster = start_large_cluster();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"first");
+    user.get_json(&["export", "outdated"]);
+    let sequence = device.append_blob(b"second").to_string();
+    user.get_json(&["export", "archive"]);
+    user.get_stdout(&["read", &sequence, "--provider", &primaries[2]], b"");
+    primaries[..2].iter().for_each(|primary| cluster.kill_node(primary));
+    let destination = list_other_providers(&user, &primaries).join(",");
+    user.assert_failure(&["import", "outdated", "--providers", &destination], b"", 1, "export --salvage");
+    user.get_json(&["import", "archive", "--providers", &destination]);
+
+    cluster.kill_node("ledger-0");
+    primaries[..2].iter().for_each(|primary| cluster.cluster.spawn_node(primary).unwrap());
+    wait_until("the primaries serve", || {
+        device.run_command(&["head", "--timeout", "2s"], b"").status.success().then_some(())
+    });
+    let output = device.run_command(&["append", "-", "--timeout", "5s"], b"later");
+    assert!(!output.status.success(), "{output:?}");
+    cluster.start_all();
+    wait_until("the append succeeds", || {
+        let output = device.run_command(&["append", "-", "--json", "--timeout", "5s"], b"later");
+        let result: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+        assert_eq!(user.read_blob(result["sequence"].as_u64()?), b"later");
+        Some(())
+    });
+}
+
+#[test]
+fn switch_from_an_unavailable_bucket_grants_nothing_and_replaces_it() {
+    let cluster = start_large_cluster();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let (guest, key) = invite_guest(&cluster, &user);
+    user.get_json(&["export", "archive"]);
+    let destination = list_other_providers(&user, &primaries);
+    user.get_json(&["import", "archive", "--providers", &destination.join(",")]);
+    user.get_json(&["revoke", &key]);
+    destination[..2].iter().for_each(|primary| cluster.kill_node(primary));
+    user.get_json(&["switch", "--bucket-index", "0"]);
+    cluster.start_all();
+    put_file(&user, "secret", "text");
+    guest.assert_failure(&["get", "secret", "-"], b"", 1, "not authorized");
+    assert_eq!(get_file(&cluster.recover_user(&phrase), "secret"), "text");
+}
+
+#[test]
+fn intact_archive_fills_the_gaps_of_a_salvaged_one_and_keeps_later_writes() {
+    let cluster = crate::harness::TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let blobs = [(); 3].map(|()| generate_bytes(20_000));
+    let sequences = blobs.each_ref().map(|blob| user.append_blob(blob));
+    user.get_json(&["audit", "--full"]);
+    user.get_json(&["export", "intact"]);
+    let ciphertext = std::fs::read(user.get_path("intact")).unwrap();
+    block_on(cluster.cluster.stop_all()).unwrap();
+    primaries.iter().for_each(|provider| damage_pattern(&cluster, provider, &ciphertext[30_000..30_032]));
+    cluster.start_all();
+    user.get_json(&["head"]);
+    assert_eq!(user.get_json(&["export", "salvaged", "--salvage", "--allow-missing"])["lost_count"], 1);
+    user.get_json(&["import", "salvaged"]);
+    let later_sequence = user.append_blob(b"later");
+    user.get_json(&["import", "intact"]);
+    assert!(user.read_blob(sequences[1]) == blobs[1]);
+    assert_eq!(user.read_blob(later_sequence), b"later");
+    user.assert_failure(&["import", "salvaged"], b"", 1, "that the archive lacks");
+}
