@@ -16,6 +16,10 @@ pub const DEFAULT_ARCHIVE_BYTES: u64 = 2 << 30;
 #[serde(deny_unknown_fields)]
 pub struct LedgerConfig {
     pub data_directory: PathBuf,
+    /// A file outside `data_directory` that exists until the node has first voted. Without it, an empty `data_directory`
+    /// counts as lost. `None` lets empty nodes start a new history at any time.
+    #[serde(skip)]
+    pub bootstrap_file: Option<PathBuf>,
     /// Serves clients, providers and the other ledger nodes.
     pub listen_address: SocketAddr,
     /// Serves `/health` and `/metrics`.
@@ -47,6 +51,7 @@ impl LedgerConfig {
     pub fn new(data_directory: PathBuf, listen_address: SocketAddr, http_address: SocketAddr) -> Self {
         Self {
             data_directory,
+            bootstrap_file: None,
             listen_address,
             http_address,
             threads: get_default_threads(),

@@ -24,6 +24,7 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
@@ -95,6 +96,8 @@ struct Node {
     phase: RwLock<Phase>,
     /// The latest request of `bucketlog ledger resume`.
     operator_survey: Mutex<Option<Survey>>,
+    /// True from an operator's acceptance of a loss until this node has caught up.
+    has_accepted_loss: AtomicBool,
     /// The end of the log of this process's previous replica, if that was a voter.
     voter_position: Mutex<Option<SyncedPosition>>,
 }
@@ -157,6 +160,7 @@ impl Node {
             progress_quotas: Default::default(),
             phase: RwLock::new(Phase::Closed),
             operator_survey: Mutex::new(None),
+            has_accepted_loss: AtomicBool::default(),
             voter_position: Mutex::new(None),
             config,
             genesis,
@@ -200,7 +204,7 @@ impl Node {
                     failure = error;
                 }
             }
-            let directory = self.config.data_directory.clone();
+            let (directory, is_io_failure) = (self.config.data_directory.clone(), is_media_failure(&failure));
             let failure = spawn_blocking(move || storage::diagnose_failure(&directory, failure))
                 .await
                 .map_err(io::Error::from)?;
@@ -208,6 +212,7 @@ impl Node {
             if is_corrupt && self.peers.is_empty() {
                 return Err(self.describe_directory(failure));
             }
+            let is_corrupt = is_corrupt && (!is_io_failure || recovery::can_replace_files(self).await);
             if is_corrupt {
                 tracing::error!(error = %failure, "this node sets its files aside, and copies the other nodes' state");
             }
@@ -240,7 +245,8 @@ impl Node {
             (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
         let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
         let storage = storage.map_err(io::Error::from)??;
-        let report = recovery::describe_storage(&storage);
+        let report = recovery::describe_storage(self, &storage)?;
+        recovery::keep_files_after_loss(self).await?;
         *self.phase.write() = Phase::Starting(report, WaitReason::Restart);
         let bound = recovery::find_bound(self, report, &storage.log).await;
         storage.log.raise_vote(bound.vote).await?;

@@ -1,6 +1,7 @@
 //! Runs the [rejoin rules](crate::raft::rejoin) when a node starts.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -14,13 +15,15 @@ use crate::raft::network::Peer;
 use crate::raft::rejoin::{NodeReport, PromiseBound, Survey, WaitReason};
 use crate::raft::types::LogId;
 use crate::storage::log::Log;
-use crate::storage::{Storage, delete_quarantined_data};
+use crate::storage::{Storage, delete_bootstrap_file, delete_quarantined_data, keep_quarantined_data};
 
 /// A node that has not caught up, and hears no leader for this long, looks for a new bound. The entry of a surveyed one
 /// may be uncommitted, and on a node that has failed since.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
+/// How often a node tries its unreadable files again while the others cannot replace them.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The result of asking every other node once.
@@ -31,17 +34,25 @@ enum Answers {
     Reports(Vec<Option<NodeReport>>),
 }
 
-pub fn describe_storage(storage: &Storage) -> NodeReport {
+pub fn describe_storage(node: &Node, storage: &Storage) -> io::Result<NodeReport> {
     let (bounds, last_id) = storage.log.get_bounds();
-    NodeReport {
+    let is_new_node = node.config.bootstrap_file.as_ref().map_or(Ok(true), |path| path.try_exists())?;
+    Ok(NodeReport {
         boot_id: bucketlog_proof::random::generate_u64(),
         vote: bounds.vote,
         last_id,
         is_leader: false,
         is_voter: false,
         is_empty: !storage.has_been_voter,
-        is_replacing_corrupt_data: storage.is_replacing_corrupt_data,
-    }
+        has_lost_files: storage.is_replacing_corrupt_data || !(storage.has_been_voter || is_new_node),
+    })
+}
+
+/// Returns true if the ledger can continue without this node's unreadable files. Otherwise they may be the last copy.
+pub async fn can_replace_files(node: &Node) -> bool {
+    let boot_id = bucketlog_proof::random::generate_u64();
+    let report = NodeReport { boot_id, is_empty: true, has_lost_files: true, ..NodeReport::default() };
+    tokio::time::timeout(REOPEN_INTERVAL, request_bound(node, report)).await.is_ok()
 }
 
 /// Returns once a bound is known. That needs a running majority, or all nodes, or an operator's survey.
@@ -51,12 +62,23 @@ pub async fn find_bound(node: &Node, own_report: NodeReport, log: &Log) -> Promi
         // This process wrote the log itself, so it knows that the files lack nothing.
         return PromiseBound::default();
     }
+    request_bound(node, own_report).await
+}
+
+async fn request_bound(node: &Node, own_report: NodeReport) -> PromiseBound {
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut survey = Err(WaitReason::Restart);
     loop {
-        if let Some(operator_survey) = node.operator_survey.lock().take()
+        let operator_survey = node.operator_survey.lock().take();
+        if let Some(operator_survey) = operator_survey
             && operator_survey.boot_ids.get(usize::from(node.index)) == Some(&Some(own_report.boot_id))
         {
+            if operator_survey.is_data_loss_accepted {
+                node.has_accepted_loss.store(true, Ordering::Relaxed);
+                keep_files_after_loss(node)
+                    .await
+                    .unwrap_or_else(|error| tracing::warn!(%error, "cannot rename corrupt/"));
+            }
             survey = Ok(operator_survey);
         }
         let reports = match query_peers(node, own_report).await {
@@ -108,6 +130,11 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<()> {
         sleep(POLL_INTERVAL).await;
     }
     replica.log.mark_voter().await?;
+    if let Some(path) = node.config.bootstrap_file.clone() {
+        spawn_blocking(move || delete_bootstrap_file(&path)).await??;
+    }
+    keep_files_after_loss(node).await?;
+    node.has_accepted_loss.store(false, Ordering::Relaxed);
     replica.enable_voting();
     tracing::info!(bound = ?bound.last_id, "the ledger node is a voter");
     let directory = node.config.data_directory.clone();
@@ -115,4 +142,13 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<()> {
         tracing::warn!(%error, "cannot delete corrupt/ in the data directory");
     }
     Ok(())
+}
+
+/// After an accepted loss, catching up does not replace what the files in `corrupt/` hold.
+pub async fn keep_files_after_loss(node: &Node) -> io::Result<()> {
+    if !node.has_accepted_loss.load(Ordering::Relaxed) {
+        return Ok(());
+    }
+    let directory = node.config.data_directory.clone();
+    spawn_blocking(move || keep_quarantined_data(&directory)).await?
 }

@@ -134,7 +134,7 @@ impl Replica {
             is_voter,
             boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,
-            is_replacing_corrupt_data: self.initial_report.is_replacing_corrupt_data && !is_voter,
+            has_lost_files: self.initial_report.has_lost_files && !is_voter,
         }
     }
 

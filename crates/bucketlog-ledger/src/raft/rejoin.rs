@@ -23,8 +23,8 @@ pub struct NodeReport {
     pub is_voter: bool,
     /// True if the node has never been a voter with its present files.
     pub is_empty: bool,
-    /// True if the node set corrupt files aside, and has not caught up since.
-    pub is_replacing_corrupt_data: bool,
+    /// True if the node's earlier files are corrupt, unreadable or absent, and it has not caught up since.
+    pub has_lost_files: bool,
 }
 
 /// The nodes whose reports bound a starting node's promises.
@@ -96,7 +96,7 @@ impl Survey {
             return Err(WaitReason::Restart);
         }
         let present = || reports.iter().flatten();
-        let is_unused = |report: NodeReport| report.last_id == LogId::default() && !report.is_replacing_corrupt_data;
+        let is_unused = |report: NodeReport| report.last_id == LogId::default() && !report.has_lost_files;
         let is_new_network = reports.iter().all(|report| report.is_some_and(is_unused));
         let lost_count = reports.len() - present().filter(|report| !report.is_empty).count();
         if lost_count > reports.len() / 2 && !is_new_network && !self.is_data_loss_accepted {

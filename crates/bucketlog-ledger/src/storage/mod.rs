@@ -6,6 +6,7 @@
 //! | `raft/log/` | The Raft log and vote ([`segments`]) |
 //! | `raft/state/` | The state machine's tables ([`tree`]) |
 //! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
+//! | `corrupt-*/` | A `corrupt/` that may hold records which the ledger has lost. Only an operator deletes it. |
 
 pub mod archive;
 pub mod batching;
@@ -170,6 +171,20 @@ pub fn quarantine_data(directory: &Path) -> io::Result<()> {
     }
     allow_missing(fs::rename(directory.join(RAFT_NAME), target_path))?;
     sync_directory(directory)
+}
+
+pub fn keep_quarantined_data(directory: &Path) -> io::Result<()> {
+    let name = format!("{CORRUPT_NAME}-{:016x}", bucketlog_proof::random::generate_u64());
+    allow_missing(fs::rename(directory.join(CORRUPT_NAME), directory.join(name)))?;
+    sync_directory(directory)
+}
+
+pub fn delete_bootstrap_file(path: &Path) -> io::Result<()> {
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let result = fs::remove_file(path).and_then(|()| sync_directory(&path.with_file_name(".")));
+    result.map_err(|error| io::Error::other(format!("cannot delete {}: {error}", path.display())))
 }
 
 pub fn delete_quarantined_data(directory: &Path) -> io::Result<()> {

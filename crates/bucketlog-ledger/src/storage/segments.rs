@@ -96,6 +96,11 @@ impl SegmentWriter {
     ) -> Result<Self, OpenError> {
         let mut numbers = list_numbered_files(directory)?;
         if numbers.is_empty() {
+            if directory.join(MARKER_NAME).try_exists()? {
+                return Err(
+                    StoreError::Corrupt(format!("every log segment in {} is missing", directory.display())).into()
+                );
+            }
             create_segment(directory, 0, network, LogBounds::default())?;
             numbers.push(0);
         }

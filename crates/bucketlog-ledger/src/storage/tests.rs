@@ -215,3 +215,11 @@ async fn a_log_that_lacks_the_last_entry_of_an_installed_snapshot_continues_afte
         assert_eq!((bounds.purged, bounds.last_index, last_id), (applied_id, index, applied_id));
     }
 }
+
+#[tokio::test]
+async fn voter_without_any_segment_is_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    open_storage(directory.path(), async |storage: Storage| storage.log.mark_voter().await.unwrap()).await.unwrap();
+    fs::remove_file(directory.path().join("raft/log/0")).unwrap();
+    assert!(is_corrupt(&open_storage(directory.path(), async |_: Storage| ()).await));
+}

@@ -448,3 +448,45 @@ fn replace_in_log(data: &Path, old: &[u8], new: &[u8]) {
     }
     fs::write(get_segment_path(data), bytes).unwrap();
 }
+
+/// Restarts all nodes with log segments whose reads fail.
+async fn restart_with_unreadable_logs(cluster: &mut Cluster) {
+    cluster.kill_nodes(&ALL_NODES);
+    for index in ALL_NODES {
+        make_unreadable(&cluster.get_node_directory(index), &get_segment_path(&cluster.configs[index].data_directory));
+    }
+    cluster.start_nodes(&ALL_NODES);
+    let is_waiting = |index: &usize| cluster.read_output(*index).contains("a majority of the nodes lost their data");
+    wait_until("all nodes wait", async || ALL_NODES.iter().all(is_waiting).then_some(())).await;
+}
+
+#[tokio::test]
+async fn nodes_resume_with_their_logs_after_reads_failed_on_all_of_them() {
+    let mut cluster = Cluster::start(5).await;
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress().await;
+    restart_with_unreadable_logs(&mut cluster).await;
+    let files = ALL_NODES.into_iter().flat_map(|index| fs::read_dir(cluster.get_node_directory(index)).unwrap());
+    for file in files.flatten().filter(|file| file.file_name().to_string_lossy().starts_with("unreadable-")) {
+        fs::remove_file(file.path()).unwrap();
+    }
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+#[tokio::test]
+async fn accepted_loss_keeps_the_files_that_were_set_aside() {
+    let mut cluster = Cluster::start(5).await;
+    let get_inode =
+        |path: &std::path::PathBuf| fs::metadata(path).ok().map(|file| std::os::unix::fs::MetadataExt::ino(&file));
+    let directory = cluster.configs[0].data_directory.clone();
+    let segment_inode = get_inode(&get_segment_path(&directory));
+    restart_with_unreadable_logs(&mut cluster).await;
+    cluster.resume_ledger(true).await.unwrap();
+    wait_until("the node has caught up", async || {
+        (cluster.is_ready(0).await && !directory.join("corrupt").exists()).then_some(())
+    })
+    .await;
+    cluster.kill_nodes(&ALL_NODES);
+    assert!(list_files(&directory).iter().any(|path| get_inode(path) == segment_inode));
+}

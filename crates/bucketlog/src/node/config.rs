@@ -90,6 +90,7 @@ pub fn write_node_config(
     provider: Option<ProviderIdentity>,
     settings: Table,
 ) -> Result<()> {
+    let is_ledger_node = provider.is_none();
     let mut table = provider.map_or(Ok(Table::new()), Table::try_from)?;
     table.insert("key_file".into(), KEY_FILE_NAME.into());
     table.insert("network_file".into(), Value::try_from(network_file)?);
@@ -99,5 +100,16 @@ pub fn write_node_config(
     let lines: String = table.iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
     let text = format!("# Relative paths are resolved against this file's directory.\n{lines}");
     create_file(config_file, text.as_bytes(), PUBLIC_MODE)
-        .with_context(|| format!("cannot create {}", config_file.display()))
+        .with_context(|| format!("cannot create {}", config_file.display()))?;
+    let path = get_bootstrap_file(config_file);
+    if is_ledger_node && !path.exists() {
+        let text = b"This node may start a new ledger. It deletes this file when it first joins one.\n";
+        create_file(&path, text, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Returns the [`bucketlog_ledger::LedgerConfig::bootstrap_file`] of the node with `config_file`.
+pub fn get_bootstrap_file(config_file: &Path) -> PathBuf {
+    config_file.with_extension("bootstrap")
 }

@@ -19,7 +19,8 @@ use crate::files::check_public_address;
 /// Runs the ledger node of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.
 pub fn run_ledger_node(config_file: &Path) -> Result<()> {
     prepare_process()?;
-    let NodeSetup { config, key, genesis } = NodeSetup::<LedgerConfig>::load(config_file)?;
+    let NodeSetup { mut config, key, genesis } = NodeSetup::<LedgerConfig>::load(config_file)?;
+    config.bootstrap_file = Some(self::config::get_bootstrap_file(config_file));
     ensure!(
         genesis.ledger_nodes.iter().any(|node| node.key == key.public_key()),
         "the genesis file does not list this node's key {}; check key_file and network_file in {}",

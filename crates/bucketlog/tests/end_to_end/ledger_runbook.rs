@@ -61,3 +61,23 @@ fn a_ledger_that_lost_three_disks_resumes_only_once_the_loss_is_accepted() {
     owner.user.get_stdout(&["ledger", "resume", "--config", &config_file, "--accept-data-loss"], b"");
     check_ledger(&cluster, &owner);
 }
+
+#[test]
+fn ledger_without_its_volumes_starts_no_second_history() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    cluster.kill_all();
+    let (directory, unmounted) =
+        (cluster.cluster.get_node("ledger-0").unwrap().data_directory(), user.get_path("volume"));
+    std::fs::rename(&directory, &unmounted).unwrap();
+    cluster.cluster.spawn_node("ledger-0").unwrap();
+    wait_until("the node reports the loss", || {
+        let log = std::fs::read_to_string(directory.with_file_name("node.log")).unwrap();
+        assert!(!directory.join("raft/log/voter").exists(), "the node votes with an empty log");
+        log.contains("a majority of the nodes lost their data").then_some(())
+    });
+    cluster.kill_all();
+    std::fs::remove_dir_all(&directory).and_then(|()| std::fs::rename(unmounted, directory)).unwrap();
+    cluster.start_all();
+    user.get_json(&["status"]);
+}
