@@ -18,8 +18,8 @@ because a paused process first reads batches that were sent before the pause.
 primary. Proposing around an entry that is over the limits is unsafe: a proposal replaces the stored lost proposal, which is the
 only durable copy of that entry.
 
-**Cost.** While its ledger feed is down, a primary whose oldest acknowledged entry is over the limits proposes nothing for that
-bucket, and its peers take over. No format changed.
+**Cost.** No format changed. Keeping the entry in the queue caused
+[a stall](over-quota-entry-blocks-writes-without-ledger.md), so it now waits on disk.
 
 **Test.** `former_primary_keeps_its_receipt_whatever_its_last_limits_were` and
 `primary_whose_feed_is_behind_keeps_the_entries_of_its_lost_proposal` in the simulator. Without the fix both end with "a receipt

@@ -119,6 +119,9 @@ pub enum Command {
         /// Copy only the archive, and leave all later changes behind in the current bucket
         #[arg(long)]
         roll_back: bool,
+        /// Leave out the archive's damaged blobs
+        #[arg(long)]
+        allow_missing: bool,
         /// Pay for this long, such as 30d, and only for the copied bytes [default: the current bucket's term and plan]
         #[arg(long, value_name = "DURATION", value_parser = crate::commands::market::parse_term)]
         term: Option<u64>,

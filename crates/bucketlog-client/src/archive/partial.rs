@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use bucketlog_proof::file::archive::{
-    ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, FrameReader, LogFrame, RunFrame,
-    is_archive,
+    ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, ArchivedLog, FrameReader, LogFrame,
+    RunFrame, is_archive,
 };
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
 
@@ -160,8 +160,8 @@ impl PartialArchive {
     /// Recomputes the root, syncs the file and renames it.
     pub fn finish(self, trailer: ArchiveTrailer) -> Result<ArchiveSummary, Error> {
         let Self { writer, partial_path, final_path, genesis } = self;
-        let max_size = (!trailer.claims.is_fresh).then_some(writer.log().size());
-        check_replaceable(&final_path, &genesis, writer.log().bucket(), max_size)?;
+        let log = writer.log();
+        check_replaceable(&final_path, &genesis, log.bucket(), Some(log).filter(|_| !trailer.claims.is_fresh))?;
         if writer.log().lost_count() > 0 && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
             return Err(
                 InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
@@ -178,13 +178,13 @@ impl PartialArchive {
     }
 }
 
-/// Checks that replacing `path` loses nothing: it is absent, empty, or an archive of `bucket`. If `max_size` is given,
-/// that archive must also have no more entries.
+/// Checks that replacing `path` loses nothing: it is absent, empty, or an archive of `bucket`. If `salvaged` is given,
+/// that archive must equal it, or end within its co-signed entries.
 pub(super) fn check_replaceable(
     path: &Path,
     genesis: &Genesis,
     bucket: BucketId,
-    max_size: Option<u64>,
+    salvaged: Option<&ArchivedLog>,
 ) -> Result<(), Error> {
     let refuse = |conflict| Error::from(InputError::Destination { path: path.into(), conflict });
     match fs::metadata(path) {
@@ -197,7 +197,12 @@ pub(super) fn check_replaceable(
     let file = File::open(path).map_err(|error| to_file_error(path, error))?;
     let scanner = ArchiveScanner::new(file).map_err(|_| refuse(DestinationConflict::NotArchive))?;
     check_same_bucket(path, &scanner, genesis, bucket)?;
-    if max_size.is_some_and(|size| !Archive::open(path).is_ok_and(|archive| archive.checkpoint().size <= size)) {
+    let is_covered = |log: &ArchivedLog| {
+        Archive::open(path).map(|archive| archive.checkpoint()).is_ok_and(|existing| {
+            existing.size <= log.get_tail_start().unwrap_or(log.size()) || existing.root == log.compute_root_after([])
+        })
+    };
+    if !salvaged.is_none_or(is_covered) {
         return Err(refuse(DestinationConflict::LongerArchive));
     }
     Ok(())

@@ -78,13 +78,18 @@ impl Copies {
                 Err(failure) => failures.push((provider, failure)),
             }
         }
-        found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.checkpoint().round));
-        let highest = found.first().ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?.0.clone();
+        found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.as_ref().map(|item| item.checkpoint().round)));
+        let signed = found.first().and_then(|(verified, _)| verified.clone()).map(VerifiedCheckpoint::into_signed);
+        let checkpoint = signed.as_ref().map_or(Checkpoint::initial(record.bucket), |signed| signed.checkpoint);
         copies.connections.extend(found.into_iter().map(|(_, connection)| connection));
-        Ok((
-            copies,
-            VerifiedHead { policy_hash: None, checkpoint: *highest.checkpoint(), signed: Some(highest.into_signed()) },
-        ))
+        // An empty provider is never taken for an empty bucket.
+        if signed.is_none()
+            && (copies.connections.is_empty() || !copies.read_open_round(checkpoint).await?.has_writes())
+        {
+            failures.extend(copies.connections.iter().map(|(provider, _)| (*provider, describe_empty_copy())));
+            return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
+        }
+        Ok((copies, VerifiedHead { policy_hash: None, checkpoint, signed }))
     }
 
     /// Returns entries of `checkpoint` from `first_sequence` on, from the first copy that has them.
@@ -113,6 +118,7 @@ impl Copies {
         checkpoint: &Checkpoint,
     ) -> Result<Option<Page>, Failure> {
         let (verified, content) = self.call(connection, first_sequence, checkpoint.size - first_sequence).await?;
+        let verified = verified.ok_or_else(describe_empty_copy)?;
         Ok(match content {
             SalvageContent::None => None,
             SalvageContent::Lost(entry) => Some(Page::Lost(entry.verify(&verified, first_sequence)?)),
@@ -126,7 +132,10 @@ impl Copies {
         })
     }
 
-    async fn connect(&self, provider: &ProviderId) -> Result<(SalvageClient<Channel>, VerifiedCheckpoint), Failure> {
+    async fn connect(
+        &self,
+        provider: &ProviderId,
+    ) -> Result<(SalvageClient<Channel>, Option<VerifiedCheckpoint>), Failure> {
         let client = &self.bucket.client;
         let address = client.get_provider_address(provider).await.map_err(to_unreachable)?;
         let identity = TlsIdentity::new(&self.bucket.key, *client.network_id());
@@ -140,16 +149,15 @@ impl Copies {
         connection: &SalvageClient<Channel>,
         first_sequence: u64,
         max_count: u64,
-    ) -> Result<(VerifiedCheckpoint, SalvageContent), Failure> {
+    ) -> Result<(Option<VerifiedCheckpoint>, SalvageContent), Failure> {
         let (client, bucket, mut connection) = (&self.bucket.client, self.bucket.id(), connection.clone());
         let data = bucketlog_rpc::encode_bytes(&FetchRequest { bucket, first_sequence, max_count });
         let duration = client.shared().config.read_timeout * if max_count > 0 { PAGE_TIMEOUT_FACTOR } else { 1 };
         let response = timeout(duration, connection.read(Payload { data })).await.map_err(to_unreachable)?;
         let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
         let SalvageResponse { checkpoint, content } = decode(&payload.data)?;
-        // An empty provider is never taken for an empty bucket.
-        let signed = checkpoint.ok_or(VerifyError::Malformed { format: "copy", reason: "it is empty".into() })?;
-        Ok((self.verify_checkpoint(signed).await?, content))
+        let Some(signed) = checkpoint else { return Ok((None, content)) };
+        Ok((Some(self.verify_checkpoint(signed).await?), content))
     }
 
     async fn verify_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Failure> {
@@ -171,4 +179,8 @@ impl Copies {
 
 fn to_unreachable(error: impl ToString) -> Failure {
     Failure::Unreachable(error.to_string())
+}
+
+fn describe_empty_copy() -> Failure {
+    VerifyError::Malformed { format: "copy", reason: "it is empty".into() }.into()
 }

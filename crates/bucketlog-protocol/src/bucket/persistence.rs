@@ -64,6 +64,7 @@ impl Bucket {
             ballot_sequence: 0,
             queue: Default::default(),
             lost_proposal: None,
+            has_deferred_entries: false,
             leadership: Default::default(),
 
             early_proposals: Vec::new(),

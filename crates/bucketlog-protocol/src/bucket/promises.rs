@@ -38,8 +38,20 @@ impl Bucket {
         Ok(())
     }
 
+    /// Has the limits judge the deferred entries again.
+    pub(super) fn restore_deferred_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        match self.lost_proposal.filter(|_| std::mem::take(&mut self.has_deferred_entries)) {
+            Some(staged) => self.restore_lost_proposal(context, staged),
+            None => Ok(()),
+        }
+    }
+
     /// Lets storage discard the lost proposal once each of its entries is saved or invalid.
     pub(super) fn release_lost_proposal(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        if self.has_deferred_entries && self.is_active() && !context.has_current_limits() {
+            return Ok(());
+        }
+        self.restore_deferred_entries(context)?;
         if self.lost_proposal.take_if(|_| !self.queue.iter().any(|(_, queued)| queued.is_promised)).is_some() {
             self.write_change(context, Change::PENDING_ONLY)?;
         }

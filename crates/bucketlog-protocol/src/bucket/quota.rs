@@ -46,6 +46,7 @@ impl Bucket {
     pub fn set_limits(&mut self, context: &mut Context<impl Storage>, limits: Limits) -> Result<(), StorageError> {
         if self.info.limits.replace(limits) != Some(limits) {
             self.write_change(context, Change::INFO_AND_PENDING)?;
+            self.restore_deferred_entries(context)?;
         }
         Ok(())
     }
@@ -66,7 +67,7 @@ impl Bucket {
     /// Refuses the queued entries that a round could not contain even alone, such as the loser of a race for the last
     /// of the quota. The latest checkpoint proves this to the holder of a receipt.
     ///
-    /// An entry with a receipt stays while the feed may lack a purchase that admits it.
+    /// An entry with a receipt stays on disk while the feed may lack a purchase that admits it.
     pub(super) fn refuse_entries_over_limits(&mut self, context: &mut Context<impl Storage>) {
         let allowance = self.get_round_allowance(context.get_ledger_time_ms());
         if { allowance }.add_entries(EntryKind::Blob, self.queue.len() as u64, self.queue.byte_count() as u64).is_ok()
@@ -76,9 +77,7 @@ impl Bucket {
         }
         self.queue.retain(|_, queued| {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
-            if queued.is_promised && !context.has_current_limits() {
-                return true;
-            }
+            self.has_deferred_entries |= queued.is_promised && !context.has_current_limits();
             queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
             false
         });

@@ -19,10 +19,12 @@ pub async fn import_archive(
     context: &Context,
     path: &Path,
     options: ImportOptions,
+    allows_damage: bool,
     request: RequestOptions,
 ) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     let ArchiveSession { archive, phrase, .. } = open_archive(context, path)?;
+    let archive = if allows_damage { archive.allow_damage() } else { archive };
     let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
     let owner = keys.signing_key().public_key();
     ensure!(summary.owner == owner, "only the bucket's owner, key {:.12}, can import its archive", summary.owner);

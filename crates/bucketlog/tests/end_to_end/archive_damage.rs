@@ -64,3 +64,16 @@ fn each_damaged_blob_leaves_other_files_readable_and_no_listing_silently_wrong()
         user.assert_failure(&["verify", "damaged.archive"], b"", 3, "blob hash mismatch");
     }
 }
+
+#[test]
+fn import_skips_a_damaged_blob_only_on_request() {
+    let (cluster, other_cluster) = (TestCluster::start_minimal(), TestCluster::start_minimal());
+    let mut user = cluster.create_owner().user;
+    let [_, contents] = put_files(&user, ["damaged", "intact"]);
+    damage_entry(&user, export_entries(&user).iter().find(|entry| entry.blob.len() > contents.len()).unwrap());
+    user.network_file = Some(other_cluster.cluster.network_file());
+    user.assert_failure(&["import", "damaged.archive"], b"", 3, "blob hash mismatch");
+    user.get_json(&["import", "damaged.archive", "--allow-missing"]);
+    assert!(user.get_stdout(&["get", "intact", "-"], b"") == contents);
+    assert!(!user.run_command(&["get", "damaged", "-"], b"").status.success());
+}

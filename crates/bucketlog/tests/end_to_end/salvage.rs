@@ -136,11 +136,20 @@ fn wait_for_gap(user: &User, expected: &str) {
 
 #[test]
 fn lone_primary_yields_the_write_that_was_saved_just_before_its_crash() {
+    check_salvage_of_last_write(1);
+}
+
+#[test]
+fn lone_primary_yields_the_first_round_without_any_checkpoint() {
+    check_salvage_of_last_write(0);
+}
+
+fn check_salvage_of_last_write(sequence: u64) {
     let cluster = TestCluster::start_minimal();
     let Owner { user, phrase, primaries } = cluster.create_owner();
-    user.append_blob(b"first");
+    (0..sequence).for_each(|_| _ = user.append_blob(b"first"));
     let mut device = cluster.recover_user(&phrase);
-    device.read_blob(0);
+    device.get_json(&["head"]);
     user.append_blob(b"last");
     primaries.iter().for_each(|provider| cluster.cluster.signal_node(provider, Signal::KILL).unwrap());
     primaries.iter().for_each(|provider| cluster.kill_node(provider));
@@ -149,7 +158,7 @@ fn lone_primary_yields_the_write_that_was_saved_just_before_its_crash() {
         wait_for_salvage(&device, provider);
         cluster.kill_node(provider);
         device.get_json(&["verify", provider]);
-        device.run_command(&["read", "1", "--archive", provider], b"").stdout == b"last"
+        device.run_command(&["read", &sequence.to_string(), "--archive", provider], b"").stdout == b"last"
     };
     let archives: Vec<_> = primaries.iter().filter(has_last_write).collect();
     assert!(archives.len() >= 2, "two primaries signed for the write, and {} yield it", archives.len());
@@ -157,7 +166,7 @@ fn lone_primary_yields_the_write_that_was_saved_just_before_its_crash() {
     let other_cluster = TestCluster::start_minimal();
     device.network_file = Some(other_cluster.cluster.network_file());
     device.get_json(&["import", archives[0]]);
-    assert_eq!(device.read_blob(1), b"last");
+    assert_eq!(device.read_blob(sequence), b"last");
 }
 
 #[test]
@@ -263,4 +272,28 @@ fn damaged_policy_entry_is_rebuilt_so_that_a_guests_compaction_stays_valid() {
     cluster.cluster.spawn_node(&primaries[0]).unwrap();
     assert_eq!(wait_for_salvage(&user, "rest.archive")["lost_count"], 0);
     assert!(user.get_stdout(&["get", "file", "-", "--archive", "rest.archive"], b"") == contents);
+}
+
+#[test]
+fn salvage_with_an_unconfirmed_entry_replaces_no_archive_that_has_a_saved_one_there() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    append_blobs(&user);
+    let device = cluster.recover_user(&phrase);
+    let owner = Keys::derive(&phrase.parse().unwrap()).signing_key().clone();
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        primaries[1..].iter().for_each(|provider| cluster.pause_node(provider));
+        tokio::time::timeout(std::time::Duration::from_secs(8), bucket.append("never saved")).await.unwrap_err();
+    });
+    primaries.iter().for_each(|provider| cluster.kill_node(provider));
+    primaries[1..].iter().for_each(|provider| block_on(cluster.cluster.start_node(provider)).unwrap());
+    let (sequence, path) = (user.append_blob(b"saved").to_string(), user.get_path("backup.archive"));
+    let file = path.to_str().unwrap();
+    user.get_json(&["export", file]);
+    cluster.kill_all();
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+    wait_for_salvage(&device, "other.archive");
+    device.assert_failure(&["export", file, "--salvage", "--timeout", "5s"], b"", 1, "may hold entries");
+    assert_eq!(user.get_stdout(&["read", &sequence, "--archive", file], b""), b"saved");
 }

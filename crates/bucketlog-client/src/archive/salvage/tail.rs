@@ -7,6 +7,7 @@ use bucketlog_proof::entry::build_entry_tree;
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::mmr::check_root;
+use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::salvage::{PendingRequest, PendingResponse};
 use bucketlog_proof::{
     Canonical, Checkpoint, Deletion, Digest, DirectVerifier, Entry, EntryHeader, EntryKind, Horizon, NetworkId, Policy,
@@ -78,6 +79,10 @@ impl Copies {
             let data = encode_bytes(&PendingRequest { bucket: self.bucket.id(), candidate_index });
             let response =
                 timeout(duration, connection.read_pending(Payload { data })).await.map_err(to_unreachable)?;
+            // An owner cannot make the operator of its last copy upgrade.
+            if response.as_ref().is_err_and(|status| status.code() == bucketlog_rpc::Status::unimplemented("").code()) {
+                break;
+            }
             let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
             if responses.push_mut(decode(&payload.data)?).candidate.is_none() {
                 break;
@@ -174,7 +179,14 @@ impl AppendRules {
                     (Policy::from_blob(blob).unwrap_or_default(), header.get_policy_version());
                 self.apply_header(header);
             }
-            WrittenEntry::Other(header) => self.apply_header(header),
+            WrittenEntry::Other(header) => {
+                // A saved entry proves its writer's access, also after a lost one.
+                let access = if header.kind == EntryKind::Delete { KeyAccess::Delete } else { KeyAccess::Write };
+                if header.kind != EntryKind::Collapse && !self.policy.may_append(&self.owner, header) {
+                    self.policy.set_access(header.writer, Some(access));
+                }
+                self.apply_header(header);
+            }
         }
     }
 
@@ -235,5 +247,12 @@ mod tests {
         for (index, (entry, expected)) in cases.iter().enumerate() {
             assert_eq!(rules.admit_entry(entry), *expected, "case {index}");
         }
+
+        let last = create_blob(guest, 10);
+        rules.new_ids.insert(last.header.id());
+        rules.apply_entry(WrittenEntry::Lost);
+        assert!(!rules.admit_entry(&last));
+        rules.apply_entry(WrittenEntry::Other(&create_blob(guest, 9).header));
+        assert!(rules.admit_entry(&last));
     }
 }

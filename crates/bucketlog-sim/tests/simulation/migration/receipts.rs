@@ -149,8 +149,22 @@ fn primary_whose_feed_is_behind_keeps_the_entries_of_its_lost_proposal() {
     let candidate = script.propose_at(A);
     script.set_feed_state(&[A], OUTDATED_LIMITS, true);
     script.save_entry_at(B);
+    script.set_feed_state(&[X, B], OUTDATED_LIMITS, true);
     script.run_for(5 * SECOND_US);
-    script.set_feed_state(&[A], UNLIMITED, false);
+    // The kept entry must not block the others, although no ledger can decide between two proposals.
+    script.heal_network();
+    script.run_for(5 * SECOND_US);
+    script.ledger.is_available = false;
+    for _ in 0..8 {
+        script.run_for(30 * SECOND_US);
+        let bucket = script.bucket;
+        let entry = script.create_delete_entry(bucket, 0..1);
+        let request_index = script.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+        assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
+    }
+    assert_eq!(script.find_candidate(&candidate), None);
+    script.ledger.is_available = true;
+    script.set_feed_state(&[X, A, B], UNLIMITED, false);
     script.check_final_state();
     assert!(script.find_candidate(&candidate).is_some());
 }
