@@ -40,7 +40,9 @@ impl Bucket {
 
     /// Has the limits judge the deferred entries again.
     pub(super) fn restore_deferred_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        match self.lost_proposal.filter(|_| std::mem::take(&mut self.has_deferred_entries)) {
+        // The entries of an unfinished proposal reach `lost_proposal` only when it loses.
+        let is_due = !self.is_proposing() && std::mem::take(&mut self.has_deferred_entries);
+        match self.lost_proposal.filter(|_| is_due) {
             Some(staged) => self.restore_lost_proposal(context, staged),
             None => Ok(()),
         }

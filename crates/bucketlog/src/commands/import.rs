@@ -61,7 +61,7 @@ pub async fn import_archive(
     (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
     (json["cost"], json["ungranted_keys"]) = (json!(imported.cost), json!(imported.ungranted_keys));
-    let (size, later_count, cost) = (summary.checkpoint.size, imported.later_count, imported.cost);
+    let (size, later_count, cost) = (archive.checkpoint().size, imported.later_count, imported.cost);
     let mut text = format!(
         "{summary}\nImported {size} entries, and {later_count} later ones.\n{text}\nPaid for the plan and term: {cost} \
          credits\nThis profile now uses the new bucket."

@@ -219,9 +219,12 @@ fn schedule_11_write_loses_the_last_of_the_quota_and_is_disputed_after_a_purchas
     fixture.bucket.record().primaries.0[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
     fixture.runtime.block_on(fixture.bucket.append(vec![0; QUOTA_BYTES - 1])).unwrap();
     fixture.cluster.start_all();
-    // The receipt's signer has dropped the entry once it has the winning round.
     let signer = fixture.bucket.pin_provider(disputes[0].receipt.proposal.proposer).unwrap();
     fixture.runtime.block_on(signer.read(0)).unwrap();
+    wait_until("the receipt's signer has dropped the entry", || {
+        let metrics = fixture.cluster.fetch_page(&disputes[0].receipt.proposal.proposer.to_string(), "/metrics");
+        metrics.contains("pending_buckets 0\n").then_some(())
+    });
     let plan = fixture.client.genesis().market.initial_plan;
     let purchase = Purchase {
         buckets: vec![fixture.bucket.id()],

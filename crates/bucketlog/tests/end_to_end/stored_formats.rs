@@ -1,7 +1,7 @@
 //! Opens ledger data, provider data, a profile and an archive that an earlier build wrote.
 //!
-//! A failure here means that a change cannot read existing data. Before the first release, replace the fixture with
-//! `cargo test -p bucketlog --test end_to_end generate_fixture -- --ignored`. Its keys protect nothing.
+//! A failure here means that a change cannot read existing data. Each fixture was written by a release's
+//! program through `generate_fixture`, and is never replaced. Their keys protect nothing.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{EXECUTABLE, User, block_on};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/stored-formats.tar.gz");
+const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 /// The stored data contains the nodes' addresses. No other cluster uses this loopback address, so its ports are free.
 const NODE_IP: &str = "127.66.76.1";
 const TERM_MS: u64 = 3000 * 24 * 60 * 60 * 1000;
@@ -70,14 +70,27 @@ fn get_state(user: &User) -> Value {
 
 #[test]
 fn stored_ledger_providers_profile_and_archive_open() {
+    check_fixture("stored-formats.tar.gz", 1);
+}
+
+#[test]
+fn stored_data_of_version_2_opens() {
+    check_fixture("stored-formats-2.tar.gz", 0);
+}
+
+/// `key_entry_count` is the number of key entries that the next blob needs before it.
+fn check_fixture(name: &str, key_entry_count: u64) {
     let user = create_user();
-    run_tar(user.home.path(), &["-xzf", FIXTURE]);
+    run_tar(user.home.path(), &["-xzf", &format!("{DATA_DIRECTORY}/{name}")]);
     let expected: Value = serde_json::from_slice(&fs::read(user.get_path("expected.json")).unwrap()).unwrap();
 
     assert_eq!(user.get_json(&["verify", "bucket.archive"])["root"], expected["head"]["root"]);
     assert_eq!(user.get_stdout(&["read", "0", "--archive", "bucket.archive"], b""), BLOB);
     assert_eq!(user.get_stdout(&["get", "kept", "-", "--archive", "bucket.archive"], b""), FILE_CONTENTS);
 
+    let cluster = RunningCluster::start(&user);
+    assert_eq!(get_state(&user), expected);
+    drop(cluster);
     let _cluster = RunningCluster::start(&user);
     assert_eq!(get_state(&user), expected);
     for provider in expected["head"]["providers"].as_array().unwrap() {
@@ -85,12 +98,11 @@ fn stored_ledger_providers_profile_and_archive_open() {
     }
     assert_eq!(user.get_stdout(&["get", "kept", "-"], b""), FILE_CONTENTS);
     user.get_stdout(&["verify", "-"], &user.get_stdout(&["continuity"], b""));
-    // The bucket is shared, so a key entry precedes the blob.
-    assert_eq!(user.append_blob(b"new blob") - 1, expected["head"]["size"]);
+    assert_eq!(user.append_blob(b"new blob") - key_entry_count, expected["head"]["size"]);
 }
 
 #[test]
-#[ignore = "replaces the committed fixture"]
+#[ignore = "writes the fixture of a new release"]
 fn generate_fixture() {
     let user = create_user();
     let mut options = ClusterOptions { provider_count: 4, ledger_node_count: 1, ..ClusterOptions::default() };
@@ -120,6 +132,16 @@ fn generate_fixture() {
     fs::write(user.get_path("expected.json"), get_state(&user).to_string()).unwrap();
     drop(cluster);
 
-    let options = ["--sparse", "--owner=0", "--group=0", "--exclude=node.log", "--exclude=node.pid", "-czf", FIXTURE];
+    let path = format!("{DATA_DIRECTORY}/stored-formats-new.tar.gz");
+    let options = [
+        "--sparse",
+        "--owner=0",
+        "--group=0",
+        "--exclude=node.log",
+        "--exclude=node.pid",
+        "--exclude=*.bootstrap",
+        "-czf",
+        &path,
+    ];
     run_tar(user.home.path(), &[&options[..], &["cluster", ".local", "bucket.archive", "expected.json"]].concat());
 }
