@@ -140,8 +140,7 @@ impl Client {
         let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
-        let log =
-            ImportedLog { archive: archive.clone(), extension: extension.map(|item| item.replacer.source.clone()) };
+        let log = ImportedLog::open(archive, extension.map(|item| item.replacer.source.clone())).await?;
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {

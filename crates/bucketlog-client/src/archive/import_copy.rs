@@ -1,11 +1,14 @@
 //! Appends entries to an import's bucket, each at its original sequence number.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ROUND_BYTES};
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{
-    Checkpoint, Deletion, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry, WriteId, encode,
+    Checkpoint, Collapse, Deletion, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry, WriteId,
+    encode,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
@@ -13,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Archive, run_blocking};
 use crate::replacement::extract_grants;
-use crate::{Bucket, EntryStream, Error, LogEntry, UnavailableCause};
+use crate::{Bucket, EntryStream, Error, LogEntry, Refusal, UnavailableCause};
 
 /// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
 /// of entries that follow in the archive, so an unfinished import is recognizable.
@@ -34,6 +37,8 @@ pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
 pub(super) struct ImportedLog {
     pub archive: Archive,
     pub extension: Option<Bucket>,
+    /// The runs of the archive's collapse entries, ascending. A resumed export can still hold their deleted blobs.
+    collapsed_ranges: Arc<[Range<u64>]>,
 }
 
 /// Copies an [`ImportedLog`] to one bucket.
@@ -50,10 +55,37 @@ pub(super) struct Copier {
 }
 
 impl ImportedLog {
+    /// Reads the whole archive.
+    pub async fn open(archive: &Archive, extension: Option<Bucket>) -> Result<Self, Error> {
+        let (mut entries, mut ranges) = (archive.read_range(..), Vec::new());
+        loop {
+            match entries.try_next().await {
+                Ok(None) => break,
+                Ok(Some(entry)) if entry.header.kind == EntryKind::Collapse => {
+                    let runs = Collapse::from_blob(&entry.blob).into_iter().flat_map(|collapse| collapse.runs);
+                    ranges.extend(runs.map(|run| run.sequences));
+                }
+                Ok(Some(_)) => {}
+                Err(Error::EntryLost { sequence }) => entries = archive.read_range(sequence + 1..),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self { archive: archive.clone(), extension, collapsed_ranges: merge_ranges(ranges).into() })
+    }
+
     /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
     pub fn read_range(&self, range: Range<u64>) -> EntryStream {
         let archive_size = self.archive.checkpoint().size;
+        let ranges = self.collapsed_ranges.clone();
+        let remove_collapsed = move |entry: LogEntry| {
+            let run = ranges.get(ranges.partition_point(|run| run.end <= entry.sequence));
+            match run.is_some_and(|run| run.contains(&entry.sequence)) {
+                true => build_placeholder(entry.sequence, Deletion::default().to_blob(), entry.checkpoint),
+                false => entry,
+            }
+        };
         let archived = read_archived_entries(&self.archive, range.start..range.end.min(archive_size));
+        let archived = archived.map_ok(remove_collapsed).boxed();
         match self.extension.as_ref().filter(|_| range.end > range.start.max(archive_size)) {
             Some(bucket) => {
                 archived.chain(read_bucket_entries(bucket, range.start.max(archive_size)..range.end)).boxed()
@@ -164,7 +196,7 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
     if size == 0 || state.is_unfinished_import && !ends_with_device_write(bucket, size).await? {
         return Ok(state.is_unfinished_import);
     }
-    match get_remaining_count(bucket.read_header(0).await?.write_id) {
+    match get_remaining_count(read_header(bucket, 0).await?.write_id) {
         None | Some(0) => Ok(false),
         Some(last_sequence) if last_sequence >= size => Ok(true),
         Some(last_sequence) => {
@@ -177,7 +209,7 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
 /// Returns true if the last blob among the `size` entries of `bucket` is followed only by policies, and is not imported.
 pub(super) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result<bool, Error> {
     for sequence in (0..size).rev() {
-        let EntryHeader { kind, write_id, .. } = bucket.read_header(sequence).await?;
+        let EntryHeader { kind, write_id, .. } = read_header(bucket, sequence).await?;
         if kind != EntryKind::Policy {
             let is_imported = get_remaining_count(write_id).is_some() || write_id.get_time_us() < MAX_IMPORTED_TIME_US;
             return Ok(kind == EntryKind::Blob && !is_imported);
@@ -189,7 +221,15 @@ pub(super) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result
 /// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.
 pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive) -> Result<bool, Error> {
     let source = archive.checkpoint();
-    Ok(source.size > 0 && bucket.read_header(0).await?.write_id == derive_write_id(&source, 0))
+    Ok(source.size > 0 && read_header(bucket, 0).await?.write_id == derive_write_id(&source, 0))
+}
+
+/// Like [`Bucket::read_header`], which needs no intact blob, but returns zeros for a collapsed entry, which has no proof.
+async fn read_header(bucket: &Bucket, sequence: u64) -> Result<EntryHeader, Error> {
+    match bucket.read_header(sequence).await {
+        Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => Ok(bucket.read(sequence).await?.header),
+        result => result,
+    }
 }
 
 pub(super) async fn has_only_policies(entries: EntryStream) -> Result<bool, Error> {

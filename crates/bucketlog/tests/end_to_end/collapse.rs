@@ -75,6 +75,29 @@ fn collapsed_bucket_is_read_audited_copied_moved_and_exported() {
     });
 }
 
+#[test]
+fn import_of_a_resumed_export_keeps_a_deletion_that_only_a_collapse_entry_records() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.provider_settings.insert("dispute_retention".into(), "2s".into());
+    let (cluster, directory) = (TestCluster::start_with(options), tempfile::tempdir().unwrap());
+    block_on(async {
+        let (client, owner, path) = (create_client(&cluster), SigningKey::generate(), directory.path().join("archive"));
+        let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+        bucket.append_batch((0..=100).map(|index| vec![index; 500].into()).collect()).await.unwrap();
+        bucket.export_archive(&path, Default::default(), |_| ()).await.unwrap();
+        std::fs::rename(&path, path.with_extension("partial")).unwrap();
+        let delete_sequence = bucket.delete(Some(0..100)).await.unwrap()[0].sequence;
+        while bucket.read(delete_sequence).await.unwrap().collapsed_run.is_none() {
+            add_collapsed_run(&bucket).await;
+        }
+        bucket.export_archive(&path, Default::default(), |_| ()).await.unwrap();
+        let archive = Archive::open(&path).unwrap();
+        assert_eq!(archive.read(0).await.unwrap().blob.len(), 500);
+        let imported = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
+        assert_eq!(imported.bucket.head().await.unwrap().checkpoint.live_byte_count, 500);
+    });
+}
+
 /// Appends and deletes until `is_done`, and returns the live blobs by sequence number.
 async fn churn_bucket(bucket: &Bucket, seed: u64, is_done: &AtomicBool) -> BTreeMap<u64, Vec<u8>> {
     let (mut random, mut live) = (StdRng::seed_from_u64(seed), BTreeMap::new());

@@ -84,3 +84,24 @@ fn no_request_or_switch_restores_a_revoked_manager() {
     user.get_json(&["switch", "--bucket-index", "0"]);
     assert!(user.get_json(&["manager"])["delegation"].is_null());
 }
+
+#[test]
+fn import_selects_providers_that_can_hold_the_quota() {
+    let cluster = super::start_large_cluster();
+    let Owner { user, mut primaries, .. } = cluster.create_owner();
+    user.append_blob(b"note");
+    user.get_json(&["fund", "--quota", "200GiB"]);
+    user.get_json(&["export", "archive"]);
+    for provider in crate::migration::list_other_providers(&user, &primaries) {
+        let config = cluster.cluster.get_node(&provider).unwrap().config_file();
+        let key = config.with_file_name("operator.key");
+        let offer =
+            "provider offer --storage-price 0.001 --write-price 0.001 --capacity 150GiB --region test".split(' ');
+        let options = ["--config", config.to_str().unwrap(), "--operator-key", key.to_str().unwrap()];
+        user.get_json(&Vec::from_iter(offer.chain(options)));
+    }
+    let mut selected: [String; 3] =
+        serde_json::from_value(user.get_json(&["import", "archive"])["providers"].take()).unwrap();
+    [&mut selected, &mut primaries].into_iter().for_each(|providers| providers.sort());
+    assert_eq!(selected, primaries);
+}

@@ -74,3 +74,23 @@ fn intact_archive_fills_the_gaps_of_a_salvaged_one_and_keeps_later_writes() {
     assert_eq!(user.read_blob(later_sequence), b"later");
     user.assert_failure(&["import", "salvaged"], b"", 1, "that the archive lacks");
 }
+
+#[test]
+fn receipts_of_a_replaced_bucket_stay_listed() {
+    let cluster = start_large_cluster();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let list_receipts = || user.get_json(&["receipts", "--timeout", "1s"])["receipts"].take();
+    // The third primary issues a receipt only until it notices that its peers are silent.
+    let receipts = wait_until("an unsaved write has a receipt", || {
+        primaries.iter().for_each(|name| cluster.cluster.signal_node(name, bucketlog::cluster::Signal::CONT).unwrap());
+        user.append_blob(&generate_bytes(10));
+        user.get_json(&["export", "archive"]);
+        let running_index = rand::random_range(0..3);
+        (0..3).filter(|index| *index != running_index).for_each(|index| cluster.pause_node(&primaries[index]));
+        user.run_command(&["append", "-", "--timeout", "2s"], &generate_bytes(10));
+        Some(list_receipts()).filter(|receipts| !receipts[0].is_null())
+    });
+    let destination = list_other_providers(&user, &primaries).join(",");
+    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination]);
+    assert_eq!(list_receipts(), receipts);
+}
