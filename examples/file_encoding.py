@@ -51,7 +51,7 @@ STRUCTURES = {
 
 # Each variant has its tag and the type of its value. `Record` lists only the variants that a valid file can contain.
 ENUMERATIONS: dict[str, dict[str, tuple[int, str | None]]] = {
-    "EntryKind": {"blob": (0, None), "policy": (1, None), "delete": (2, None)},
+    "EntryKind": {"blob": (0, None), "policy": (1, None), "delete": (2, None), "collapse": (3, None)},
     "Record": {"bucket": (1, "BucketRecord"), "anchor": (3, "AnchorRecord"), "verdict": (6, "Verdict")},
     "Fault": {
         "lapsed_receipt": (0, "LapsedReceipt"),

@@ -108,6 +108,11 @@ class AgreementTest(unittest.TestCase):
             with self.subTest(key=key, signature=signature):
                 self.assertEqual(is_valid_signature(key, signature), expected == "true")
 
+    def test_verifier_knows_every_documented_entry_kind(self) -> None:
+        (line,) = re.findall(r"^EntryKind .*", (REPOSITORY / "docs/formats.md").read_text(), re.MULTILINE)
+        expected = {name: (int(tag), None) for tag, name in re.findall(r"(\d+) (\w+)", line)}
+        self.assertEqual(ENUMERATIONS["EntryKind"], expected)
+
     def test_verifiers_agree_on_valid_and_altered_files(self) -> None:
         paths = sorted(path for path in DATA_DIRECTORY.glob("*.json") if path.name != "network.json")
         self.assertGreaterEqual(len(paths), 7)

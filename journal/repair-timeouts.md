@@ -12,7 +12,7 @@ found by reading, and each was then reproduced by a test. Whether they explain a
 | The destination of such a repair asked its sources for the tail every 100 ms. | By calculation, 20,000 fetches a second with all slots taken | `repair_that_cannot_be_sealed_polls_rarely_*` |
 | A destination that posts heartbeats and copies nothing was never replaced. | Two copies for 24 hours | `repair_replaces_a_destination_that_posts_heartbeats_and_never_copies` |
 | A destination that reported a complete copy and never confirmed it counted as joining for good, and a joining primary cannot be challenged. | It was paid for a bucket that it need not store, and the old primaries were never released. | `repair_replaces_a_destination_that_never_confirms_its_copy` |
-| A term that expired before the release challenge started cancelled the challenge. | The old primaries were never released, so the bucket could not be closed. | `expired_bucket_releases_its_former_primaries_without_a_challenge` |
+| A term that expired before the release challenge started cancelled the challenge. | The old primaries were never released, so the bucket could not be closed. | `former_primaries_of_an_unpaid_bucket_wait_for_proof_or_closure` |
 
 The suspects that came first were not causes. A source that drops blobs or serves wrong ones is replaced by another within
 the attempt, and an evicted destination is noticed at the ledger's next check.

@@ -10,7 +10,8 @@ use bucketlog_store::{ScrubCursor, Store};
 
 pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
-pub(crate) const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
+pub(crate) const AGE_MARKS_KEY: &str = "1/age-marks";
+const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
 pub(crate) const LOSSES_KEY: &str = "2/losses";
 pub(crate) const REPLAYED_BUCKETS_KEY: &str = "2/replayed-buckets";
 pub(crate) const UNCLAIMED_KEY: &str = "2/unclaimed-position";
@@ -111,6 +112,15 @@ pub(crate) fn load_scrub_cursor(store: &Store) -> Result<ScrubCursor, StorageErr
 
 pub(crate) fn save_scrub_cursor(store: &Store, cursor: &ScrubCursor) -> Result<(), StorageError> {
     write_changes(store, &[(SCRUB_CURSOR_KEY.to_owned(), Some(encode(cursor)))]).map(drop)
+}
+
+/// Returns the fetch gate's journal positions, each after its age in milliseconds when it was saved.
+pub(crate) fn load_age_marks(store: &Store) -> Result<Vec<(u32, u64)>, StorageError> {
+    Ok(load_value(store, AGE_MARKS_KEY)?.unwrap_or_default())
+}
+
+pub(crate) fn save_age_marks(store: &Store, marks: &[(u32, u64)]) -> Result<(), StorageError> {
+    write_changes(store, &[(AGE_MARKS_KEY.to_owned(), Some(encode(&marks)))]).map(drop)
 }
 
 fn write_changes(store: &Store, changes: &[(String, Option<Vec<u8>>)]) -> Result<JournalSequence, StorageError> {

@@ -15,7 +15,7 @@ use crate::Bucket;
 
 /// How long a request is repeated before the primary has failed. It covers a restart.
 const RETRY_PERIOD: Duration = Duration::from_secs(4);
-/// In a mostly deleted bucket, a check ends after this many times the requests that it would otherwise need.
+/// Positions are drawn from deleted bytes too. After this many times the usual requests, every entry is read instead.
 const MAX_REQUEST_FACTOR: u32 = 8;
 /// The positions of a failed request are challenged in groups of the size that the ledger runs at once.
 const STAGE_LENGTH: usize = 16;
@@ -29,6 +29,8 @@ pub(super) struct DirectCheck<'a> {
     checkpoint: &'a SignedCheckpoint,
     scope: AuditScope,
     request_count: u32,
+    /// The seed of the next request for samples. It changes only after an answer, so a primary cannot skip positions.
+    seed: Digest,
     /// The end of the entries that a full check has verified.
     byte_offset: u64,
 }
@@ -47,24 +49,34 @@ impl<'a> DirectCheck<'a> {
         checkpoint: &'a SignedCheckpoint,
         scope: AuditScope,
     ) -> Self {
-        Self { provider, verified_count: 0, bucket, primaries, checkpoint, scope, request_count: 0, byte_offset: 0 }
+        Self {
+            provider,
+            verified_count: 0,
+            bucket,
+            primaries,
+            checkpoint,
+            scope,
+            request_count: 0,
+            seed: Digest(generate_bytes()),
+            byte_offset: 0,
+        }
     }
 
     /// After a failure, a further call continues where this one stopped.
     pub async fn run_to_end(&mut self) -> Result<(), CheckFailure> {
-        match self.scope {
-            AuditScope::Samples { count } => {
-                let max_request_count = count.div_ceil(MAX_SAMPLE_COUNT.into()).saturating_mul(MAX_REQUEST_FACTOR);
-                while self.verified_count < count.into() && self.request_count < max_request_count {
-                    self.verified_count += self.check_samples().await?;
-                    self.request_count += 1;
-                }
+        if let AuditScope::Samples { count } = self.scope {
+            let max_request_count = count.div_ceil(MAX_SAMPLE_COUNT.into()).saturating_mul(MAX_REQUEST_FACTOR);
+            while self.verified_count < count.into() && self.request_count < max_request_count {
+                self.verified_count += self.check_samples().await?;
+                (self.request_count, self.seed) = (self.request_count + 1, Digest(generate_bytes()));
             }
-            AuditScope::Full => {
-                while self.verified_count < self.checkpoint.checkpoint.size {
-                    self.check_next_entries().await?;
-                }
+            if self.verified_count >= count.into() {
+                return Ok(());
             }
+            (self.scope, self.verified_count) = (AuditScope::Full, 0);
+        }
+        while self.verified_count < self.checkpoint.checkpoint.size {
+            self.check_next_entries().await?;
         }
         Ok(())
     }
@@ -74,7 +86,7 @@ impl<'a> DirectCheck<'a> {
         let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
         let request =
             ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0, vote: None };
-        let challenge = Challenge { request, primaries: self.primaries, seed: Digest(generate_bytes()) };
+        let challenge = Challenge { request, primaries: self.primaries, seed: self.seed };
         let request_samples = || async {
             let answer = self.bucket.run_task_once(Task::Sample(Box::new(challenge.clone())), provider).await?;
             let Answer::Samples(count) = answer else { unreachable!("the task asks for samples") };
@@ -108,7 +120,10 @@ impl<'a> DirectCheck<'a> {
         let cause = match result {
             Ok(entries) => {
                 self.verified_count += entries.len() as u64;
-                self.byte_offset += entries.iter().map(|entry| u64::from(entry.header.blob_length)).sum::<u64>();
+                self.byte_offset = entries.iter().fold(self.byte_offset, |offset, entry| match &entry.collapsed_run {
+                    Some(run) => run.bounds.bytes.end,
+                    None => offset + u64::from(entry.header.blob_length),
+                });
                 return Ok(());
             }
             Err(cause) => cause,

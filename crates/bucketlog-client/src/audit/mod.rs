@@ -15,7 +15,7 @@ use crate::{Bucket, Error, Failure, UnavailableCause};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AuditScope {
     /// At least this many random live bytes. A loss of the fraction `f` is missed with probability `(1 - f)^count`.
-    /// In a bucket that is mostly deleted, the audit may end with fewer.
+    /// If too few of a bucket's bytes are live for that, the audit checks all of them.
     Samples {
         /// The number of positions per primary.
         count: u32,
@@ -73,7 +73,7 @@ pub enum AuditOutcome {
 impl Bucket {
     /// Audits each primary against a fresh checkpoint. The handle's key must be allowed to read.
     ///
-    /// A primary that fails is challenged on the ledger, with deposits from the key's account. The call then takes
+    /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
     /// about 35 s, because the primary has 30 s to answer.
     pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
         let head = self.head().await?;

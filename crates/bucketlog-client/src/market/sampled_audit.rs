@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::audit::{ByteRange, ChallengeRequest, MAX_SAMPLE_COUNT};
+use bucketlog_proof::audit::{ByteRange, ChallengeRequest, MAX_POSITIONS_PER_SAMPLE, MAX_SAMPLE_COUNT};
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::market::BucketFilter;
 use bucketlog_proof::random::create_generator;
@@ -25,13 +25,15 @@ const MAX_CONCURRENT_READS: usize = 64;
 /// The challenges that the ledger runs at once against one provider. An audit also ends after this many that the
 /// provider has not passed, because each takes 30 s or more.
 const MAX_CONCURRENT_CHALLENGES: usize = 16;
+/// Positions are drawn from deleted bytes too, so an audit asks for up to this many times the live samples that it needs.
+const MAX_OVERSAMPLING_FACTOR: usize = 4;
 
 /// The result of [`Client::plan_audit`]. Store it to resume its execution after an interruption.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AuditPlan {
     bucket_count: usize,
     requests: Vec<ChallengeRequest>,
-    /// The buckets whose checkpoints could not be read, each with the error's text.
+    /// The buckets that cannot be audited, each with the reason.
     unread_buckets: Vec<(BucketId, String)>,
 }
 
@@ -40,7 +42,7 @@ pub struct AuditPlan {
 pub struct SampledAudit {
     /// The account's buckets on the provider.
     pub bucket_count: usize,
-    /// The samples of the challenges that the provider passed.
+    /// The live samples of the challenges that the provider passed. With deleted bytes, it is their expected number.
     pub passed_sample_count: u64,
     /// The verified evidence of each challenge that it failed.
     pub evidence: Vec<(BucketId, EvidenceFile)>,
@@ -53,6 +55,7 @@ impl Client {
     ///
     /// It misses a loss of the fraction `f` that is spread over the buckets with probability `(1 - f)^sample_count`.
     /// `account` pays 0.001 credits for each passed sample. `report_progress` gets each ended challenge's sample count.
+    /// Deleted bytes take up to 4 times as many samples. A bucket that would take more is reported in `errors`.
     pub async fn audit_provider(
         &self,
         account: &SigningKey,
@@ -77,14 +80,15 @@ impl Client {
         buckets.shuffle(&mut create_generator());
         buckets.truncate(sample_count.saturating_mul(BUCKETS_PER_SAMPLE).min(MAX_BUCKET_COUNT));
         let heads = self.read_heads(account, &buckets, &mut unread_buckets).await?;
-        let requests = distribute_samples(&heads, sample_count).into_iter().map(|(index, count)| {
-            create_challenge_request(
-                provider,
-                &heads[index],
-                ByteRange::from_checkpoint(&heads[index].checkpoint),
-                count,
-            )
-        });
+        let requests =
+            distribute_samples(&heads, sample_count, &mut unread_buckets).into_iter().map(|(index, count)| {
+                create_challenge_request(
+                    provider,
+                    &heads[index],
+                    ByteRange::from_checkpoint(&heads[index].checkpoint),
+                    count,
+                )
+            });
         Ok(AuditPlan { bucket_count, requests: requests.collect(), unread_buckets })
     }
 
@@ -101,20 +105,22 @@ impl Client {
         let unpassed_count = AtomicUsize::new(0);
         let may_continue = |_: &_| future::ready(unpassed_count.load(Ordering::Relaxed) < MAX_CONCURRENT_CHALLENGES);
         let run_challenge = async |request: ChallengeRequest| {
-            (request.bucket(), request.sample_count, self.run_challenges(account, vec![request]).await)
+            let live_count = f64::from(request.sample_count) * get_live_probability(&request.checkpoint);
+            (request.bucket(), request.sample_count, live_count, self.run_challenges(account, vec![request]).await)
         };
         let challenges = stream::iter(plan.requests.iter().cloned()).take_while(may_continue);
         let mut results = Box::pin(challenges.map(run_challenge).buffer_unordered(MAX_CONCURRENT_CHALLENGES));
-        while let Some((bucket, sample_count, result)) = results.next().await {
+        let mut passed_count = 0.0;
+        while let Some((bucket, sample_count, live_count, result)) = results.next().await {
             unpassed_count.fetch_add(usize::from(result != Ok(None)), Ordering::Relaxed);
             match result {
-                Ok(None) => audit.passed_sample_count += u64::from(sample_count),
+                Ok(None) => passed_count += live_count,
                 Ok(Some(evidence)) => audit.evidence.push((bucket, evidence)),
                 Err(error) => audit.errors.push((bucket, error)),
             }
             report_progress(sample_count);
         }
-        audit
+        SampledAudit { passed_sample_count: passed_count.round() as u64, ..audit }
     }
 
     /// Returns the checkpoint of each of `buckets` that its primaries must keep, unless it is empty.
@@ -143,8 +149,19 @@ impl Client {
     }
 }
 
+/// Returns a lower bound of the probability that one sample of a challenge on `signed` reaches a live byte.
+fn get_live_probability(signed: &SignedCheckpoint) -> f64 {
+    let deleted_fraction = signed.checkpoint.count_dead_bytes() as f64 / signed.checkpoint.byte_count as f64;
+    1.0 - deleted_fraction.powf(MAX_POSITIONS_PER_SAMPLE.into())
+}
+
 /// Draws buckets in proportion to their live bytes. Returns each challenge's index in `heads` and its sample count.
-fn distribute_samples(heads: &[SignedCheckpoint], sample_count: usize) -> Vec<(usize, u8)> {
+/// Adds to `errors` the buckets that get too few samples.
+fn distribute_samples(
+    heads: &[SignedCheckpoint],
+    sample_count: usize,
+    errors: &mut Vec<(BucketId, String)>,
+) -> Vec<(usize, u8)> {
     let weights = heads.iter().map(|signed| signed.checkpoint.live_byte_count as f64);
     let Ok(distribution) = WeightedIndex::new(weights) else { return Vec::new() };
     let mut counts = BTreeMap::<usize, usize>::new();
@@ -152,6 +169,27 @@ fn distribute_samples(heads: &[SignedCheckpoint], sample_count: usize) -> Vec<(u
         .sample_iter(create_generator())
         .take(sample_count)
         .for_each(|index| *counts.entry(index).or_default() += 1);
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by(|first, second| {
+        get_live_probability(&heads[second.0]).total_cmp(&get_live_probability(&heads[first.0]))
+    });
+    let mut spare_count = sample_count.saturating_mul(MAX_OVERSAMPLING_FACTOR - 1);
+    // The fraction of a live sample that rounding up has added so far.
+    let mut surplus = 0.0;
+    for (index, count) in &mut counts {
+        let (head, probability) = (&heads[*index].checkpoint, get_live_probability(&heads[*index]));
+        let required_count = (((*count as f64 - surplus) / probability).ceil() as usize).max(*count);
+        if let Some(rest) = spare_count.checked_sub(required_count - *count) {
+            surplus += required_count as f64 * probability - *count as f64;
+            (spare_count, *count) = (rest, required_count);
+        } else {
+            let reason = format!(
+                "only {} of its {} bytes are live, too few to sample; its owner's `bucketlog audit` checks them",
+                head.live_byte_count, head.byte_count,
+            );
+            errors.push((head.bucket, reason));
+        }
+    }
     let max_count = usize::from(MAX_SAMPLE_COUNT);
     let split_count = |(index, count): (usize, usize)| {
         (0..count).step_by(max_count).map(move |first| (index, (count - first).min(max_count) as u8))

@@ -31,14 +31,16 @@ impl Client {
     ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
         let initial_quota_bytes = self.genesis().market.initial_plan.quota_bytes;
         let limit = max_quota_bytes.max(initial_quota_bytes);
-        let creations = requests.iter().filter(|request| request.quota_bytes <= limit);
+        let check_request = |request: &SignUpRequest| match request.quota_bytes {
+            actual if actual > limit => Err(VerifyError::LimitExceeded { name: "requested quota", actual, limit }),
+            _ => request.delegation.iter().try_for_each(|(delegation, _)| delegation.check_limits()),
+        };
+        let creations = requests.iter().filter(|request| check_request(request).is_ok());
         let mut records =
             self.create_buckets(payer, creations.map(|item| item.creation.clone()).collect()).await?.into_iter();
-        let take_result = |request: &SignUpRequest| match request.quota_bytes {
-            actual if actual > limit => {
-                Err(Error::from_input(VerifyError::LimitExceeded { name: "requested quota", actual, limit }))
-            }
-            _ => records.next().expect("each creation has a result"),
+        let take_result = |request: &SignUpRequest| match check_request(request) {
+            Err(error) => Err(Error::from_input(error)),
+            Ok(()) => records.next().expect("each creation has a result"),
         };
         let mut results: Vec<_> = requests.iter().map(take_result).collect();
 
@@ -60,7 +62,10 @@ impl Client {
         }
         self.accept_repeated_requests(&payer.public_key(), requests, &mut results).await?;
         for (request, result) in requests.iter().zip(&mut results) {
-            if request.quota_bytes > initial_quota_bytes && result.is_ok() {
+            if request.quota_bytes > initial_quota_bytes
+                && result.is_ok()
+                && self.get_agreement(request.creation.bucket()).await?.plan.quota_bytes < request.quota_bytes
+            {
                 let renewal = self.build_quota_renewal(request).await?;
                 self.renew_buckets(payer, &renewal, |_, quote| *result = quote.and(result.clone())).await?;
             }

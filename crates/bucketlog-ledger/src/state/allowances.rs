@@ -29,6 +29,9 @@ pub(super) enum Allowance {
     LagPeriods = 9,
     /// Per bucket.
     ManagerMigrations = 10,
+    OwnerSamples = 11,
+    OwnerDisputes = 12,
+    GuestDisputes = 13,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -53,6 +56,8 @@ impl Allowance {
             Self::DamagedBytes => ("damaged bytes of this provider", 64 << 10, 40_000),
             Self::LagPeriods => ("lag periods of this provider", 256, 3_000),
             Self::ManagerMigrations => ("migrations of this bucket by its manager", 256, 6 * HOUR_MS),
+            Self::OwnerSamples => ("challenged samples without a deposit", 1024, HOUR_MS / 60),
+            Self::OwnerDisputes | Self::GuestDisputes => ("disputes without a deposit", 1024, HOUR_MS / 60),
         }
     }
 }

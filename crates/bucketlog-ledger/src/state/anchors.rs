@@ -1,11 +1,11 @@
 //! Anchors, and checkpoints that are posted individually.
 
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::{AnchorRecord, BucketId, Checkpoint, Digest, ProviderId, Record};
+use bucketlog_proof::{AnchorRecord, BucketId, Checkpoint, Digest, ProviderId, PublicKey, Record};
 
 use super::allowances::Allowance;
 use super::store::{OrderedIndex, Table, TableId};
-use super::{ApplyError, Audience, Ledger, Outcome, Rejection, Store, StoreError, View};
+use super::{ApplyError, Audience, Ledger, OPERATION_FEE, Outcome, Rejection, Store, StoreError, View};
 
 /// The record index of each provider's first anchor with a given root.
 const ANCHORS: Table<(ProviderId, Digest), u64> = Table::new(TableId::Anchors);
@@ -38,8 +38,10 @@ impl<S: Store> Ledger<S> {
         Ok(self.acknowledge_heartbeat(&anchor.provider)?)
     }
 
+    /// A bucket's checkpoints are public, so any `sender` but its owner pays instead of using the bucket's allowance.
     pub(super) fn post_checkpoint(
         &mut self,
+        sender: Option<&PublicKey>,
         checkpoint: &Checkpoint,
         signers: &[ProviderId; 2],
     ) -> Result<Outcome, ApplyError> {
@@ -53,7 +55,12 @@ impl<S: Store> Ledger<S> {
             check_field("checkpoint of this round", &posted, checkpoint)?;
             return Ok(Outcome::Applied);
         }
-        self.spend_allowance(self.check_allowance(Allowance::PostedCheckpoints, bucket.0)??);
+        if let Some(sender) = sender.filter(|sender| **sender != record.owner) {
+            self.hold_credits(sender, OPERATION_FEE)?;
+            self.burn_credits(OPERATION_FEE)?;
+        } else {
+            self.spend_allowance(self.check_allowance(Allowance::PostedCheckpoints, bucket.0)??);
+        }
         self.append_record(Record::Checkpoint(*checkpoint), Audience::Nobody);
         CHECKPOINTS.put(&mut self.store, &key, &(*checkpoint, self.summary.clock.time_ms));
         Ok(Outcome::Applied)

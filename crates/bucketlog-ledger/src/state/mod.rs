@@ -10,6 +10,7 @@ mod buckets;
 mod clock;
 mod command;
 mod deadlines;
+mod deposits;
 mod disputes;
 mod faults;
 mod feeds;
@@ -194,7 +195,10 @@ impl<S: Store> Ledger<S> {
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
             Command::Audit(command) => self.execute_audit(command),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
-            Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(checkpoint, signers),
+            Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(None, checkpoint, signers),
+            Command::PostCheckpointWithSender { sender, checkpoint, signers } => {
+                self.post_checkpoint(Some(sender), checkpoint, signers)
+            }
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
             Command::Dispute(command) => Ok(self.execute_dispute_command(command)?),
             Command::Management(command) => self.execute_management_command(command),

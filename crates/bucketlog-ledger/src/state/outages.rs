@@ -12,7 +12,7 @@ impl<S: Store> Ledger<S> {
     /// Advances the clock, and records the part of the step that is not uptime.
     pub(super) fn advance_clock(&mut self, timestamp_ms: u64) {
         let previous = self.summary.clock;
-        self.summary.clock.advance(timestamp_ms);
+        self.summary.clock.advance(timestamp_ms, self.summary.rules);
         let Clock { time_ms, uptime_ms, .. } = self.summary.clock;
         let length_ms = (time_ms - previous.time_ms).saturating_sub(uptime_ms - previous.uptime_ms);
         if length_ms > 0 {

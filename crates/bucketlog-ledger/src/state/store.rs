@@ -113,6 +113,8 @@ pub(crate) enum TableId {
     RetentionPeriods = 106,
     EscrowShares = 107,
     UnacceptedDelegations = 108,
+    WaivedDeposits = 109,
+    ClosureTimes = 110,
     ReplacedBuckets = 120,
     Replacements = 121,
     MarketConfig = 200,

@@ -4,6 +4,7 @@ mod audit_harness;
 mod challenges;
 mod collusion;
 mod equivocation;
+mod fees;
 #[allow(dead_code, reason = "other test programs use the rest")]
 #[path = "../fixtures/mod.rs"]
 mod fixtures;

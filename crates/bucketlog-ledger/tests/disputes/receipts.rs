@@ -2,7 +2,7 @@
 
 use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use bucketlog_proof::market::{MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
+use bucketlog_proof::market::{ManagementOperation, MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
 use bucketlog_proof::verdict::{Exemption, Sanction};
 use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, SigningKey, Transaction, WriteId};
 
@@ -307,4 +307,63 @@ fn flood_of_disputes_is_paced_and_each_takes_a_deposit() {
     assert_eq!(closed_count, 2_001, "a provider has to answer 1,000 disputes a second");
     harness.run_ticks(2_500);
     harness.check_supply();
+}
+
+#[test]
+fn quota_that_a_checkpoint_exceeds_does_not_dismiss_a_dispute() {
+    let mut harness = Harness::new();
+    let (bucket, plan) = (harness.parties.get_bucket_id(0), MarketConfig::for_test_network().initial_plan);
+    let min_plan = Plan { quota_bytes: 2 * plan.quota_bytes, ..plan };
+    let purchase = Purchase { buckets: vec![bucket], min_plan, min_paid_until_ms: 0, max_cost: Credits(u128::MAX) };
+    harness.execute_action(&harness.parties.owner.clone(), MarketAction::Purchase(purchase));
+    let (_, dispute) = harness.acknowledge_entry();
+    let checkpoint = harness.save_entry(&harness.create_entry()).checkpoint.checkpoint;
+    harness.open_dispute(&dispute).unwrap();
+    for (live_byte_count, is_dismissed) in [(plan.quota_bytes + 1, false), (min_plan.quota_bytes, true)] {
+        let signed = harness.sign_checkpoint(Checkpoint { live_byte_count, ..checkpoint }, [1, 2]);
+        assert_eq!(harness.answer_dispute(ACCUSED, &dispute, &signed, Defense::OverLimit).is_ok(), is_dismissed);
+    }
+}
+
+#[test]
+fn writer_without_credits_disputes_its_own_receipt_only() {
+    let mut harness = Harness::new();
+    harness.disputer = harness.create_key_without_credits();
+    assert!(harness.open_dispute(&harness.acknowledge_entry().1).unwrap_err().contains("has 0 credits"));
+    harness.writer = harness.disputer.public_key();
+    let (_, dispute) = harness.acknowledge_entry();
+    harness.open_dispute(&dispute).unwrap();
+    harness.run_ticks(2 * RECEIPT_DEADLINE_MS);
+    assert!(harness.get_verdict(&dispute).is_some());
+    assert_eq!(harness.get_balance(&harness.disputer), Credits::ZERO);
+    harness.check_supply();
+}
+
+#[test]
+fn deadline_runs_while_ledger_time_is_ahead_of_the_corrected_clocks() {
+    let mut harness = Harness::new();
+    harness.ledger.apply(&bucketlog_ledger::state::Command::Tick, harness.time_ms + 3_600_000).unwrap();
+    let entry = harness.create_entry();
+    let dispute = harness.sign_receipts(ACCUSED, std::slice::from_ref(&entry), harness.time_ms + 3_600_000).remove(0);
+    harness.run_ticks(RECEIPT_DEADLINE_MS + 1_000);
+    let round = harness.save_entry(&entry);
+    let anchor = harness.post_anchor(ACCUSED, &round);
+    harness.open_dispute(&dispute).unwrap();
+    assert!(harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).unwrap_err().contains("no anchor within"));
+}
+
+#[test]
+fn deletion_of_the_bucket_dismisses_a_dispute_only_within_the_deadline() {
+    for (delay_ms, is_dismissed) in [(RECEIPT_DEADLINE_MS, true), (RECEIPT_DEADLINE_MS + 500, false)] {
+        let mut harness = Harness::new();
+        let (entry, dispute) = harness.acknowledge_entry();
+        harness.run_ticks(delay_ms);
+        let operation = Operation::Management(ManagementOperation::DeleteBucket(entry.header.bucket));
+        harness.execute_transaction(&Transaction::sign(operation, &harness.parties.owner, &harness.parties.network));
+        harness.open_dispute(&dispute).unwrap();
+        harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
+        let outcome = (harness.get_dismissal(&dispute).is_some(), harness.get_verdict(&dispute).is_some());
+        assert_eq!(outcome, (is_dismissed, !is_dismissed));
+        harness.check_supply();
+    }
 }

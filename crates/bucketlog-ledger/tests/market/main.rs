@@ -12,6 +12,7 @@ mod management;
 mod migration;
 mod overdue;
 mod payer;
+mod release;
 mod repair_choice;
 mod repair_timeouts;
 mod replacement;

@@ -61,3 +61,15 @@ fn only_a_checkpoint_of_the_active_primaries_extends_a_repair() {
         assert!(harness.get_destination().0 > 1);
     }
 }
+
+#[test]
+fn owners_migration_without_progress_gives_way_to_a_due_repair() {
+    let mut harness = Harness::with_bucket();
+    harness.request_migration(1, Some([0, 1, 3])).unwrap();
+    harness.run_heartbeats(2 * MIN_REPAIR_TIMEOUT_MS, &[]);
+    assert_eq!(harness.get_entry(0).migration.last_abort, None);
+    let exit = bucketlog_proof::market::MarketAction::Exit { provider: get_provider(0) };
+    harness.execute_action(get_operator(0), exit).unwrap();
+    harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS, &[]);
+    assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries.0[1..], [1, 2].map(get_provider));
+}

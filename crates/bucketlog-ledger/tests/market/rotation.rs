@@ -50,3 +50,20 @@ fn a_stolen_key_cannot_replace_the_successor() {
         assert_eq!(harness.get_agreement(0).payer, successor);
     }
 }
+
+#[test]
+fn successor_that_has_taken_over_another_account_can_be_replaced() {
+    let (mut harness, [predecessor, successor, replacement]) = (Harness::with_bucket(), KEYS);
+    for account in [predecessor, OWNER] {
+        harness.execute_action(account, MarketAction::NameSuccessor { successor }).unwrap();
+    }
+    harness.execute_action(successor, MarketAction::TakeOver { predecessor }).unwrap();
+    harness.execute_action(OWNER, MarketAction::Transfer { recipient: predecessor, amount: MIN_STAKE }).unwrap();
+    let action = MarketAction::NameSuccessor { successor: replacement };
+    assert_eq!(
+        harness.execute_action(predecessor, action.clone()),
+        Err(MarketRejection::SuccessorExists { successor })
+    );
+    harness.execute_action(OWNER, action).unwrap();
+    harness.execute_action(replacement, MarketAction::TakeOver { predecessor: OWNER }).unwrap();
+}

@@ -16,7 +16,7 @@ pub const CHALLENGE_DEADLINE_MS: u64 = 30_000;
 /// the old one, so this outlasts those that a failed audit leads to.
 pub const REPLACEMENT_DELAY_MS: u64 = 2 * CHALLENGE_DEADLINE_MS;
 /// A challenge ends after this many positions per sample, so a mostly deleted log has a bounded answer.
-const MAX_POSITIONS_PER_SAMPLE: u32 = 4;
+pub const MAX_POSITIONS_PER_SAMPLE: u32 = 4;
 
 /// Offsets `start..end` in the concatenation of a bucket's blobs, deleted ones included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

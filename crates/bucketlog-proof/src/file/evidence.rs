@@ -122,8 +122,14 @@ impl LapsedReceiptEvidence {
             return Err(to_malformed("verdict is not about a lapsed receipt"));
         };
         let deadline_s = RECEIPT_DEADLINE_MS / 1000;
+        let is_timing_unknown = lapse.exemption == Some(Exemption::LostProof);
         let mut description = vec![
-            format!("Provider {provider} did not honor a receipt in time."),
+            match is_timing_unknown {
+                true => {
+                    format!("Provider {provider} issued a receipt, and it is unknown whether it honored that in time.")
+                }
+                false => format!("Provider {provider} did not honor a receipt in time."),
+            },
             format!(
                 "It promised to save entry {:.12} ({} bytes) in bucket {bucket} within {deadline_s} s of {}.",
                 summary.entry_id,
@@ -134,6 +140,7 @@ impl LapsedReceiptEvidence {
                 "The receipt was disputed. By {}, {}.",
                 format_time(self.verdict.time_ms),
                 match lapse.is_saved_late {
+                    true if is_timing_unknown => "the entry was shown to be saved, but not when",
                     true => "the entry was shown to be saved, but not before the deadline",
                     false => "nobody had shown the ledger that the entry was saved, or that it was invalid",
                 },
@@ -156,8 +163,11 @@ impl EquivocationEvidence {
         let statements = &self.statements;
         statements.verify(&genesis.network_id(), &DirectVerifier)?;
         let (provider, bucket) = (statements.provider(), statements.bucket());
-        let mut description =
-            vec![format!("Provider {provider} signed two conflicting statements for bucket {bucket}.")];
+        let role = if self.verdict.is_some() { "Provider" } else { "Key" };
+        let mut description = vec![
+            format!("{role} {provider} signed two conflicting statements for bucket {bucket}."),
+            "The file does not show that it was a primary of that bucket. Any key can sign such statements.".into(),
+        ];
         description.push(match statements {
             Equivocation::Votes(votes) => {
                 let [first, second] = &votes.values;

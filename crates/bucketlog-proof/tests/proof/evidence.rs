@@ -108,8 +108,11 @@ fn summaries_name_the_provider_the_promise_and_the_consequence() {
     ];
     for (text, (provider_index, phrases)) in STORED_FILES.iter().zip(expected) {
         let summary = verify_text(text).unwrap().to_string();
+        // Without a verdict, nothing shows that the signer is a provider.
+        let role = if *text == STORED_FILES[2] { "Key" } else { "Provider" };
+        assert_eq!(summary.contains("does not show that it was a primary"), STORED_FILES[1..3].contains(text));
         assert!(
-            summary.starts_with(&format!("Provider {}", fixture.providers[provider_index].public_key())),
+            summary.starts_with(&format!("{role} {}", fixture.providers[provider_index].public_key())),
             "{summary}"
         );
         assert!(phrases.iter().all(|phrase| summary.contains(phrase)), "{summary}");
@@ -117,6 +120,17 @@ fn summaries_name_the_provider_the_promise_and_the_consequence() {
     let evidence = Evidence::LapsedReceipt(Box::new(build_lapse_evidence(&fixture, 0, Some(Exemption::LedgerOutage))));
     let summary = verify_text(&EvidenceFile::new(fixture.network, evidence).to_json()).unwrap().to_string();
     assert!(summary.contains("The ledger was down") && summary.contains("charged the provider nothing"), "{summary}");
+}
+
+#[test]
+fn verdict_after_a_lost_proof_does_not_claim_a_lapse() {
+    let fixture = Fixture::new();
+    let evidence = Evidence::LapsedReceipt(Box::new(build_lapse_evidence(&fixture, 0, Some(Exemption::LostProof))));
+    let summary = verify_text(&EvidenceFile::new(fixture.network, evidence).to_json()).unwrap().to_string();
+    assert!(
+        summary.lines().next().unwrap().contains("unknown whether") && !summary.contains("did not honor"),
+        "{summary}"
+    );
 }
 
 #[test]

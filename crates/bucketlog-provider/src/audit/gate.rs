@@ -2,7 +2,6 @@
 //!
 //! An entry's age follows from the journal position of its first checkpoint, so nothing is kept per bucket.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,15 +16,16 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::ages::AgeMarks;
 use crate::error::SessionError;
+use crate::metadata;
 use crate::reader::ReadError;
 use crate::session::Session;
 
 /// Any primary may copy an entry that this provider stored more recently than this.
 const RECENT_AGE: Duration = Duration::from_secs(10);
 const MARK_INTERVAL: Duration = Duration::from_secs(2);
-/// About two hours, which exceeds the longest lag period. Older entries count as that old.
-const MAX_MARK_COUNT: usize = 4096;
+const MARKS_PER_SAVE: u32 = 3;
 /// How long an answer of the ledger, or its silence, permits further fetches.
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 /// The same for an answer that lists a recovery, during which a query per second and peer would delay every fetch.
@@ -35,8 +35,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// The durable journal position at past times, oldest first.
-    marks: Mutex<VecDeque<(Instant, u64)>>,
+    marks: Mutex<AgeMarks>,
     /// Each peer's lock is held during its query, so a peer has one at a time.
     statuses: Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<CachedStatus>>>>>,
 }
@@ -57,15 +56,15 @@ struct OldEntry {
 }
 
 pub(super) async fn record_positions(session: Arc<Session>) -> Result<(), SessionError> {
+    let (marks, store) = (&session.audits.gate.marks, &session.store);
+    *marks.lock() = AgeMarks::from_saved(&metadata::load_age_marks(store)?, Instant::now());
     loop {
-        {
-            let mut marks = session.audits.gate.marks.lock();
-            if marks.len() == MAX_MARK_COUNT {
-                marks.pop_front();
-            }
-            marks.push_back((Instant::now(), session.store.get_durable_sequence()));
+        for _ in 0..MARKS_PER_SAVE {
+            marks.lock().add_mark(store.get_durable_sequence(), Instant::now());
+            sleep(MARK_INTERVAL).await;
         }
-        sleep(MARK_INTERVAL).await;
+        let saved = marks.lock().to_saved(Instant::now());
+        metadata::save_age_marks(store, &saved)?;
     }
 }
 
@@ -127,7 +126,9 @@ fn find_old_entry(
 /// Returns a lower bound of the time since this provider stored the entry. Blocks.
 pub(super) fn get_entry_age(session: &Session, bucket: &BucketId, sequence: u64) -> Result<Duration, StorageError> {
     let stored = session.store.find_earliest_checkpoint(bucket, sequence)?;
-    Ok(stored.map_or(Duration::ZERO, |stored| session.audits.gate.get_min_age(stored.journal_position())))
+    Ok(stored.map_or(Duration::ZERO, |stored| {
+        session.audits.gate.marks.lock().get_min_age(stored.journal_position(), Instant::now())
+    }))
 }
 
 /// Returns true if a provider in `recovery` may lack an entry of `age`.
@@ -138,13 +139,6 @@ pub(super) fn is_recoverable(recovery: Option<Recovery>, age: Duration) -> bool 
 }
 
 impl Gate {
-    /// Returns a lower bound of the time since the record at `journal_position` was written.
-    fn get_min_age(&self, journal_position: u64) -> Duration {
-        let marks = self.marks.lock();
-        let index = marks.partition_point(|(_, position)| *position <= journal_position);
-        marks.get(index).map_or(Duration::ZERO, |(time, _)| time.elapsed())
-    }
-
     /// Returns the byte offset at which `peer` must stop copying from `entry` on, or `None` if there is no limit.
     async fn get_end_offset(&self, session: &Session, peer: ProviderId, entry: OldEntry) -> Option<u64> {
         let cached = self.statuses.lock().entry(peer).or_default().clone();

@@ -1,5 +1,6 @@
 //! Proves that this provider holds its blobs, and checks that its peers hold theirs. See `docs/audits.md`.
 
+mod ages;
 mod answer;
 mod auditor;
 mod challenges;

@@ -396,3 +396,19 @@ async fn declared_lag_does_not_excuse_a_dropped_entry_that_the_provider_has_cosi
     };
     wait_until("the peer challenges the provider", is_challenged).await;
 }
+
+#[tokio::test]
+async fn restarted_primary_still_refuses_old_entries() {
+    let (mut cluster, bucket, adversary) = start_with_adversary(RepairMode::FetchOnly, [0, 0]).await;
+    // The ages are saved every 6 s.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.stop_provider(1);
+    cluster.start_provider(1).await;
+    open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await;
+    let has_fetched = async || {
+        let is_refused = cluster.get_metric(1, "refused_fetches_total").await > Some(0);
+        (is_refused || adversary.repair_count.load(Ordering::Relaxed) > 0).then_some(())
+    };
+    wait_until("the adversary has asked the restarted primary", has_fetched).await;
+    assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 0);
+}

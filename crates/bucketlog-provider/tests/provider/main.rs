@@ -1,4 +1,4 @@
-//! Providers and a ledger in one process, each on its own runtime, called over loopback without the SDK.
+//! Providers and a ledger in one process, each on its own runtime, called over loopback. Only `sdk` uses the SDK.
 
 mod admission;
 mod audits;
@@ -11,4 +11,5 @@ mod faults;
 mod limits;
 mod losses;
 mod ordering;
+mod sdk;
 mod service;

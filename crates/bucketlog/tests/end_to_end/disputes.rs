@@ -200,6 +200,19 @@ fn receipt_that_was_honored_during_a_ledger_outage_is_not_blamed() {
 }
 
 #[test]
+fn revocation_300_rounds_after_a_receipt_dismisses_its_dispute() {
+    let fixture = Fixture::start(3);
+    let writer = SigningKey::generate();
+    fixture.runtime.block_on(fixture.bucket.grant_writer(writer.public_key())).unwrap();
+    let disputes = [fixture.collect_isolated_receipt(&writer)];
+    fixture.bucket.record().primaries.0[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
+    (0..300).for_each(|_| _ = fixture.runtime.block_on(fixture.bucket.append(vec![1])).unwrap());
+    fixture.runtime.block_on(fixture.bucket.revoke_key(writer.public_key())).unwrap();
+    fixture.open_disputes(&disputes);
+    fixture.assert_dismissed(&disputes, DismissalReason::Invalid);
+}
+
+#[test]
 fn schedule_11_write_loses_against_a_revocation_and_is_disputed() {
     let fixture = Fixture::start(3);
     let writer = SigningKey::generate();

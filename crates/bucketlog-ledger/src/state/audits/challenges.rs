@@ -180,7 +180,7 @@ impl<S: Store> Ledger<S> {
             self.record_proven_copy(&running.bucket, running.epoch, &provider)?;
         } else if !running.is_reported {
             // The burned half makes it costly for a provider to fill its own queue.
-            let deposit = get_deposit(running.sample_count);
+            let deposit = self.take_deposit(case, get_deposit(running.sample_count))?;
             self.release_credits(&provider, deposit / 2)?;
             self.burn_credits(deposit - deposit / 2)?;
         }
@@ -311,10 +311,9 @@ impl<S: Store> Ledger<S> {
 
     /// A reported challenge's deposit was returned with its first verdict.
     fn refund_deposit(&mut self, running: &RunningChallenge) -> Result<(), StoreError> {
-        match running.challenger.filter(|_| !running.is_reported) {
-            Some(challenger) => self.release_credits(&challenger, get_deposit(running.sample_count)),
-            None => Ok(()),
-        }
+        let Some(challenger) = running.challenger.filter(|_| !running.is_reported) else { return Ok(()) };
+        let deposit = self.take_deposit(&running.case, get_deposit(running.sample_count))?;
+        self.release_credits(&challenger, deposit)
     }
 
     fn is_provider_offline(&self, provider: &ProviderId) -> bool {

@@ -10,7 +10,7 @@ mod queue;
 mod release;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::audit::Challenge;
+use bucketlog_proof::audit::{Challenge, RecoveryKind};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{BucketId, Digest, ProviderId};
 use bucketlog_rpc::ledger::AuditStatus;
@@ -139,6 +139,13 @@ impl<S: Store> View<'_, S> {
         let overdue_cases = self.list_overdue_challenges(provider)?.into_iter().map(|overdue| overdue.running.case);
         let cases = overdue_cases.chain(row.running.iter().map(|running| running.case));
         cases.map(|case| Ok((case, STARTED.get_required(self.store, &case)?))).collect()
+    }
+
+    /// Returns true if `provider` is recovering from a disk loss that it declared after history index `record_index`.
+    pub(super) fn is_recovering_since(&self, provider: &ProviderId, record_index: u64) -> Result<bool, StoreError> {
+        let Some(row) = AUDITS.get(self.store, provider)? else { return Ok(false) };
+        let recovery = row.declarations.describe_recovery(&self.summary.clock);
+        Ok(recovery.is_some_and(|period| period.kind == RecoveryKind::DiskLoss && period.record_index > record_index))
     }
 
     /// Returns what `provider` must answer and what it may copy, with the declared losses of `bucket` only.

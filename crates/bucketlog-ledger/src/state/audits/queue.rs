@@ -7,6 +7,7 @@ use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record, VerifyErro
 
 use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
+use crate::state::allowances::Allowance;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Audience, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, split_error};
 
@@ -117,7 +118,10 @@ impl<S: Store> Ledger<S> {
                 && row.running.iter().all(|running| running.challenger != Some(*challenger));
             let queued_count = if skips_queue { 0 } else { row.count_queued() as usize + 1 };
             check_limit("queued challenge count", queued_count, MAX_QUEUED_CHALLENGES)?;
-            ledger.hold_credits(challenger, get_deposit(request.sample_count))?;
+            let waiver =
+                ledger.check_allowance_units(Allowance::OwnerSamples, bucket.0, request.sample_count.into())?;
+            let waiver = waiver.ok().filter(|_| *challenger == record.owner);
+            ledger.hold_deposit(&case, (challenger, get_deposit(request.sample_count)), waiver)?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
             if skips_queue {
                 let running = RunningChallenge::new(&queued, row.declarations.min_binding_incarnation, &clock);
@@ -139,7 +143,9 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn start_queued_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
         if audits.row.declarations.has_lost_disk(&self.summary.clock) {
-            return Ok(());
+            // A copy for a migration does not wait for the recovery of other buckets.
+            let has_release_queue = self.summary.rules >= RulesVersion::V3;
+            return if has_release_queue { self.advance_queue(audits, get_queue_index(None)) } else { Ok(()) };
         }
         (0..audits.row.queues.len()).try_for_each(|queue_index| self.advance_queue(audits, queue_index))
     }

@@ -1,12 +1,12 @@
 //! The challenge that each new primary must pass before the old ones are released.
 
-use bucketlog_proof::audit::{ByteRange, ChallengeFailure, ChallengeRequest};
+use bucketlog_proof::audit::{ByteRange, ChallengeFailure, ChallengeRequest, MAX_SAMPLE_COUNT};
 use bucketlog_proof::{ProviderId, PublicKey, SignedCheckpoint};
 
 use super::queue::QueuedChallenge;
 use super::{ProviderAudits, STARTED};
 use crate::state::audits::challenges::RunningChallenge;
-use crate::state::{Ledger, Store, StoreError};
+use crate::state::{Ledger, RulesVersion, Store, StoreError};
 
 /// Enough to find a primary that copied little. Repairing one provider opens 150,000 of these challenges.
 const RELEASE_SAMPLE_COUNT: u8 = 4;
@@ -24,8 +24,14 @@ impl<S: Store> Ledger<S> {
         checkpoint: SignedCheckpoint,
     ) -> Result<(), StoreError> {
         let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
-        let request =
-            ChallengeRequest { provider, checkpoint, bytes, sample_count: RELEASE_SAMPLE_COUNT, nonce: 0, vote: None };
+        // Positions are drawn from deleted bytes too, so a mostly deleted log needs more to reach a live one.
+        let sample_count = match bytes.get_length().checked_div(checkpoint.checkpoint.live_byte_count) {
+            Some(ratio) if self.summary.rules >= RulesVersion::V3 => {
+                ratio.clamp(RELEASE_SAMPLE_COUNT.into(), MAX_SAMPLE_COUNT.into()) as u8
+            }
+            _ => RELEASE_SAMPLE_COUNT,
+        };
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce: 0, vote: None };
         self.update_audits(&provider, |ledger, audits| {
             ledger.enqueue_release_challenge(audits, request);
             Ok(())
@@ -42,7 +48,10 @@ impl<S: Store> Ledger<S> {
         let request = STARTED.get_required(&self.store, &running.case)?.request;
         // A release challenge's nonce counts its attempts.
         let nonce = request.nonce.saturating_add(1);
-        if running.challenger.is_some() || (nonce >= MAX_RELEASE_ATTEMPTS && failure != ChallengeFailure::DiskLoss) {
+        let is_recovering =
+            self.summary.rules >= RulesVersion::V3 && audits.row.declarations.has_lost_disk(&self.summary.clock);
+        let is_excused = is_recovering || failure == ChallengeFailure::DiskLoss;
+        if running.challenger.is_some() || (nonce >= MAX_RELEASE_ATTEMPTS && !is_excused) {
             return self.fail_challenge(audits, running, failure);
         }
         self.cancel_challenge(&audits.provider, running)?;

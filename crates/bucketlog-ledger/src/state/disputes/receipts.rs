@@ -8,10 +8,14 @@ use bucketlog_proof::dispute::{
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction};
-use bucketlog_proof::{BucketId, Credits, Digest, EntryKind, Primaries, ProviderId, PublicKey, Record, RoundValue};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Credits, Digest, EntryHeader, EntryKind, Primaries, ProviderId, PublicKey, Record,
+    RoundValue,
+};
 
 use super::DisputeRejection;
 use super::command::VerifiedAnswer;
+use crate::state::allowances::Allowance;
 use crate::state::deadlines::Deadline;
 use crate::state::faults::FaultContext;
 use crate::state::history::get_record;
@@ -74,8 +78,11 @@ impl<S: Store> Ledger<S> {
         if queue_end_ms > clock.uptime_ms + MAX_QUEUE_DELAY_MS {
             return Err(DisputeRejection::QueueFull { provider }.into());
         }
-        let primaries = self.get_bucket_primaries(&proposal.bucket)?.1;
-        self.hold_credits(disputer, DISPUTE_DEPOSIT)?;
+        let BucketRecord { bucket, owner, primaries, .. } = self.get_active_record(&proposal.bucket)?;
+        let allowance = if *disputer == owner { Allowance::OwnerDisputes } else { Allowance::GuestDisputes };
+        let is_waived = *disputer == promise.entry.writer && self.view().get_balance(disputer)? < DISPUTE_DEPOSIT;
+        let waiver = self.check_allowance(allowance, bucket.0)?.ok().filter(|_| is_waived);
+        self.hold_deposit(&case, (disputer, DISPUTE_DEPOSIT), waiver)?;
 
         QUEUE_ENDS.put(&mut self.store, &provider, &queue_end_ms);
         let remaining_ms =
@@ -119,11 +126,13 @@ impl<S: Store> Ledger<S> {
                 return Err(DisputeRejection::WithinLimits.into());
             }
             Finding::EntryUsage { kind, size, live_byte_count, byte_count }
-                if self.find_limits(&row)?.is_none_or(|limits| {
-                    limits.check_entry_count(kind, size, byte_count).is_ok()
-                        && (kind != bucketlog_proof::EntryKind::Blob
-                            || limits.check_append(live_byte_count, byte_count, 0).is_ok())
-                }) =>
+                if self.find_limits_of_checkpoint(&case, &row, (size, live_byte_count, byte_count))?.is_none_or(
+                    |limits| {
+                        limits.check_entry_count(kind, size, byte_count).is_ok()
+                            && (kind != bucketlog_proof::EntryKind::Blob
+                                || limits.check_append(live_byte_count, byte_count, 0).is_ok())
+                    },
+                ) =>
             {
                 return Err(DisputeRejection::WithinLimits.into());
             }
@@ -163,6 +172,11 @@ impl<S: Store> Ledger<S> {
     /// Ends the time to answer `case`.
     pub(in crate::state) fn uphold_dispute(&mut self, case: &Digest) -> Result<(), StoreError> {
         let Some(mut row) = DISPUTES.get(&self.store, case)?.filter(|row| !row.is_closed) else { return Ok(()) };
+        if let Some(closure_time_ms) = self.find_closure_time(&row.value.bucket)?
+            && self.view().count_uptime_ms(row.start_time_ms..closure_time_ms)? <= RECEIPT_DEADLINE_MS
+        {
+            return self.dismiss_dispute(case, row, DismissalReason::Invalid, DISPUTE_DEPOSIT - DISPUTE_FEE);
+        }
         if self.is_awaiting_response(&row) {
             row.postponement_count += 1;
             DISPUTES.put(&mut self.store, case, &row);
@@ -171,7 +185,8 @@ impl<S: Store> Ledger<S> {
         }
         row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
-        self.release_credits(&row.disputer, DISPUTE_DEPOSIT)?;
+        let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
+        self.release_credits(&row.disputer, deposit)?;
         let (provider, mut exemption) = (row.provider, self.find_exemption(&row)?);
         let (mut amount, mut sanction) = (Credits::ZERO, Sanction::None);
         // One crash lets receipts lapse in the buckets of many operators. It counts as downtime instead.
@@ -231,9 +246,14 @@ impl<S: Store> Ledger<S> {
 
     /// Returns false for a delete or policy entry, which a primary may refuse for a reason that no answer can prove.
     fn is_blob_disputed(&self, case: &Digest) -> Result<bool, StoreError> {
-        let Some(record_index) = self.view().find_case(case)? else { return Ok(false) };
+        Ok(self.find_disputed_entry(case)?.is_some_and(|entry| entry.kind == EntryKind::Blob))
+    }
+
+    /// Returns `None` once `case` has a verdict or a dismissal.
+    fn find_disputed_entry(&self, case: &Digest) -> Result<Option<EntryHeader>, StoreError> {
+        let Some(record_index) = self.view().find_case(case)? else { return Ok(None) };
         let record = get_record(&self.store, record_index)?.record;
-        Ok(matches!(record, Record::Dispute(DisputeRecord::Opened(promise)) if promise.entry.kind == EntryKind::Blob))
+        Ok(if let Record::Dispute(DisputeRecord::Opened(promise)) = record { Some(promise.entry) } else { None })
     }
 
     /// Returns true if the primaries may not have seen the dispute yet, because their feeds lag.
@@ -264,7 +284,8 @@ impl<S: Store> Ledger<S> {
         DISPUTES.put(&mut self.store, case, &row);
         let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
         self.append_case_record(case, record, self.get_audience(&row)?);
-        self.distribute_held_credits(DISPUTE_DEPOSIT, Some((row.disputer, refund)))
+        let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
+        self.distribute_held_credits(deposit, Some((row.disputer, refund)))
     }
 
     /// Returns the time of `sender`'s anchor with `root`, if that is within the deadline of the receipt of `row`.
@@ -322,13 +343,30 @@ impl<S: Store> Ledger<S> {
 
     /// Returns the lowest limits that a primary may have applied to the entry of `row`.
     fn find_limits(&self, row: &DisputeRow) -> Result<Option<Limits>, StoreError> {
-        self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS))
+        self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS), |_| true)
     }
 
-    /// Returns the current epoch of `bucket` and its primaries.
-    fn get_bucket_primaries(&self, bucket: &BucketId) -> Result<(u32, Primaries), ApplyError> {
-        let record = self.view().get_bucket(bucket)?.ok_or(Rejection::UnknownBucket { bucket: *bucket })?.record;
-        Ok((record.epoch, record.primaries))
+    /// Like [`Self::find_limits`], for a checkpoint that has these totals with the disputed entry. It skips limits that
+    /// the checkpoint exceeds by itself, because those had been raised before it.
+    fn find_limits_of_checkpoint(
+        &self,
+        case: &Digest,
+        row: &DisputeRow,
+        (size, live_byte_count, byte_count): (u64, u64, u64),
+    ) -> Result<Option<Limits>, StoreError> {
+        let Some(entry) = self.find_disputed_entry(case)?.filter(|_| self.summary.rules >= RulesVersion::V3) else {
+            return self.find_limits(row);
+        };
+        let [live_bytes, written_bytes] =
+            [live_byte_count, byte_count].map(|count| count.saturating_sub(entry.blob_length.into()));
+        self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS), |limits| {
+            limits.check_append(live_bytes, written_bytes, 0).is_ok()
+                && limits.check_entry_count(entry.kind, size.saturating_sub(1), written_bytes).is_ok()
+        })
+    }
+
+    fn get_active_record(&self, bucket: &BucketId) -> Result<BucketRecord, ApplyError> {
+        Ok(self.view().get_bucket(bucket)?.ok_or(Rejection::UnknownBucket { bucket: *bucket })?.record)
     }
 
     fn get_epoch_primaries(&self, bucket: &BucketId, epoch: u32) -> Result<Primaries, ApplyError> {

@@ -6,7 +6,7 @@ use bucketlog_proof::PublicKey;
 
 use super::MarketRejection;
 use crate::state::store::{Table, TableId};
-use crate::state::{ApplyError, Ledger, Store, StoreError, View};
+use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, View};
 
 const SUCCESSORS: Table<PublicKey, PublicKey> = Table::new(TableId::Successors);
 /// The first key of the account, for each key that has taken over or been retired.
@@ -18,6 +18,14 @@ impl<S: Store> Ledger<S> {
     pub(super) fn name_successor(&mut self, sender: &PublicKey, successor: &PublicKey) -> Result<(), ApplyError> {
         match self.view().get_successor(sender)? {
             Some(named) if named == *successor => return Ok(()),
+            // A key that two accounts have named can take over only one of them.
+            Some(named)
+                if self.summary.rules >= RulesVersion::V3
+                    && FIRST_KEYS.get(&self.store, &named)?.is_some()
+                    && self.view().get_current_key(sender)? == *sender =>
+            {
+                self.check_successor(sender, successor)?
+            }
             Some(successor) => return Err(MarketRejection::SuccessorExists { successor }.into()),
             None => self.check_successor(sender, successor)?,
         }

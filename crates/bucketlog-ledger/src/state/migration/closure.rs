@@ -47,6 +47,7 @@ impl<S: Store> Ledger<S> {
         record @ &BucketRecord { bucket, primaries, .. }: &BucketRecord,
     ) -> Result<(), StoreError> {
         self.close_agreement(record)?;
+        self.record_closure_time(&bucket);
         for primary in primaries.0 {
             self.custody.update_row(&mut self.store, primary, |row| row.counts.primary_count -= 1);
         }

@@ -195,7 +195,11 @@ impl<S: Store> Ledger<S> {
         let row = &mut migration.row;
         let mut released = std::mem::take(&mut row.abandoned);
         released.retain(|provider| !joining.contains(provider) && !row.retained.contains(provider));
-        if row.unconfirmed.is_empty() && row.unproven.is_empty() {
+        let mut is_copied = !row.retained.is_empty() && row.unconfirmed.is_empty() && row.unproven.is_empty();
+        for primary in &migration.active.primaries.0 {
+            is_copied = is_copied && !self.view().is_recovering_since(primary, migration.active_index)?;
+        }
+        if is_copied {
             for provider in std::mem::take(&mut row.retained) {
                 let is_needed = joining.contains(&provider)
                     || self.view().has_overdue_challenge(&provider, &migration.active.bucket)?;

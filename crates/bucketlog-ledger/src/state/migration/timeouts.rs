@@ -7,7 +7,7 @@ use bucketlog_proof::{BucketId, Checkpoint, ProviderId};
 
 use super::{Cause, Migration, OpenMigration};
 use crate::state::deadlines::Deadline;
-use crate::state::{Ledger, Store, StoreError};
+use crate::state::{Ledger, RulesVersion, Store, StoreError};
 
 /// The ledger uptime from a posted seal until the bucket resumes on its old primaries, unless the target is activated.
 pub const SEAL_TIMEOUT_MS: u64 = 3_000;
@@ -39,8 +39,13 @@ impl OpenMigration {
     }
 
     /// Each earlier timeout doubles the result, so a repair finishes however slow the network is.
-    fn get_timeout_ms(&self, timeout_count: u8) -> u64 {
-        let Cause::Repair(_) = self.cause else { return MAX_COPY_TIMEOUT_MS };
+    /// A requested migration has a repair's timeout while it keeps one from opening.
+    fn get_timeout_ms(&self, timeout_count: u8, is_repair_due: bool) -> u64 {
+        match self.cause {
+            Cause::Repair(_) => {}
+            Cause::Owner | Cause::Manager(_) if is_repair_due => {}
+            _ => return MAX_COPY_TIMEOUT_MS,
+        }
         let first_timeout_ms = MIN_REPAIR_TIMEOUT_MS + self.byte_count.saturating_mul(REPAIR_US_PER_BYTE) / 1000;
         first_timeout_ms.saturating_mul(2u64.saturating_pow(timeout_count.into())).min(MAX_COPY_TIMEOUT_MS)
     }
@@ -86,12 +91,20 @@ impl<S: Store> Ledger<S> {
             migration.list_joining().into_iter().find(|id| !self.is_destination_available(id, max_silence_ms))
         {
             self.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
-        } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count) {
+        } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count, self.is_repair_due(migration)) {
             migration.row.timeout_count = migration.row.timeout_count.saturating_add(1);
             self.abort_migration(migration, AbortReason::CopyTimeout);
         } else {
             self.schedule_check(migration.active.bucket, migration.row.latest_epoch, age_ms);
         }
+    }
+
+    /// Returns true if a primary must be replaced, and enough are online for that.
+    fn is_repair_due(&self, migration: &Migration) -> bool {
+        let mut rows = migration.active.primaries.0.iter().filter_map(|primary| self.providers.get(primary));
+        self.summary.rules >= RulesVersion::V3
+            && rows.clone().filter(|row| row.is_offline).count() <= 1
+            && rows.any(|row| self.needs_repair(row))
     }
 
     /// Returns true if `provider` is not leaving the network, and is online or has been silent for under `max_silence_ms`.
@@ -104,7 +117,8 @@ impl<S: Store> Ledger<S> {
 
     /// Replaces an active primary that does not confirm its copy. Until then no challenge may test a joining one.
     fn check_copies(&mut self, migration: &mut Migration) -> Result<(), StoreError> {
-        if migration.row.unconfirmed.is_empty() && migration.row.unproven.is_empty() {
+        let is_released = migration.row.retained.is_empty() || self.summary.rules < RulesVersion::V3;
+        if migration.row.unconfirmed.is_empty() && migration.row.unproven.is_empty() && is_released {
             return Ok(());
         }
         let age_ms = self.summary.clock.uptime_ms - migration.row.activation_uptime_ms;

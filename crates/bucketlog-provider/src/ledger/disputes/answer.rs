@@ -3,6 +3,7 @@
 use bucketlog_proof::dispute::{Defense, DisputeAnswer, Promise, is_revoked_by};
 use bucketlog_proof::{BucketId, DeletionProof, EntryKind, SignedCheckpoint};
 use bucketlog_protocol::api::{prove_deletion, prove_entry};
+use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
 
@@ -11,8 +12,12 @@ use crate::reader::find_round_start;
 /// The most rounds after a receipt's that are searched for the one that made its entry invalid. A valid entry is saved
 /// within about 8.
 const MAX_SEARCHED_ROUNDS: usize = 256;
+/// The same if the current policy excludes the entry. A leader that was cut off may have missed any number of rounds.
+const MAX_ROUNDS_UNTIL_REVOCATION: usize = 1 << 16;
+/// Each of a receipt's first rounds is offered, because later ones may follow a purchase of higher limits.
+const OFFERED_ROUND_COUNT: usize = 8;
 
-pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = 2;
+pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = OFFERED_ROUND_COUNT + 2;
 
 /// Returns what the log offers in defense of `promise`, which may be nothing. Blocks.
 pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<DisputeAnswer>, StorageError> {
@@ -24,7 +29,7 @@ pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<Disp
             vec![(stored.signed, Defense::Saved { proof, anchor: anchor.map(|anchor| anchor.inclusion) })]
         }
         None if state.info.horizon.covers(&promise.entry) => Vec::from_iter(prove_expired(store, bucket)?),
-        None => prove_invalid(store, promise, state.checkpoint.size)?,
+        None => prove_invalid(store, promise, &state)?,
     };
     let build_answer = |(checkpoint, defense)| DisputeAnswer { promise: promise.clone(), checkpoint, defense };
     Ok(defenses.into_iter().map(build_answer).collect())
@@ -40,17 +45,19 @@ fn prove_expired(store: &Store, bucket: &BucketId) -> Result<Option<(SignedCheck
     Ok(Some((signed, Defense::Revoked { policy: entry, proof })))
 }
 
-/// Only the ledger knows the limits that applied then. Without a revocation, this returns the checkpoints with the most
-/// live bytes and with the most written bytes.
+/// Only the ledger knows the limits that applied then. Without a revocation, this returns the first checkpoints, and
+/// those with the most live bytes and with the most written bytes.
 fn prove_invalid(
     store: &Store,
     promise: &Promise,
-    log_size: u64,
+    BucketState { info, checkpoint, .. }: &BucketState,
 ) -> Result<Vec<(SignedCheckpoint, Defense)>, StorageError> {
     let bucket = &promise.entry.bucket;
-    let mut sequence = find_round_start(store, bucket, promise.proposal.round, log_size)?;
+    let mut sequence = find_round_start(store, bucket, promise.proposal.round, checkpoint.size)?;
+    let may_append = info.policy.may_append(&info.record.owner, &promise.entry);
+    let max_round_count = if may_append { MAX_SEARCHED_ROUNDS } else { MAX_ROUNDS_UNTIL_REVOCATION };
     let mut checkpoints = Vec::new();
-    while checkpoints.len() < MAX_SEARCHED_ROUNDS
+    while checkpoints.len() < max_round_count
         && let Some(stored) = store.find_earliest_checkpoint(bucket, sequence)?
         && let size = stored.signed.checkpoint.size
         && size > sequence
@@ -68,7 +75,9 @@ fn prove_invalid(
         sequence = size;
     }
     let fullest = checkpoints.iter().max_by_key(|signed| signed.checkpoint.live_byte_count);
-    let mut candidates: Vec<_> = fullest.into_iter().chain(checkpoints.last()).collect();
+    let mut candidates: Vec<_> =
+        checkpoints.iter().take(OFFERED_ROUND_COUNT).chain(fullest).chain(checkpoints.last()).collect();
+    candidates.sort_by_key(|signed| signed.checkpoint.size);
     candidates.dedup();
     Ok(candidates.into_iter().map(|signed| (signed.clone(), Defense::OverLimit)).collect())
 }

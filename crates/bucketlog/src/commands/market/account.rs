@@ -37,6 +37,13 @@ pub async fn run_account_command(
         }
         (None, _) => load_profile_key(context)?,
     };
+    // A retired key has no buckets, so a scheduled job that still uses it would succeed while they expire.
+    if let Some(AccountCommand::Renew { .. } | AccountCommand::Audit(_) | AccountCommand::Rebalance(_)) = command
+        && let Account { is_retired: true, successor: Some(successor), .. } =
+            context.create_transient_client()?.get_account(key.public_key()).await?
+    {
+        bail!("this key is retired; use the key of account {successor}, which has taken over");
+    }
     match command {
         None => print_account(context, key.public_key()).await,
         Some(AccountCommand::Transfer { recipient, amount }) => {
@@ -56,7 +63,7 @@ pub async fn run_account_command(
             list_buckets(context, key.public_key(), provider, expiring_within).await
         }
         Some(AccountCommand::Renew { expiring_within, except, options }) => {
-            let skipped_buckets = except.map(|file| read_list(&file, |line| Ok(line.parse()?))).transpose()?;
+            let skipped_buckets = except.map(|file| parse_lines(&file, |line| Ok(line.parse()?))).transpose()?;
             renew_buckets(context, &key, expiring_within, skipped_buckets.unwrap_or_default(), &options).await
         }
         Some(AccountCommand::Audit(options)) => audit_provider(context, &key, options).await,
@@ -115,7 +122,7 @@ async fn create_buckets(context: &Context, payer: &SigningKey, file: &Path, max_
         for (request, result) in chunk.iter().zip(client.sign_up_users(payer, chunk, max_quota.unwrap_or(0)).await?) {
             match result {
                 Ok(record) => created.push(record.bucket.to_string()),
-                Err(error @ Error::InvalidInput(_)) => {
+                Err(error @ Error::InvalidInput(_)) if request.quota_bytes > max_quota.unwrap_or(0) => {
                     rejected.add_failure(request.creation.bucket(), format!("{error}; see --max-quota"))
                 }
                 Err(error) => rejected.add_failure(request.creation.bucket(), error),
@@ -128,8 +135,15 @@ async fn create_buckets(context: &Context, payer: &SigningKey, file: &Path, max_
     rejected.check_empty("create")
 }
 
-/// Parses each line of `file` that is not blank.
+/// Like [`parse_lines`], but an empty list is an error.
 fn read_list<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+    let items = parse_lines(file, parse_line)?;
+    ensure!(!items.is_empty(), "{} is empty", file.display());
+    Ok(items)
+}
+
+/// Parses each line of `file` that is not blank.
+fn parse_lines<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
     let (bytes, name) = (read_input(file, MAX_LIST_BYTES)?, file.display());
     ensure!(bytes.len() <= MAX_LIST_BYTES, "{name} exceeds the limit of {MAX_LIST_BYTES} bytes; split it");
     let text = str::from_utf8(&bytes).with_context(|| format!("{name} is not UTF-8; save it as UTF-8"))?;
@@ -137,8 +151,5 @@ fn read_list<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<V
         text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     let items =
         lines.map(|(line, number): (_, u64)| parse_line(line).with_context(|| format!("line {number} of {name}")));
-    match items.collect::<Result<Vec<T>>>()? {
-        items if items.is_empty() => bail!("{name} is empty"),
-        items => Ok(items),
-    }
+    items.collect()
 }

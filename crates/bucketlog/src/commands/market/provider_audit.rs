@@ -27,7 +27,10 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
         let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(key.public_key()) };
         let (bucket_count, cost) =
             (client.list_bucket_ids(filter).await?.len(), SAMPLE_DEPOSIT * options.samples.into());
-        let text = format!("This would sample {} for up to {cost} credits.", format_count(bucket_count, "bucket"));
+        let text = format!(
+            "This would sample {} for {cost} credits, or up to 4 times that if they have deleted bytes.",
+            format_count(bucket_count, "bucket")
+        );
         return context.print_result(json!({ "bucket_count": bucket_count, "cost": cost }), &text);
     }
     let (plan, file) = load_or_create_plan(context, &client, key, &options).await?;

@@ -158,8 +158,11 @@ fn successor_takes_over_from_a_leaked_key_while_the_users_are_offline() {
     let account = run_as_successor(&["take-over", old_account["account"].as_str().unwrap()]);
     assert_eq!((&account["account"], &account["balance"]), (&old_account["successor"], &old_account["balance"]));
     assert_eq!(run_as_company(&market, &[])["is_retired"], true);
-    assert_eq!(run_as_company(&market, &["rebalance", "--by", "price"])["move_count"], 0);
-    assert_eq!(run_as_successor(&["renew", "--term", "90d"])["bucket_count"], 1);
+    for arguments in [&["rebalance", "--by", "price"][..], &["renew"], &["audit", &market.get_provider_id(0)]] {
+        market.treasury.assert_failure(&build_arguments(arguments), b"", 1, "this key is retired");
+    }
+    // The list of exceptions, which is stdin, is empty.
+    assert_eq!(run_as_successor(&["renew", "--term", "90d", "--except", "-"])["bucket_count"], 1);
     assert_eq!(run_as_successor(&["rebalance", "--by", "price"])["move_count"], 1);
     assert_eq!(user.get_json(&["manager"])["delegation"]["manager"], account["account"]);
 }

@@ -1,0 +1,47 @@
+//! The release of former primaries while a new one recovers from a disk loss.
+
+use bucketlog_ledger::state::{AuditAction, Command, TICK_INTERVAL_MS, VerifiedRegistration};
+use bucketlog_proof::MigrationStep;
+
+use crate::harness::*;
+
+fn declare_disk_loss(harness: &mut Harness, index: u8) {
+    let (provider, operator, address) = (get_provider(index), get_operator(index), "localhost:1".into());
+    let previous_record_index = harness.view().get_provider(&provider).unwrap().map(|entry| entry.record_index);
+    let registration = VerifiedRegistration { provider, operator, address, incarnation: 2, previous_record_index };
+    harness.apply_command(&Command::RegisterProvider(registration)).unwrap();
+}
+
+fn prove_last_copy(harness: &mut Harness) {
+    harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
+    assert_eq!(harness.pass_challenges(3), 1);
+}
+
+#[test]
+fn disk_loss_before_the_migration_does_not_delay_the_release() {
+    let mut harness = Harness::with_bucket();
+    declare_disk_loss(&mut harness, 3);
+    harness.migrate_blobs();
+    assert_eq!(harness.pass_challenges(4), 1);
+    prove_last_copy(&mut harness);
+    assert_eq!(harness.get_entry(0).migration.retained_count, 0);
+}
+
+#[test]
+fn disk_loss_after_a_passed_challenge_delays_the_release_until_the_recovery_ends() {
+    let mut harness = Harness::with_bucket();
+    harness.migrate_blobs();
+    assert_eq!(harness.pass_challenges(4), 1);
+    declare_disk_loss(&mut harness, 4);
+    prove_last_copy(&mut harness);
+    for expected_count in [2, 0] {
+        for _ in 0..30 {
+            harness.time_ms += TICK_INTERVAL_MS;
+            harness.apply_command(&Command::Tick).unwrap();
+        }
+        assert_eq!(harness.get_entry(0).migration.retained_count, expected_count);
+        if let Some(period) = harness.view().get_audit_status(&get_provider(4), None).unwrap().recovery {
+            harness.execute_audit(get_provider(4), AuditAction::FinishRecovery { record_index: period.record_index });
+        }
+    }
+}
