@@ -43,9 +43,18 @@ impl Bucket {
     pub fn restore(context: &mut Context<impl Storage>, state: BucketState) -> Result<Self, StorageError> {
         let own_index = state.info.record.primaries.get_index(&context.identity.key.public_key()).map_err(to_damage)?;
         let mut pending = state.pending.unwrap_or_default();
+        // After a lost record, replay can leave the votes of another round than the log's next. Recovery replaces them.
+        let is_round_void = context.identity.needs_recovery(&state.info)
+            && pending.candidates.iter().any(|candidate| {
+                candidate.proposal.to_value().round != state.checkpoint.round + 1
+                    || state.checkpoint.size != state.end.frontier.size()
+            });
         // If the journal record of an activation was damaged, the state is of a later epoch than the role. The feed
         // then repeats the activation and the decisions, and the bucket recovers its ballot from its peers.
-        if !matches!(state.info.role, Role::Active { .. }) || state.checkpoint.epoch > state.info.record.epoch {
+        if is_round_void
+            || !matches!(state.info.role, Role::Active { .. })
+            || state.checkpoint.epoch > state.info.record.epoch
+        {
             pending.staged.drain(..std::mem::take(&mut pending.candidates).len());
             (pending.ballot, pending.decision) = (Ballot::Open, None);
         }
