@@ -115,16 +115,16 @@ fn rejoining_providers_do_not_apply_the_limits_of_their_earlier_membership() {
     while ![D, E].iter().all(|index| script.providers[*index].disk.0.borrow().current.buckets.contains_key(&bucket)) {
         script.run_for(100);
     }
+    [D, E].into_iter().for_each(|index| script.providers[index].conditions.feed_lag_ms = 3_600_000);
+    script.wait_for_members([C, D, E]);
     // They have kept these limits since an earlier epoch, and their feeds lack the activation.
     script.set_feed_state(&[D, E], OUTDATED_LIMITS, false);
-    let is_feed = |envelope: &Envelope| {
-        envelope.sender == Node::Ledger && [D, E].map(Node::Provider).contains(&envelope.recipient)
-    };
-    script.drop_packets(move |envelope| is_feed(envelope) || is_peer_packet_of_a(envelope));
-    script.wait_for_members([C, D, E]);
+    script.run_for(SECOND_US);
     script.cut_power(C);
-    script.drop_packets(is_feed);
-    script.run_for(5 * SECOND_US);
+    script.heal_network();
+    script.run_for(20 * SECOND_US);
+    assert_eq!(script.find_candidate(&candidate), None);
+    [D, E].into_iter().for_each(|index| script.providers[index].conditions.feed_lag_ms = 0);
     script.power_on(C);
     script.check_final_state();
     assert!(script.find_candidate(&candidate).is_some());
