@@ -228,6 +228,7 @@ def start_cluster(client: Client) -> None:
     Path(cluster["network"]).write_text(json.dumps(genesis))
     for node in cluster["nodes"]:
         shutil.rmtree(node["data_directory"])
+        Path(node["data_directory"]).with_name("ledger.bootstrap").touch()
     client.run_command("cluster", "up")
 
 
