@@ -57,11 +57,12 @@ impl Catalog {
 
     /// Returns the pages of everything else. They omit the names of paths that have no restorable version.
     pub fn encode_history_pages(&self) -> Vec<Vec<u8>> {
-        let (mut rows, mut summaries) = (Vec::new(), self.summaries.clone());
+        let (mut rows, mut dropped_paths, mut summaries) = (Vec::new(), Vec::new(), self.summaries.clone());
         for (path, versions) in &self.versions {
             let is_restorable = |version: &Version| version.node().is_some_and(|node| self.chunks.has_content(node));
             if self.get_current(path).is_none() && !versions.iter().any(is_restorable) {
                 summaries.insert(hash_path(path), self.list_summaries(path));
+                dropped_paths.push(path);
                 continue;
             }
             let old_versions = &versions[..versions.len() - usize::from(self.get_current(path).is_some())];
@@ -70,6 +71,7 @@ impl Catalog {
             let runs = old_versions.chunk_by(|left, right| is_discarded(left) && is_discarded(right));
             rows.extend(runs.map(|run| self.to_row(path, &run[0])));
         }
+        summaries.extend(self.summarize_dropped_paths(&dropped_paths));
         let summary_rows =
             summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
         let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());

@@ -1,7 +1,10 @@
 //! What remains of a version after `gc` or `rm`. With it, `sync` tells an outdated copy of a file from an edit.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encode;
+use rangemap::RangeSet;
 
 use super::{Catalog, Version, VersionState};
 use crate::{Content, Node, Timestamp, VaultPath};
@@ -67,10 +70,53 @@ impl Catalog {
         summaries.sort_by_key(|summary| (summary.number, summary.node.is_some()));
         summaries
     }
+
+    /// Lists the directories at and below `root` that had a child as of `version` whose name a compaction has dropped.
+    pub fn list_incomplete_directories(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
+        let paths = root.is_root().then_some(root).into_iter().chain(self.walk_tree(root).map(|(path, _)| path));
+        paths.filter(|path| self.get_incomplete_versions(path).contains(&version)).cloned().collect()
+    }
+
+    /// Returns the summaries that record, for the parents of the sorted `dropped_paths`, at which versions those existed.
+    ///
+    /// Each range of versions is two removals with its bounds as numbers, under a hash that no path has.
+    pub(super) fn summarize_dropped_paths(&self, dropped_paths: &[&VaultPath]) -> Vec<(PathHash, Vec<VersionSummary>)> {
+        let mut parents = BTreeMap::new();
+        for path in dropped_paths {
+            // A dropped directory existed whenever its children did.
+            let Some(parent) = path.parent().filter(|parent| dropped_paths.binary_search(&parent).is_err()) else {
+                continue;
+            };
+            let ranges = parents.entry(parent).or_insert_with_key(|parent| self.get_incomplete_versions(parent));
+            let pairs = self.get_versions(path).windows(2).filter(|pair| pair[0].state != VersionState::Removed);
+            ranges.extend(pairs.map(|pair| pair[0].number..pair[1].number).filter(|range| !range.is_empty()));
+        }
+        let to_summaries = |(parent, ranges): (VaultPath, RangeSet<u64>)| {
+            let bounds = ranges.into_iter().flat_map(|range| [range.start, range.end]);
+            (
+                hash_children(&parent),
+                bounds.map(|number| VersionSummary { number, node: None, is_restorable: false }).collect(),
+            )
+        };
+        parents.into_iter().map(to_summaries).collect()
+    }
+
+    fn get_incomplete_versions(&self, directory: &VaultPath) -> RangeSet<u64> {
+        let pairs = self.summaries.get(&hash_children(directory)).into_iter().flat_map(|bounds| bounds.chunks_exact(2));
+        pairs.map(|pair| pair[0].number..pair[1].number).filter(|range| !range.is_empty()).collect()
+    }
 }
 
 pub(super) type PathHash = [u8; 12];
 
 pub(super) fn hash_path(path: &VaultPath) -> PathHash {
-    *blake3::hash(path.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    hash_bytes(path.as_bytes())
+}
+
+fn hash_children(directory: &VaultPath) -> PathHash {
+    hash_bytes(&[directory.as_bytes(), b"/"].concat())
+}
+
+fn hash_bytes(bytes: &[u8]) -> PathHash {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

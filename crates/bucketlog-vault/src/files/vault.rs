@@ -173,7 +173,13 @@ impl Vault {
             return Ok(items?);
         }
         self.refresh_history().await?;
-        Ok(self.0.state.read().list_tree(path, version)?)
+        let state = self.0.state.read();
+        if let Some(version) = version
+            && let Some(path) = state.catalog.list_incomplete_directories(path, version).pop()
+        {
+            return Err(FileError::ContentDeleted { path, version });
+        }
+        Ok(state.list_tree(path, version)?)
     }
 
     /// Lists the versions of `path` and of everything that was ever below it, oldest first.

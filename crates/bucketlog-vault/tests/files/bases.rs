@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketlog_vault::files::{PutReport, SkipReason, SyncReport};
 
-use crate::support::{Device, TestBucket, parse_path};
+use crate::support::{Device, FIRST_PACK, TestBucket, generate_bytes, parse_path};
 
 impl Device {
     /// Runs a shell script in the home directory.
@@ -287,4 +287,29 @@ async fn nested_state_with_later_bases_wins_although_the_enclosing_one_has_seen_
         device.sync_path(target).await;
     }
     assert_eq!(device.read_remote("home/notes/setting").await, b"off\n");
+}
+
+#[tokio::test]
+async fn failed_get_of_a_lost_directory_causes_no_removal() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.write_local("home/photos/photo", generate_bytes(100_000));
+    device.sync_path("home").await;
+    device.run_script("rm -r home/photos");
+    let pack = std::mem::replace(&mut bucket.entries.lock()[FIRST_PACK as usize].blob, "damaged".into());
+    device.vault.get_tree(&parse_path("home/photos"), &device.get_path("home/photos"), None).await.unwrap_err();
+    bucket.entries.lock()[FIRST_PACK as usize].blob = pack;
+    assert_eq!(device.sync_path("home/photos").await.downloaded, [parse_path("home/photos/photo")]);
+}
+
+#[tokio::test]
+async fn rebuilt_source_replaces_the_old_one_after_a_sync_of_its_subdirectory() {
+    let device = TestBucket::new().open_device().await;
+    let build_script = "rm -rf site; mkdir -p site/notes; echo 1 > site/page";
+    for script in [build_script, "echo 2 > site/page", &format!("mv site old; {build_script}")] {
+        device.run_script(script);
+        device.put_path("site").await;
+        device.sync_path("site/notes").await;
+    }
+    assert_eq!(device.read_remote_files().await, ["site/page=1"]);
 }

@@ -112,3 +112,19 @@ async fn deletion_works_after_a_collection_has_closed_the_pages_of_the_last_comp
     tokio::join!(close_page, store_compaction);
     first.vault.delete_tree(&parse_path("tree/secret")).await.unwrap();
 }
+
+#[tokio::test]
+async fn version_that_lacks_a_dropped_path_is_reported() {
+    let (bucket, root) = (TestBucket::new(), parse_path("tree"));
+    let (device, mut versions) = (bucket.open_device().await, Vec::new());
+    for script in ["mkdir -p tree/old; echo 1 > tree/readme; echo 2 > tree/old/invoice", "mv tree/old tree/new"] {
+        device.run_script(script);
+        versions.push(device.put_path("tree").await.version);
+    }
+    device.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..GarbageOptions::default() }).await.unwrap();
+    let device = bucket.open_device().await;
+    assert!(matches!(device.vault.list_tree(&root, versions[0]).await, Err(FileError::ContentDeleted { .. })));
+    assert_eq!(device.vault.list_tree(&root, versions[1]).await.unwrap().len(), 4);
+    let transfer = device.vault.run_get(&root, &device.get_path("restored"), versions[0]).await.unwrap();
+    assert!(transfer.report.file_count == 1 && matches!(transfer.error, Some(FileError::ContentDeleted { .. })));
+}

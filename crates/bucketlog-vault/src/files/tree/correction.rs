@@ -7,9 +7,9 @@ use itertools::iproduct;
 use super::Command;
 use super::bases::{infer_bases, remove_unknown_bases, resolve_intents};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
-use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk};
+use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::pass::Trees;
-use super::synced::{Base, SyncedTree};
+use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::Catalog;
 use crate::files::error::{IoContext, Result};
 use crate::files::local::{DirectoryId, read_clock};
@@ -75,23 +75,37 @@ impl Trees {
         let (root, is_restore) =
             (local.mapping.remote.clone(), matches!(self.command, Command::Get | Command::GetVersion));
         let mut copies = check_mounts(remote, local, synced, self.command);
-        for image in find_older_images(remote, local, synced, &state_root.mapping) {
+        let images = find_older_images(remote, local, synced, &state_root.mapping);
+        let is_image = images.contains(&root);
+        for image in images {
             if is_restore {
                 synced.clear_tree(&image);
                 synced.lower_first_unsynced_version(&image, 0);
             }
             copies.insert(image);
         }
-        // An incomplete restore must not make a lost directory look like the old one, without its other files.
-        if is_restore && !state_root.directory_id.is_unique() {
-            if !has_files(&state_root.directory) {
+        if is_restore {
+            // The restore sets the change times by which the rest of an image would be detected.
+            let parents: Vec<_> =
+                root.list_ancestors().skip(1).filter(|path| *path >= state_root.mapping.remote).collect();
+            if is_image || parents.iter().any(|path| precedes_base(synced, &state_root.mapping, path)) {
+                parents.iter().for_each(|path| synced.set_intent(path, Some(Intent::Compare)));
+            }
+            let has_id = state_root.directory_id.is_unique();
+            if !has_id && !has_files(&state_root.directory) {
                 synced.clear_tree(&state_root.mapping.remote);
-            } else if may_be_other_disk(remote, local, synced, &root) {
-                let missing = synced
-                    .walk_bases(&root)
-                    .map(|(path, _)| path)
-                    .filter(|path| !local.items.contains_key(path) && local.is_known_absent(path, false));
-                missing.cloned().collect::<Vec<_>>().iter().for_each(|path| synced.set_base(path, None));
+            }
+            // A path that the user wants back is no removal, even if its download fails.
+            if self.command == Command::Get
+                || (!has_id || root != state_root.mapping.remote)
+                    && local.items.contains_key(&root)
+                    && may_be_other_disk(remote, local, synced, &root)
+            {
+                let is_missing =
+                    |path: &&VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
+                let missing: Vec<_> =
+                    synced.walk_bases(&root).map(|(path, _)| path).filter(is_missing).cloned().collect();
+                missing.iter().for_each(|path| synced.set_base(path, None));
             }
         }
         if is_restore || !local.items.get(&root).is_some_and(|item| item.node.is_directory()) {

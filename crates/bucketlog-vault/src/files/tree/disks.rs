@@ -99,3 +99,9 @@ pub(super) fn has_files(directory: &Path) -> bool {
         .flatten()
         .any(|entry| !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) || has_files(&entry.path()))
 }
+
+/// Returns true if the change time of `path` is earlier than the one that its base has recorded.
+pub(super) fn precedes_base(synced: &SyncedTree, mapping: &PathMapping, path: &VaultPath) -> bool {
+    let identity = synced.get_base(path).and_then(|base| base.local_identity);
+    identity.zip(read_change_time(&mapping.to_local(path))).is_some_and(|((_, base_time), time)| time < base_time)
+}

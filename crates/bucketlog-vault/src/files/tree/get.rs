@@ -86,6 +86,12 @@ impl Vault {
             *mode = item.node.mode;
         }
         pass.pull_changes(plan).await?;
+        if let Some(version) = version {
+            let paths = self.0.state.read().catalog.list_incomplete_directories(remote, version);
+            for path in paths {
+                pass.trees.lock().fail_attributes(&path, FileError::ContentDeleted { path: path.clone(), version });
+            }
+        }
         pass.run_step(|trees, _| Ok((trees.finish_get(earlier)?, trees.needs_next_pass))).await
     }
 }

@@ -144,16 +144,17 @@ impl SyncState {
             {
                 root.clone()
             }
-            _ => roots.swap_remove(0),
+            _ => roots[0].clone(),
         };
         if command == Command::Put {
             let is_new = !store.contains(PUT_STATE_NAME)?;
             return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }
-        let mut state = Self::load(store, root, command)?;
-        if state.is_new && state.root.is_put_source(&put_tree) {
+        // `sync` of a subdirectory leaves the source in the put state, so that a rebuild still replaces it.
+        let mut state = Self::load(store, if command == Command::Sync { &roots[0] } else { &root }.clone(), command)?;
+        if state.is_new && root.is_put_source(&put_tree) {
             state.tree.copy_tree(&put_tree, &state.root.mapping.remote);
-            for (path, _) in list_foreign_bases(&put_tree, &state.root, &state.root.mapping.remote) {
+            for (path, _) in list_foreign_bases(&put_tree, &root, &state.root.mapping.remote) {
                 state.tree.set_base(&path, None);
             }
         } else if is_directory {

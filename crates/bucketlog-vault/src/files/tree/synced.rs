@@ -215,7 +215,14 @@ impl SyncedTree {
     }
 
     pub fn has_unmounted_states(&self, key: &MountKey) -> bool {
-        self.unmounted_states.contains_key(key)
+        self.find_unmounted_key(key).is_some()
+    }
+
+    fn find_unmounted_key(&self, key: &MountKey) -> Option<MountKey> {
+        let has_same_id = |stored: &MountKey| {
+            stored.1.as_ref().zip(key.1.as_ref()).map_or(stored.1 == key.1, |(stored, id)| stored.matches(id))
+        };
+        self.unmounted_states.keys().rfind(|stored| stored.0 == key.0 && has_same_id(stored)).cloned()
     }
 
     pub fn get_mount(&self, path: &VaultPath) -> Option<&DirectoryId> {
@@ -310,7 +317,9 @@ impl SyncedTree {
         let (directory, mount) = key.clone();
         let previous_key = (directory.clone(), self.get_mount(&directory).copied().map(Box::new));
         let previous: Vec<_> = self.walk_tree(&directory).map(|(path, state)| (path.clone(), state.clone())).collect();
-        if let Some(states) = self.unmounted_states.remove(&key) {
+        if let Some((key, states)) =
+            self.find_unmounted_key(&key).and_then(|key| self.unmounted_states.remove_entry(&key))
+        {
             let cleared = previous.iter().map(|(path, _)| (path.clone(), PathState::default()));
             cleared.chain(states).for_each(|(path, restored)| self.change_state(&path, |state| *state = restored));
             self.add_update(Update::UnmountedStates(key, Vec::new()));
@@ -417,4 +426,26 @@ fn walk_subtree<'a, T>(
     root: &VaultPath,
 ) -> impl DoubleEndedIterator<Item = (&'a VaultPath, &'a T)> + use<'a, T> {
     map.get_key_value(root).into_iter().chain(map.range(root.get_descendant_range()))
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn disk_that_version_2_recorded_without_a_volume_gets_its_states_back() {
+        let path: VaultPath = "disk".parse().unwrap();
+        let to_key = |inode: u64, volume: Option<u64>| {
+            (path.clone(), Some(decode(&encode(&(Some(inode), Some(Timestamp::default()), volume))).unwrap()))
+        };
+        let mut tree = SyncedTree::default();
+        tree.switch_mount(to_key(1, None));
+        tree.set_intent(&path, Some(Intent::Compare));
+        tree.switch_mount(to_key(2, None));
+        tree.set_intent(&path, None);
+        tree.switch_mount(to_key(1, Some(7)));
+        assert_eq!(tree.get_intent(&path), Some(&Intent::Compare));
+    }
 }

@@ -145,7 +145,7 @@ impl WriteCache {
 }
 
 /// Lists everything below `root`, parents first.
-fn walk_directory(root: &Path) -> Vec<(PathBuf, Metadata)> {
+pub(super) fn walk_directory(root: &Path) -> Vec<(PathBuf, Metadata)> {
     let mut items = Vec::new();
     for entry in root.read_dir().into_iter().flatten().map(Result::unwrap) {
         let (path, metadata) = (entry.path(), entry.metadata().unwrap());

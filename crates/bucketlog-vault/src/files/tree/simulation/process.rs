@@ -12,7 +12,8 @@ use tokio::sync::OnceCell;
 use super::machine::Machine;
 use super::network::Connection;
 use crate::files::error::Result;
-use crate::files::{GarbageOptions, SyncReport, SyncSession, Vault, VaultOptions, VaultPath};
+use crate::files::packs::hash_chunk;
+use crate::files::{GarbageOptions, SyncReport, SyncSession, Vault, VaultOptions, VaultPath, Version};
 use crate::{BucketAccess, Keys, RecoveryPhrase};
 
 /// The names of the synchronized directory and of the profile in a device's home directory.
@@ -34,6 +35,7 @@ pub(super) enum Program {
     CollectGarbage,
     /// The paths are relative to the synchronized directory.
     GetPath(String),
+    SyncPath(String),
     Remove {
         path: String,
         keeps_history: bool,
@@ -42,6 +44,7 @@ pub(super) enum Program {
 
 pub(super) struct Process {
     pub program: Program,
+    pub is_paused: bool,
     pub connection: Arc<Connection>,
     machine: Rc<Machine>,
     /// The tasks that the command spawns are on its own runtime, and so end with it.
@@ -75,6 +78,9 @@ impl Application {
                 vault.collect_garbage(&options).await.map(drop)?;
             }
             Program::GetPath(path) => vault.get_tree(&to_remote(&path), &directory.join(path), None).await.map(drop)?,
+            Program::SyncPath(path) => {
+                vault.sync_directory(&directory.join(&path), &to_remote(&path)).await.map(drop)?
+            }
             Program::Remove { path, keeps_history: true } => vault.remove_tree(&to_remote(&path)).await.map(drop)?,
             Program::Remove { path, .. } => vault.delete_tree(&to_remote(&path)).await.map(drop)?,
         }
@@ -103,7 +109,7 @@ impl Process {
         machine.is_killed.set(false);
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         let task = Some((application.clone().run_program(program.clone()).boxed_local(), runtime));
-        Self { program, connection, machine: machine.clone(), task, application }
+        Self { program, is_paused: false, connection, machine: machine.clone(), task, application }
     }
 
     /// Runs another command on the same [`Vault`], as `sync --watch` and applications do.
@@ -115,6 +121,17 @@ impl Process {
         self.task.as_mut().unwrap().0 = self.application.clone().run_program(program.clone()).boxed_local();
         self.program = program;
         self
+    }
+
+    /// Returns true if the log, as far as the process has replayed it, has a restorable version with `text`.
+    pub fn can_restore_text(&self, text: &str) -> bool {
+        self.application.vault.get().is_some_and(|vault| {
+            let catalog = &vault.0.state.read().catalog;
+            let versions = catalog.walk_tree(&VaultPath::default()).flat_map(|(_, versions)| versions);
+            versions
+                .filter_map(Version::node)
+                .any(|node| node.chunks() == [hash_chunk(text.as_bytes())] && catalog.chunks.has_content(node))
+        })
     }
 
     pub fn can_continue(&self) -> bool {

@@ -20,7 +20,7 @@ use super::history::BUCKET;
 use super::machine::Machine;
 use super::network::{Bucket, Connection};
 use super::oracle::{Listing, TextEvent, list_tree};
-use super::power::WriteCache;
+use super::power::{WriteCache, walk_directory};
 use super::process::{ALL_MESSAGES, DIRECTORY_NAME, Process, Program};
 use super::user::{MOUNT_NAME, Users, list_files};
 use crate::files::{FileError, SkipReason, Skipped, SyncReport, VaultPath};
@@ -36,6 +36,8 @@ pub(super) struct World {
     random: StdRng,
     /// Draws the power losses and the changes of copies, so that they do not shift a seed's other events.
     fault_random: StdRng,
+    /// Draws the file systems without rename flags and the nested targets, for the same reason.
+    variant_random: Option<StdRng>,
     /// True if a copy may be incomplete, have unstored edits, or lose files before its first pass.
     has_changed_copies: bool,
     bucket: Arc<Mutex<Bucket>>,
@@ -74,10 +76,15 @@ impl World {
             directory: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             random,
             fault_random,
+            variant_random: has_all_faults.then(|| StdRng::seed_from_u64(seed.rotate_left(32) ^ 1)),
         };
         for index in 0..DEVICE_COUNT {
-            let machine =
-                Machine { time: world.time.clone(), has_coarse_times: world.random.random(), ..Machine::default() };
+            let machine = Machine {
+                time: world.time.clone(),
+                has_coarse_times: world.random.random(),
+                lacks_rename_flags: world.draw_variant(4),
+                ..Machine::default()
+            };
             let device = Device::create(world.generate_home(), machine, world.random.random());
             if has_all_faults && world.fault_random.random_ratio(1, 3) {
                 let random = StdRng::seed_from_u64(world.fault_random.random());
@@ -133,6 +140,9 @@ impl World {
             46..52 if is_running => self.interrupt_process(index),
             _ => {
                 if !is_running {
+                    if is_mounted && self.devices[index].synced_edit_count > Some(0) && self.draw_variant(8) {
+                        self.sync_subdirectory(index)?;
+                    }
                     let program = self.choose_program(index);
                     self.start_process(index, program);
                     self.schedule_disk_event(index);
@@ -151,6 +161,23 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Returns true in one of `period` calls.
+    fn draw_variant(&mut self, period: u32) -> bool {
+        self.variant_random.as_mut().is_some_and(|random| random.random_ratio(1, period))
+    }
+
+    fn sync_subdirectory(&mut self, index: usize) -> Result<(), String> {
+        self.record_event("sync of a subdirectory", index, ());
+        let (device, connection) = (&mut self.devices[index], Connection::new(self.bucket.clone()));
+        let program = Program::SyncPath(MOUNT_NAME.into());
+        device.idle_process = None;
+        device.process = Some((
+            Process::start(program, &device.machine, connection, &device.home, &self.remote, self.import_count),
+            None,
+        ));
+        self.run_process(index, ALL_MESSAGES).map(drop)
     }
 
     fn create_user_action(&self, index: usize) -> impl FnOnce() + use<> {
@@ -262,7 +289,7 @@ impl World {
 
     fn start_process(&mut self, index: usize, program: Program) {
         let name = match program {
-            Program::Sync { .. } => "sync",
+            Program::Sync { .. } | Program::SyncPath(_) => "sync",
             Program::Put => "put",
             Program::Get | Program::GetPath(_) => "get",
             Program::CollectGarbage => "gc",
@@ -335,9 +362,26 @@ impl World {
     ) -> Result<Option<Result<SyncReport, FileError>>, String> {
         let device = &mut self.devices[index];
         let (mut process, mut start) = device.process.take().unwrap();
+        // A paused process has planned with an earlier log, and the user may overwrite a text at a disk step.
+        let (listing, edit_count) = ((!process.is_paused).then(|| device.list_directory()), device.edit_count.get());
         let result = process.run_steps(if process.program == Program::Get { ALL_MESSAGES } else { message_count });
+        process.is_paused = result.is_none();
+        if let Some(listing) = listing.filter(|_| device.edit_count.get() == edit_count) {
+            let texts: Vec<_> = walk_directory(&device.get_directory())
+                .into_iter()
+                .flat_map(|item| fs::read_to_string(item.0))
+                .collect();
+            let is_destroyed =
+                |text: &String| !text.is_empty() && !texts.contains(text) && !process.can_restore_text(text);
+            if let Some(text) = listing.into_values().filter_map(|(text, _)| text).find(is_destroyed) {
+                return Err(format!("destroyed contents: device {index} lacks {text}, which the log cannot restore"));
+            }
+        }
         let is_sync = matches!(process.program, Program::Sync { .. });
-        if is_sync && process.connection.append_count.load(Ordering::Relaxed) > 0 && !device.has_unsynced_edit() {
+        if (is_sync || matches!(process.program, Program::SyncPath(_)))
+            && process.connection.append_count.load(Ordering::Relaxed) > 0
+            && !device.has_unsynced_edit()
+        {
             return Err(format!("upload without an edit: device {index}, {result:?}"));
         }
         let is_complete = is_sync && matches!(&result, Some(Ok(report)) if report.skipped.is_empty());

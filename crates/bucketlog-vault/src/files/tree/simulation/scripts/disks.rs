@@ -120,3 +120,18 @@ fn older_image_of_the_directory_restores_no_deleted_file() {
     devices.run_passes(&[0]);
     assert_eq!(devices.list_texts(0, ""), ["kept"]);
 }
+
+#[test]
+fn get_of_one_file_into_an_older_image_causes_no_removal() {
+    let devices = Devices::new();
+    devices.write_file(0, "plan", "plan");
+    let image_time = devices.machine.get_time();
+    ["urgent", "added"].into_iter().for_each(|name| devices.write_file(0, name, name));
+    devices.run_passes(&[0]);
+    ["urgent", "added"].into_iter().for_each(|name| fs::remove_file(devices.get_path(0, name)).unwrap());
+    devices.machine.image_time.set(Some(image_time));
+    devices.start_pass(0).continue_with(Program::GetPath("urgent".into())).run_steps(ALL_MESSAGES).unwrap().unwrap();
+    devices.machine.image_time.take();
+    devices.run_passes(&[0, 1]);
+    assert_eq!(devices.list_texts(1, ""), ["added", "plan", "urgent"]);
+}
