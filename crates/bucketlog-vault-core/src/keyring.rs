@@ -257,6 +257,13 @@ impl Keyring {
         }
     }
 
+    /// Takes the keys of a result of [`Self::encrypt_full_share`] that is not in the log. None becomes the current key.
+    pub fn add_shared_keys(&mut self, blob: Bytes) {
+        let mut later = self.clone();
+        later.apply_entry(&StoredEntry { sequence: 0, kind: EntryKind::Blob, blob, author: Author::Unknown });
+        self.copy_keys(&later);
+    }
+
     /// Takes the keys of `later`, which is this keyring after more entries.
     pub fn copy_keys(&mut self, later: &Self) {
         self.keys = later.keys.clone();

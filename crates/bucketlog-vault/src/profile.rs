@@ -4,6 +4,7 @@
 //! recovery-phrase                    written once
 //! networks/NETWORK_ID/bucket.json    the bucket in use; only its index ever changes
 //! networks/NETWORK_ID/pinned         exists if the user selected that bucket by its index
+//! networks/NETWORK_ID/file-keys      the sealed file keys of an invitation to a full or unpaid bucket
 //! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
@@ -134,6 +135,20 @@ impl Profile {
         result.map_err(|source| ProfileError::Io { path, source })
     }
 
+    /// Durably stores a value for [`crate::files::VaultOptions::file_keys`]. Requires a stored access on `network`.
+    pub fn save_file_keys(&self, network: &NetworkId, file_keys: &[u8]) -> Result<(), ProfileError> {
+        let path = self.get_file_keys_path(network);
+        replace_file(&path, file_keys, PRIVATE_MODE).map_err(|source| ProfileError::Io { path, source })
+    }
+
+    pub fn load_file_keys(&self, network: &NetworkId) -> Result<Option<Vec<u8>>, ProfileError> {
+        let path = self.get_file_keys_path(network);
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|source| ProfileError::Io { path, source }),
+        }
+    }
+
     /// Creates and returns the directory for the SDK's state on `network`.
     pub fn create_state_directory(&self, network: &NetworkId) -> Result<PathBuf, ProfileError> {
         let path = self.get_network_directory(network).join("state");
@@ -195,6 +210,10 @@ impl Profile {
 
     pub fn get_phrase_path(&self) -> PathBuf {
         self.directory.join("recovery-phrase")
+    }
+
+    fn get_file_keys_path(&self, network: &NetworkId) -> PathBuf {
+        self.get_network_directory(network).join("file-keys")
     }
 
     fn get_access_path(&self, network: &NetworkId) -> PathBuf {

@@ -49,6 +49,8 @@ pub struct VaultOptions {
     pub tree_state_directory: Option<PathBuf>,
     /// Reads a bucket that an import has replaced, which otherwise fails with [`FileError::BucketReplaced`].
     pub allows_replaced_bucket: bool,
+    /// A result of [`Vault::seal_file_keys`], for a granted key to which the log has not given the file keys yet.
+    pub file_keys: Option<Vec<u8>>,
 }
 
 /// The file bytes that a [`Vault`] has processed and planned since it was opened.
@@ -108,10 +110,13 @@ impl Vault {
     /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
     pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
         let bucket = log.get_bucket_id().unwrap_or(access.bucket());
-        let keyring = match log.get_network_id() {
+        let mut keyring = match log.get_network_id() {
             Some(network) => Keyring::for_bucket(keys, access, &network, bucket),
             None => Keyring::new(keys, access),
         };
+        if let Some(blob) = options.file_keys.clone() {
+            keyring.add_shared_keys(blob.into());
+        }
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
         let cache = Cache::new(state_directory, log.get_network_id(), &bucket);
         let version_2_cache = Cache::new_version_2(state_directory, &bucket);

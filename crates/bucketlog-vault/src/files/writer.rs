@@ -79,6 +79,13 @@ impl Vault {
         Ok(())
     }
 
+    /// Returns the file keys, sealed to the policy's members, for their [`super::VaultOptions::file_keys`]. It replaces
+    /// [`Self::share_file_key`] while the bucket is full or unpaid.
+    pub async fn seal_file_keys(&self) -> Result<Bytes> {
+        self.refresh().await?;
+        Ok(self.0.state.read().keyring.encrypt_full_share(Link::default())?)
+    }
+
     /// Returns once exactly the current policy's members hold the file key, after replacing it if necessary.
     pub(super) async fn confirm_key(&self) -> Result<()> {
         self.confirm_policy().await?;

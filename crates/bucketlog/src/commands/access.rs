@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_proof::PublicKey;
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_vault::{Invitation, Keys};
+use bucketlog_vault::{Invitation, InvitationError, Keys};
 use serde_json::json;
 
 use super::files::{convert_error, open_vault};
@@ -15,7 +15,9 @@ use super::switch::open_current_session;
 use crate::context::{Context, Session};
 use crate::output::format_table;
 
-const MAX_INVITATION_BYTES: usize = 64 << 10;
+const MAX_INVITATION_BYTES: usize = 4 << 20;
+/// Separates an invitation from the hex digits of the file keys, if the log could not take them.
+const FILE_KEYS_SEPARATOR: char = '.';
 
 pub fn print_key(context: &Context) -> Result<()> {
     let key = Keys::derive(&context.get_profile()?.load_or_create_phrase()?).signing_key().public_key();
@@ -24,8 +26,18 @@ pub fn print_key(context: &Context) -> Result<()> {
 
 pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let invitation = Invitation::create(&session.keys, session.access.bucket_index, &session.network, key)?.to_string();
-    let sequence = grant_access(&session, key, access).await?;
+    let mut invitation =
+        Invitation::create(&session.keys, session.access.bucket_index, &session.network, key)?.to_string();
+    let sequence = session.bucket.set_access(key, Some(access)).await?.sequence;
+    let vault = open_vault(&session).await?;
+    match vault.share_file_key().await {
+        // A full or unpaid bucket accepts a policy but no key entry.
+        Err(error) if error.is_refusal() => {
+            let file_keys = vault.seal_file_keys().await.map_err(convert_error)?;
+            invitation = format!("{invitation}{FILE_KEYS_SEPARATOR}{}", hex::encode(file_keys));
+        }
+        result => result.map_err(convert_error)?,
+    }
     let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
@@ -33,7 +45,8 @@ pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> 
 /// An auditor is a reader that gets neither an invitation nor a file key.
 pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
-    let (sequence, bucket) = (grant_access(&session, key, KeyAccess::Audit).await?, session.bucket.id());
+    let sequence = session.bucket.set_access(key, Some(KeyAccess::Audit)).await?.sequence;
+    let bucket = session.bucket.id();
     let text =
         format!("Granted in entry {sequence}. On the auditor's profile, run:\n  bucketlog audit --bucket {bucket}");
     context.print_result(json!({ "sequence": sequence, "bucket": bucket }), &text)
@@ -86,20 +99,16 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
     let (genesis, profile) = (context.load_genesis()?, context.get_profile()?);
     let network = genesis.network_id();
     let keys = Keys::derive(&profile.load_phrase()?.context("this profile has no key; check --profile")?);
+    let (invitation, file_keys) = invitation.split_once(FILE_KEYS_SEPARATOR).unwrap_or((&invitation, ""));
+    let file_keys = hex::decode(String::from_iter(file_keys.split_whitespace())).or(Err(InvitationError::Malformed))?;
     let access = invitation.parse::<Invitation>()?.accept(&keys, &network)?;
     let bucket = context.open_bucket(genesis, &profile, &keys, &access).await?;
     profile.save_access(&network, &access)?;
+    if !file_keys.is_empty() {
+        profile.save_file_keys(&network, &file_keys)?;
+    }
     let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
-}
-
-/// Returns the policy entry's sequence number.
-async fn grant_access(session: &Session, key: PublicKey, access: KeyAccess) -> Result<u64> {
-    let sequence = session.bucket.set_access(key, Some(access)).await?.sequence;
-    if access != KeyAccess::Audit {
-        open_vault(session).await?.share_file_key().await.map_err(convert_error)?;
-    }
-    Ok(sequence)
 }
 
 /// Opens the bucket in order to change the access of `key`.

@@ -356,3 +356,15 @@ fn assert_no_access(user: &User, owner: &Owner) {
         user.assert_failure(&["read", "0", "--provider", primary], b"", 1, "not authorized");
     }
 }
+
+#[test]
+fn guest_that_is_invited_to_a_full_bucket_can_decrypt_it() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
+    options.market.initial_plan.quota_bytes = 4096;
+    let cluster = TestCluster::start_with(options);
+    let owner = cluster.create_owner().user;
+    owner.append_blob(b"note");
+    while owner.run_command(&["append", "-"], b"").status.success() {}
+    owner.assert_failure(&["append", "-"], b"", 1, "quota");
+    assert_eq!(invite_guest(&cluster, &owner).0.read_blob(0), b"note");
+}

@@ -170,6 +170,7 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
         allows_replaced_bucket: session.profile.is_pinned(&session.network),
         state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
         excluded_directory: Some(session.profile.directory().into()),
+        file_keys: session.profile.load_file_keys(&session.network)?,
         tree_state_directory: Some(session.profile.directory().join("trees")),
     };
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
