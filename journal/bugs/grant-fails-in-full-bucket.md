@@ -1,6 +1,6 @@
 # `grant` prints no invitation in a full or unpaid bucket
 
-Status: open. Rank 4. Promises: C5, X9.
+Status: fixed. Rank 4. Promises: C5, X9.
 
 **Found by** an independent model-run test of the clients.
 
@@ -9,10 +9,7 @@ first grant.
 
 **Cause.** The key entry is a blob, and needs quota.
 
-**Fix.** Not included yet. Adding the key entry to the invitation passed the reproduction.
+**Fix.** If the bucket refuses the key entry, the invitation carries it. Spare quota was rejected, because it does not cover an
+unpaid bucket.
 
-**Failed attempts.** Rejected: spare quota, which does not cover an unpaid bucket.
-
-**Cost.** None.
-
-**Test.** The reproduction on real processes.
+**Test.** `guest_that_is_invited_to_a_full_bucket_can_decrypt_it`. It has not been run without the fix.

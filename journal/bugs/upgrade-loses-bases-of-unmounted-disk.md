@@ -1,6 +1,6 @@
 # The upgrade loses the bases of an unmounted ext4 disk
 
-Status: open. Rank 4. Promises: F7.
+Status: fixed. Rank 4. Promises: F7.
 
 **Found by** an independent model-run test of the file commands.
 
@@ -8,4 +8,6 @@ Status: open. Rank 4. Promises: F7.
 
 **Cause.** Its key from version 2 has no volume ID.
 
-**Fix.** None yet. The lookup should use `DirectoryId::matches`.
+**Fix.** The lookup also matches a key without a volume ID.
+
+**Test.** None in the project. Only the case that showed it was run again.
