@@ -1,0 +1,1 @@
+added-disk-stays-unusable.rs

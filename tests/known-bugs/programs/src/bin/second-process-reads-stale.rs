@@ -1,0 +1,1 @@
+saved-but-not-stored.rs
