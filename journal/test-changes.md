@@ -213,3 +213,18 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `only_policy_entries_and_renewals_are_permanent` | It now seals anchors too. Its bounds are unchanged. |
 | A new test of a takeover's delay | Its limit was corrected to one tick plus 20 ms before it was added. |
 | A test of an overflow | It could not fail, and was replaced. |
+
+## After d96856e
+
+| Test | Change | Independent check |
+|---|---|---|
+| `last_primary_restores_*` | Exports with `--salvage`, and imports with `--roll-back` after asserting the refusal. | `--salvage`: as strict |
+| Other tests that import an outdated archive | Pass `--roll-back`. | Not yet |
+| Exact sequence numbers after a grant, a first file or an import | Shifted by the new key and policy entries. | Not yet |
+| Challenges and collusion | The same verdict at the same deadline. The slash is asserted after the period for late answers, which their genesis shortens. | Follows the new rule |
+| `schedule_14_*`, `expired_bucket_releases_*`, `only_uptime_counts_*`, `successor_takes_over_*` | They asserted bugs, and now assert the fixes. | Not yet |
+| `only_the_owner_deletes_and_each_party_gets_its_payment_back` | Expects a proportional refund. | **Wrong**: it encodes [a new bug](bugs/consumed-term-is-refunded.md) |
+| `schedule_11_write_loses_the_last_of_the_quota_*` | Waits until the signer has dropped the entry, which it had assumed. | Not yet |
+| Store `runs.rs` | Accepts a proof of a collapsed entry once the bucket has had a deleted log. | **Weaker**: it also exempts later entries |
+| `read_synced_files` | Omits `.bucketlog-kept`. | Not yet |
+| Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | Not yet |
