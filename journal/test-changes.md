@@ -228,3 +228,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Store `runs.rs` | Accepts a proof of a collapsed entry once the bucket has had a deleted log. | **Weaker**: it also exempts later entries |
 | `read_synced_files` | Omits `.bucketlog-kept`. | Not yet |
 | Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | Not yet |
+| `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds. The simulator's `fence` tests cover that window. | Not yet |

@@ -29,6 +29,7 @@ def set_initial_quota(root):
     path.write_text(json.dumps(network))
     for directory in root.glob("cluster/nodes/*/data"):
         shutil.rmtree(directory)
+        directory.with_name("ledger.bootstrap").touch()
     start_cluster(root)
 
 

@@ -319,6 +319,11 @@ fn bucket_that_an_import_replaced_without_a_majority_refers_devices_to_the_new_o
     owner.get_json(&["grant", &guest_key]);
 
     cluster.start_all();
+    // An append that a primary admits before its feed has the fence is never confirmed, but cannot be refused either.
+    for primary in &primaries {
+        let is_current = || cluster.fetch_page(primary, "/metrics").contains("ledger_feed_current 1\n");
+        crate::harness::wait_until("the primary has the fence", || is_current().then_some(()));
+    }
     let keys = Keys::derive(&phrase.parse().unwrap());
     block_on(async {
         let client = create_client(&cluster);
