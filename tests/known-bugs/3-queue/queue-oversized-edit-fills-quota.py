@@ -9,6 +9,7 @@ import os
 import shutil
 import sys
 import traceback
+from pathlib import Path
 
 from harness.sdk import IS_CONTROL, Child, Cluster, wait_until
 
@@ -25,6 +26,7 @@ def run_test():
         cluster.network.write_text(json.dumps(genesis))
         for node in cluster.nodes:
             shutil.rmtree(node["data_directory"])
+            Path(node["data_directory"]).with_name("ledger.bootstrap").touch()
         cluster.run_cluster_command("up")
         phrase = cluster.run_json("init", profile="observer")["recovery_phrase"]
         laptop = Child(cluster, "laptop", "notes", cluster.network, cluster.directory / "laptop", phrase)
