@@ -1,14 +1,19 @@
 # A damaged key entry hides an archive's later files
 
-Status: open. Rank 3. Promises: X6.
+Status: fixed. Rank 3. Promises: X6.
 
 **Found by** an independent model-run test of export and import.
 
 **Symptom.** One bit flips in the entry that `grant` or `revoke` wrote. The files that were stored afterwards cannot be read from
 the archive, and the commands exit 3.
 
-**Cause.** Inferred: that entry holds the only copy of the file key of the later records.
+**Cause.** That entry holds the only copy of the file key of the later records.
 
-**Fix.** None has been attempted yet.
+**Fix.** The [copies of the frames](archive-frame-damage.md) include the blobs of metadata entries, which their first byte and even length identify
+without a key.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-export/damaged-key-entry-hides-later-files.py).
+**Failed attempts.** None.
+
+**Cost.** File metadata takes twice its space in an archive. That includes files of up to 64 KiB that are stored inside their record.
+
+**Test.** `damaged_key_entry_leaves_later_files_readable` failed without the fix.

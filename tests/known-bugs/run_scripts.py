@@ -100,6 +100,8 @@ def main() -> None:
     expected_code = CORRECT_EXIT_CODE if options.control else BUG_EXIT_CODE
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda script: check_script(script, environment, expected_code), scripts))
+    for script in (script for script, is_expected in zip(scripts, results, strict=True) if not is_expected):
+        print(f"FAILED {script.stem}")
     print(f"{sum(results)} of {len(scripts)} scripts ended as expected. Their logs are in {OUTPUT_DIRECTORY}.")
     sys.exit(not all(results))
 

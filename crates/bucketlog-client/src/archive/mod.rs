@@ -6,6 +6,7 @@ mod import_check;
 mod import_copy;
 mod partial;
 mod reader;
+mod repaired_file;
 mod salvage;
 
 use std::io;

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 
 use bucketlog_proof::file::archive::{
     ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, ArchivedLog, FrameReader, LogFrame,
-    RunFrame, is_archive,
+    RunFrame, is_archive, write_copies,
 };
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
 
@@ -171,6 +171,8 @@ impl PartialArchive {
             ArchiveError::Io(error) => to_file_error(&partial_path, error),
             error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),
         })?;
+        let archive = File::open(&partial_path).map_err(|error| to_file_error(&partial_path, error))?;
+        write_copies(BufReader::new(archive), &mut output).map_err(|error| to_archive_error(&partial_path, error))?;
         let output = output.get_mut();
         output.wait_for_sync().map_err(|error| to_file_error(&partial_path, error))?;
         let result = bucketlog_fs::commit_file(&output.file, &partial_path, &final_path);

@@ -1,8 +1,6 @@
 //! Random access to an archive file, with no network.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,14 +14,13 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use super::repaired_file::RepairedFile;
 use super::{run_blocking, to_archive_error, to_file_error};
 use crate::read::resolve_bounds;
 use crate::{EntryStream, Error, LogEntry};
 
 /// The index has the first sequence number and the offset of one frame in this many.
 const INDEX_INTERVAL: u64 = 64;
-/// Small, because a scan discards the buffer at every blob that it skips.
-const SCAN_BUFFER_BYTES: usize = 16 << 10;
 
 /// An open archive whose entry headers are proven by its checkpoint. Clones share it.
 ///
@@ -54,7 +51,7 @@ type ScannedEntry = Result<LogEntry, DamagedEntry>;
 #[derive(Debug)]
 struct Index {
     path: PathBuf,
-    file: File,
+    file: RepairedFile,
     summary: ArchiveSummary,
     log: ArchivedLog,
     checkpoint: Checkpoint,
@@ -63,12 +60,12 @@ struct Index {
 
 impl Archive {
     /// Reads every entry's header and recomputes the root, blocking the thread. Each blob is rehashed when it is read,
-    /// so a damaged blob fails only its own reads.
+    /// so a damaged blob fails only its own reads. A damaged frame or metadata blob is read from its second copy.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let file = File::open(path).map_err(|error| to_file_error(path, error))?;
+        let file = RepairedFile::open(path).map_err(|error| to_file_error(path, error))?;
         let mut offsets = Vec::new();
         let mut scan = || {
-            let mut scanner = ArchiveScanner::new(BufReader::with_capacity(SCAN_BUFFER_BYTES, &file))?;
+            let mut scanner = ArchiveScanner::new(file.create_reader(0))?;
             loop {
                 offsets.push((scanner.log().size(), scanner.offset()));
                 for _ in 0..INDEX_INTERVAL {
@@ -179,8 +176,7 @@ impl Archive {
 impl Index {
     fn read_page(&self, range: Range<u64>) -> Result<Vec<ScannedEntry>, ArchiveError> {
         let (mut sequence, offset) = self.offsets[self.offsets.partition_point(|frame| frame.0 <= range.start) - 1];
-        let source = BufReader::with_capacity(SCAN_BUFFER_BYTES, FileCursor { file: &self.file, offset });
-        let mut frames = FrameReader::new(source, offset, sequence);
+        let mut frames = FrameReader::new(self.file.create_reader(offset), offset, sequence);
         let end = range.end.min(range.start + MAX_RANGE_ENTRIES);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         while sequence < end && byte_count < MAX_RANGE_BYTES {
@@ -225,32 +221,4 @@ impl Index {
 
 fn describe_loss(sequence: u64, kind: Option<EntryKind>) -> DamagedEntry {
     DamagedEntry { sequence, kind, unverified_blob: Bytes::new(), error: Error::EntryLost { sequence } }
-}
-
-/// A position of its own in a file that several threads read.
-struct FileCursor<'a> {
-    file: &'a File,
-    offset: u64,
-}
-
-impl Read for FileCursor<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let result = cfg_select! {
-            windows => std::os::windows::fs::FileExt::seek_read(self.file, buffer, self.offset),
-            _ => std::os::unix::fs::FileExt::read_at(self.file, buffer, self.offset),
-        };
-        result.inspect(|length| self.offset += *length as u64)
-    }
-}
-
-impl Seek for FileCursor<'_> {
-    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        let offset = match position {
-            SeekFrom::Start(offset) => Some(offset),
-            SeekFrom::Current(delta) => self.offset.checked_add_signed(delta),
-            SeekFrom::End(delta) => self.file.metadata()?.len().checked_add_signed(delta),
-        };
-        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(self.offset)
-    }
 }

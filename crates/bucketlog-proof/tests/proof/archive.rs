@@ -158,3 +158,30 @@ fn only_the_owner_can_add_unconfirmed_entries() {
     assert_eq!((summary.checkpoint, summary.unconfirmed_count), (fixture.checkpoint, 2));
     assert!(write_archive(&SigningKey::generate()).is_err());
 }
+
+fn append_copies(archive: &[u8]) -> Vec<u8> {
+    let mut bytes = archive.to_vec();
+    write_copies(std::io::Cursor::new(archive), &mut bytes).unwrap();
+    bytes
+}
+
+#[test]
+fn every_change_to_the_copies_fails_verification() {
+    let sample = Sample::new();
+    let (intact, start) = (append_copies(&sample.bytes), sample.bytes.len());
+    verify_archive(&*intact, &sample.fixture.genesis).unwrap();
+    for offset in start..intact.len() {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        sample.assert_failure_at(&bytes, offset);
+        sample.assert_failure_at(&bytes[..=offset], offset);
+    }
+    sample.assert_failure_at(&[&intact[..], b"\n"].concat(), intact.len());
+
+    // These copies have valid checksums, but are those of an archive with two entries exchanged.
+    let (mut entries, mut other) = (sample.fixture.entries.clone(), Vec::new());
+    entries.swap(1, 2);
+    write_entries(&sample.fixture, &entries, &mut other);
+    other.extend(&sample.bytes[sample.offsets[ENTRY_COUNT]..]);
+    sample.assert_failure_at(&[&sample.bytes, &append_copies(&other)[start..]].concat(), start);
+}

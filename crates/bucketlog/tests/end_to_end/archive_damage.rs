@@ -13,13 +13,19 @@ pub fn export_entries(user: &User) -> Vec<LogEntry> {
     block_on(Archive::open(&user.get_path("intact.archive")).unwrap().read_range(..).try_collect()).unwrap()
 }
 
-/// Copies `intact.archive` to `damaged.archive`, with a flipped bit at the end of the blob of `entry`.
+/// Returns the offset of the blob of `entry`, and that of its copy if it has one.
+fn find_blob_offsets(archive: &[u8], entry: &LogEntry) -> Vec<usize> {
+    let header = bucketlog_proof::encode(&entry.header);
+    let header_offsets = archive.windows(header.len()).enumerate().filter(|(_, window)| *window == header);
+    // `deleted_by` and the checksum lie between the header and the blob.
+    let offsets = header_offsets.map(|(offset, _)| offset + header.len() + 5);
+    offsets.filter(|offset| archive[*offset..].starts_with(&entry.blob)).collect()
+}
+
+/// Copies `intact.archive` to `damaged.archive`, with a flipped bit at the end of each copy of the blob of `entry`.
 fn damage_entry(user: &User, entry: &LogEntry) {
     let mut bytes = fs::read(user.get_path("intact.archive")).unwrap();
-    let header = bucketlog_proof::encode(&entry.header);
-    let header_offset = bytes.windows(header.len()).position(|window| window == header).unwrap();
-    // `deleted_by` and the checksum lie between the header and the blob.
-    bytes[header_offset + header.len() + 5 + entry.blob.len() - 1] ^= 1;
+    find_blob_offsets(&bytes, entry).into_iter().for_each(|offset| bytes[offset + entry.blob.len() - 1] ^= 1);
     fs::write(user.get_path("damaged.archive"), bytes).unwrap();
 }
 
@@ -76,4 +82,74 @@ fn import_skips_a_damaged_blob_only_on_request() {
     user.get_json(&["import", "damaged.archive", "--allow-missing"]);
     assert!(user.get_stdout(&["get", "intact", "-"], b"") == contents);
     assert!(!user.run_command(&["get", "damaged", "-"], b"").status.success());
+}
+
+#[test]
+fn damage_at_any_offset_affects_only_the_blobs_in_it() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    user.get_json(&["grant", cluster.create_user().get_json(&["key"])["key"].as_str().unwrap()]);
+    put_files(&user, ["removed"]);
+    user.get_json(&["rm", "removed"]);
+    user.append_blob(b"one");
+    user.append_blob(b"two");
+    let (entries, path) = (export_entries(&user), user.get_path("damaged.archive"));
+    let intact = fs::read(user.get_path("intact.archive")).unwrap();
+    // Only a metadata entry has an even length.
+    let data_entries = entries.iter().filter(|entry| entry.header.kind == EntryKind::Blob && entry.blob.len() % 2 == 1);
+    let blob_ranges: Vec<_> = data_entries
+        .map(|entry| {
+            let offset = find_blob_offsets(&intact, entry)[0];
+            (entry.sequence, offset..offset + entry.blob.len())
+        })
+        .collect();
+    let check_damage = |bytes: &[u8], damaged: std::ops::Range<usize>| {
+        fs::write(&path, bytes).unwrap();
+        let archive = Archive::open(&path).unwrap_or_else(|error| panic!("damage at {damaged:?}: {error}"));
+        let results: Vec<_> = block_on(archive.scan_range(..).try_collect()).unwrap();
+        assert_eq!(results.len(), entries.len());
+        for (result, expected) in results.iter().zip(&entries) {
+            match result {
+                Ok(entry) => assert_eq!((&entry.header, &entry.blob), (&expected.header, &expected.blob)),
+                Err(entry) => assert!(
+                    blob_ranges.iter().any(|(sequence, range)| {
+                        *sequence == entry.sequence && range.start < damaged.end && damaged.start < range.end
+                    }),
+                    "damage at {damaged:?} affects entry {}",
+                    entry.sequence
+                ),
+            }
+        }
+    };
+    for offset in (0..intact.len()).step_by(23) {
+        let (mut bytes, end) = (intact.clone(), intact.len().min(offset + 512));
+        bytes[offset] ^= 1;
+        check_damage(&bytes, offset..offset + 1);
+        bytes[offset..end].fill(0);
+        check_damage(&bytes, offset..end);
+    }
+
+    // The copies after a damaged one remain usable.
+    let mut bytes = intact.clone();
+    bytes[intact.windows(18).rposition(|window| window == b"bucketlog/archive/").unwrap()] ^= 1;
+    bytes[blob_ranges[1].1.start - 10] ^= 1;
+    check_damage(&bytes, 0..0);
+    user.assert_failure(&["verify", "damaged.archive"], b"", 3, "frame checksum");
+}
+
+#[test]
+fn damaged_key_entry_leaves_later_files_readable() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    put_files(&user, ["earlier"]);
+    user.get_json(&["grant", cluster.create_user().get_json(&["key"])["key"].as_str().unwrap()]);
+    let [contents] = put_files(&user, ["later"]);
+    for entry in export_entries(&user).iter().filter(|entry| entry.blob.len() < contents.len()) {
+        let mut bytes = fs::read(user.get_path("intact.archive")).unwrap();
+        let offset = find_blob_offsets(&bytes, entry)[0] + entry.blob.len() - 1;
+        bytes[offset] ^= 1;
+        fs::write(user.get_path("damaged.archive"), bytes).unwrap();
+        let output = user.run_command(&["get", "later", "-", "--archive", "damaged.archive"], b"");
+        assert!(output.status.success() && output.stdout == contents, "entry {}", entry.sequence);
+    }
 }

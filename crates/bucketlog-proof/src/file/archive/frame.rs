@@ -1,11 +1,11 @@
 //! The archive's framing: `length || Frame || CRC-32`, and after an entry's frame its blob.
 
-use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Seek, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{ArchiveError, ArchiveTrailer, UnconfirmedTail, to_malformed};
+use super::{ArchiveError, ArchiveTrailer, CopiedRange, UnconfirmedTail, to_malformed};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
 use crate::{BucketId, CollapsedRun, Entry, EntryHeader, Genesis, VerifyError, decode};
@@ -18,6 +18,8 @@ const EARLIER_MAGICS: [&[u8]; 2] = [b"bucketlog/archive/1\n", b"bucketlog/archiv
 const MAX_FRAME_BYTES: usize = 64 << 10;
 /// The header holds the genesis file, which has about 100 bytes per allocation.
 const MAX_HEADER_BYTES: usize = 1 << 30;
+/// The header's copy also has the magic, and the header's length and checksum.
+pub(super) const MAX_COPY_BYTES: usize = MAX_HEADER_BYTES + 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Frame {
@@ -28,6 +30,10 @@ pub(super) enum Frame {
     Tail(UnconfirmedTail),
     /// Its tag puts the version under a checksum.
     Header(ArchiveHeader),
+    Copy(CopiedRange),
+    End {
+        copies_offset: u64,
+    },
 }
 
 /// Entries of which the archive has only hashes.
@@ -64,7 +70,11 @@ pub struct EntryFrame {
 pub(super) fn write_frame(output: &mut impl Write, frame: &Frame) -> io::Result<u64> {
     let mut bytes = Vec::with_capacity(256);
     (0u32, frame).serialize(&mut bytes)?;
-    let max_length = if matches!(frame, Frame::Header(_)) { MAX_HEADER_BYTES } else { MAX_FRAME_BYTES };
+    let max_length = match frame {
+        Frame::Header(_) => MAX_HEADER_BYTES,
+        Frame::Copy(_) => MAX_COPY_BYTES,
+        _ => MAX_FRAME_BYTES,
+    };
     check_limit("frame length", bytes.len() - 4, max_length).map_err(io::Error::other)?;
     let length = bytes.len() as u32 - 4;
     bytes[..4].copy_from_slice(&length.to_le_bytes());
@@ -155,7 +165,12 @@ impl<R: Read> FrameReader<R> {
         self.read_limited_frame(MAX_FRAME_BYTES)
     }
 
-    fn read_limited_frame(&mut self, max_length: usize) -> Result<Frame, ArchiveError> {
+    /// Returns the bytes of the last frame, with its length and checksum.
+    pub(super) fn get_frame_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    pub(super) fn read_limited_frame(&mut self, max_length: usize) -> Result<Frame, ArchiveError> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(4).map_err(|error| convert_read_error(error, &locate))?;
@@ -168,7 +183,7 @@ impl<R: Read> FrameReader<R> {
     pub(super) fn check_end(&mut self) -> Result<(), ArchiveError> {
         let locate = self.get_locator();
         match self.extend_buffer(1) {
-            Ok(()) => Err(locate(to_malformed("bytes follow the trailer"))),
+            Ok(()) => Err(locate(to_malformed("bytes follow the last frame"))),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -201,9 +216,16 @@ impl<R: Read> FrameReader<R> {
     }
 
     /// Returns a function that attributes an error to the current position.
-    fn get_locator(&self) -> impl Fn(VerifyError) -> ArchiveError + use<R> {
+    pub(super) fn get_locator(&self) -> impl Fn(VerifyError) -> ArchiveError + use<R> {
         let (offset, sequence) = (self.offset, self.sequence);
         move |cause| ArchiveError::Invalid { offset, sequence, cause }
+    }
+}
+
+impl<R: BufRead> FrameReader<R> {
+    /// Returns at least the next byte, if there is one, without consuming it.
+    pub(super) fn peek_bytes(&mut self) -> io::Result<&[u8]> {
+        self.source.fill_buf()
     }
 }
 

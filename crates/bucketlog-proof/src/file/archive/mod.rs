@@ -3,12 +3,15 @@
 //!
 //! Checksums locate accidental damage. Authenticity rests on the root, which is recomputed from every entry.
 
+mod copies;
 mod frame;
 mod log;
 mod trailer;
 
 use std::io::{self, Read, Seek, Write};
 
+pub use self::copies::{CopiedRange, visit_copies, write_copies};
+use self::copies::{RangeHasher, is_copied, verify_copies};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
 pub use self::log::ArchivedLog;
@@ -48,6 +51,7 @@ pub struct ArchiveScanner<R> {
     frames: FrameReader<R>,
     genesis: Genesis,
     log: ArchivedLog,
+    originals: RangeHasher,
 }
 
 enum ScannedBlob {
@@ -60,7 +64,9 @@ impl<R: Read> ArchiveScanner<R> {
     pub fn new(source: R) -> Result<Self, ArchiveError> {
         let mut frames = FrameReader::new(source, 0, 0);
         let (genesis, bucket) = frames.read_header()?;
-        Ok(Self { frames, genesis, log: ArchivedLog::new(bucket) })
+        let mut originals = RangeHasher::default();
+        originals.add_range(0, &[MAGIC, frames.get_frame_bytes()]);
+        Ok(Self { frames, genesis, log: ArchivedLog::new(bucket), originals })
     }
 
     /// Returns the archive's own, untrusted genesis parameters.
@@ -80,7 +86,14 @@ impl<R: Read> ArchiveScanner<R> {
 
     /// Checks the next entry, or else the trailer and the end of the archive, after which it returns the summary.
     pub fn verify_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
-        self.scan_frame(|frames, frame| frames.read_blob(frame).map(ScannedBlob::Intact))
+        let (offset, mut copied_blob) = (self.offset(), None);
+        let summary = self.scan_frame(|frames, frame| {
+            let blob = frames.read_blob(frame)?;
+            copied_blob = blob.clone().filter(|blob| is_copied(&frame.header, blob));
+            Ok(ScannedBlob::Intact(blob))
+        })?;
+        self.originals.add_range(offset, &[self.frames.get_frame_bytes(), &copied_blob.unwrap_or_default()]);
+        summary.map(|summary| verify_copies(&mut self.frames, &self.originals).map(|()| summary)).transpose()
     }
 
     fn scan_frame(
@@ -98,17 +111,15 @@ impl<R: Read> ArchiveScanner<R> {
             .map_err(locate),
             Frame::Tail(tail) => self.log.start_tail(tail).map(|()| None).map_err(locate),
             Frame::Run(frame) => self.log.append_run(&frame).map(|()| None).map_err(locate),
-            Frame::Trailer(trailer) => {
-                let summary = trailer.verify(&self.genesis, &self.log).map_err(locate)?;
-                self.frames.check_end().map(|()| Some(summary))
-            }
+            Frame::Trailer(trailer) => trailer.verify(&self.genesis, &self.log).map(Some).map_err(locate),
+            Frame::Copy(_) | Frame::End { .. } => Err(locate(to_malformed("a copy precedes the trailer"))),
             Frame::Header(_) | Frame::EarlierHeader(_) => Err(locate(to_malformed("it has a second header"))),
         }
     }
 }
 
 impl<R: Read + Seek> ArchiveScanner<R> {
-    /// Like [`Self::verify_next`], but skips ciphertext and damaged blobs. Their hashes are still authenticated.
+    /// Like [`Self::verify_next`], but skips ciphertext, damaged blobs and the copies. The blobs' hashes are still authenticated.
     ///
     /// The caller must treat the entries for which [`ArchivedLog::is_uncovered`] remains true as damaged.
     pub fn skip_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
@@ -184,7 +195,7 @@ impl<W: Write> ArchiveWriter<W> {
         self.output
     }
 
-    /// Ends the archive, and returns its flushed output.
+    /// Writes the trailer, and returns the flushed output. [`write_copies`] can follow.
     pub fn finish(mut self, trailer: ArchiveTrailer) -> Result<(W, ArchiveSummary), ArchiveError> {
         let summary = trailer.verify(&self.genesis, &self.log).map_err(|cause| self.locate_error(cause))?;
         write_frame(&mut self.output, &Frame::Trailer(Box::new(trailer)))?;

@@ -1,0 +1,77 @@
+//! An archive file that reads as if its damaged frames and metadata blobs were intact.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::path::Path;
+
+use bucketlog_proof::file::archive::{CopiedRange, visit_copies};
+
+/// Small, because a scan discards the buffer at every blob that it skips.
+const SCAN_BUFFER_BYTES: usize = 16 << 10;
+
+#[derive(Debug)]
+pub(super) struct RepairedFile {
+    file: File,
+    /// The copies that differ from their originals, by offset. They are fixed before the root is checked.
+    replacements: BTreeMap<u64, Vec<u8>>,
+}
+
+impl RepairedFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let original = Self { file: File::open(path)?, replacements: BTreeMap::new() };
+        let (mut replacements, mut buffer) = (BTreeMap::new(), Vec::new());
+        visit_copies(original.create_reader(0), |CopiedRange { offset, bytes }| {
+            buffer.resize(bytes.len(), 0);
+            if (FileCursor { source: &original, offset }).read_exact(&mut buffer).is_err() || buffer != bytes {
+                replacements.insert(offset, bytes);
+            }
+        });
+        Ok(Self { replacements, ..original })
+    }
+
+    pub fn create_reader(&self, offset: u64) -> BufReader<FileCursor<'_>> {
+        BufReader::with_capacity(SCAN_BUFFER_BYTES, FileCursor { source: self, offset })
+    }
+
+    /// The byte at an offset does not depend on where a read starts, even if replacements overlap.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let next = self.replacements.range((Excluded(offset), Unbounded)).next();
+        let length = next.map_or(u64::MAX, |(start, _)| start - offset).min(buffer.len() as u64);
+        let buffer = &mut buffer[..length as usize];
+        match self.replacements.range(..=offset).next_back() {
+            Some((start, bytes)) if offset - start < bytes.len() as u64 => {
+                (&bytes[(offset - start) as usize..]).read(buffer)
+            }
+            _ => cfg_select! {
+                windows => std::os::windows::fs::FileExt::seek_read(&self.file, buffer, offset),
+                _ => std::os::unix::fs::FileExt::read_at(&self.file, buffer, offset),
+            },
+        }
+    }
+}
+
+/// A position of its own in a file that several threads read.
+pub(super) struct FileCursor<'a> {
+    source: &'a RepairedFile,
+    offset: u64,
+}
+
+impl Read for FileCursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.source.read_at(buffer, self.offset).inspect(|length| self.offset += *length as u64)
+    }
+}
+
+impl Seek for FileCursor<'_> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        let offset = match position {
+            SeekFrom::Start(offset) => Some(offset),
+            SeekFrom::Current(delta) => self.offset.checked_add_signed(delta),
+            SeekFrom::End(delta) => self.source.file.metadata()?.len().checked_add_signed(delta),
+        };
+        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.offset)
+    }
+}

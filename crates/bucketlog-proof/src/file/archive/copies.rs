@@ -1,0 +1,132 @@
+//! The second copy of every frame and metadata blob, which follows the trailer.
+//!
+//! The root needs every frame, and many files can need one key entry, so damage to either would affect other entries.
+
+use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::frame::{Frame, MAGIC, MAX_COPY_BYTES, write_frame};
+use super::{ArchiveError, FrameReader, to_malformed};
+use crate::{EntryHeader, EntryKind, decode};
+
+/// The first byte of the file format's entries. See `docs/file-format.md`.
+const FILE_ENTRY_TAG: u8 = 2;
+/// The length of a [`Frame::End`] with its length and checksum.
+const END_FRAME_BYTES: i64 = 17;
+/// The length of a [`Frame::Copy`] up to its `bytes`: the frame's length, its tag, `offset` and the length of `bytes`.
+const COPY_PREFIX_BYTES: usize = 17;
+const COPY_TAG: u8 = 6;
+/// The unit in which a disk fails to read.
+const SECTOR_BYTES: u64 = 4096;
+
+/// What an undamaged archive has at `offset`: a frame, and its blob if [`is_copied`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CopiedRange {
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// Returns true for the blobs of policies, deletions and collapses, and of the file format's metadata entries.
+pub(super) fn is_copied(header: &EntryHeader, blob_prefix: &[u8]) -> bool {
+    header.kind != EntryKind::Blob
+        || (header.blob_length.is_multiple_of(2) && blob_prefix.first() == Some(&FILE_ENTRY_TAG))
+}
+
+/// Lets one pass compare the copies with their originals.
+#[derive(Default)]
+pub(super) struct RangeHasher(blake3::Hasher);
+
+impl RangeHasher {
+    pub fn add_range(&mut self, offset: u64, parts: &[&[u8]]) {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        self.0.update(&offset.to_le_bytes()).update(&(length as u64).to_le_bytes());
+        parts.iter().for_each(|part| _ = self.0.update(part));
+    }
+}
+
+/// Writes to `output` the bytes that follow `archive`, which ends with its trailer.
+pub fn write_copies(archive: impl BufRead + Seek, mut output: impl Write) -> Result<(), ArchiveError> {
+    let mut frames = FrameReader::new(archive, 0, 0);
+    frames.read_header()?;
+    let bytes = [MAGIC, frames.get_frame_bytes()].concat();
+    write_frame(&mut output, &Frame::Copy(CopiedRange { offset: 0, bytes }))?;
+    loop {
+        let (offset, frame) = (frames.offset(), frames.read_frame()?);
+        let mut bytes = frames.get_frame_bytes().to_vec();
+        match &frame {
+            Frame::Entry(entry) if is_copied(&entry.header, frames.peek_bytes()?) => {
+                bytes.extend_from_slice(&frames.read_blob(entry)?.unwrap_or_default());
+            }
+            Frame::Entry(entry) => frames.skip_blob(entry)?,
+            _ => {}
+        }
+        write_frame(&mut output, &Frame::Copy(CopiedRange { offset, bytes }))?;
+        if matches!(frame, Frame::Trailer(_)) {
+            write_frame(&mut output, &Frame::End { copies_offset: frames.offset() })?;
+            return Ok(output.flush()?);
+        }
+    }
+}
+
+/// Checks that the trailer is followed by nothing, or by exactly the ranges of `originals`.
+pub(super) fn verify_copies(frames: &mut FrameReader<impl Read>, originals: &RangeHasher) -> Result<(), ArchiveError> {
+    let (start_offset, locate, mut copies) = (frames.offset(), frames.get_locator(), RangeHasher::default());
+    loop {
+        match frames.read_limited_frame(MAX_COPY_BYTES) {
+            Ok(Frame::Copy(CopiedRange { offset, bytes })) => copies.add_range(offset, &[&bytes]),
+            Ok(Frame::End { copies_offset })
+                if copies_offset == start_offset && copies.0.finalize() == originals.0.finalize() =>
+            {
+                return frames.check_end();
+            }
+            Err(ArchiveError::Invalid { .. })
+                if frames.offset() == start_offset && frames.get_frame_bytes().is_empty() =>
+            {
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+            Ok(_) => {
+                return Err(locate(to_malformed("the bytes that follow the trailer are not a copy of its frames")));
+            }
+        }
+    }
+}
+
+/// Calls `visit` with each copy that is readable and has its checksum. Only the root authenticates them.
+pub fn visit_copies(mut archive: impl BufRead + Seek, mut visit: impl FnMut(CopiedRange)) {
+    let Ok(end_offset) = archive.seek(SeekFrom::End(-END_FRAME_BYTES)) else { return };
+    let Ok(Frame::End { copies_offset }) = FrameReader::new(&mut archive, end_offset, 0).read_frame() else { return };
+    let mut offset = copies_offset;
+    while offset < end_offset {
+        // After damage, the next copy can start at any byte.
+        offset = match read_copy(&mut archive, offset) {
+            Ok(Some((copy, next_offset))) => {
+                visit(copy);
+                next_offset
+            }
+            Ok(None) => offset + 1,
+            Err(_) => (offset + 1).next_multiple_of(SECTOR_BYTES),
+        };
+    }
+}
+
+/// Returns the copy that starts at `offset`, and the offset after it.
+fn read_copy(archive: &mut (impl BufRead + Seek), offset: u64) -> io::Result<Option<(CopiedRange, u64)>> {
+    let position = archive.stream_position()?;
+    // A relative seek keeps the buffer.
+    archive.seek_relative(offset.wrapping_sub(position) as i64)?;
+    let mut prefix = [0; COPY_PREFIX_BYTES];
+    archive.read_exact(&mut prefix)?;
+    let is_plausible = decode::<(u32, u8, u64, u32)>(&prefix).is_ok_and(|(frame_length, tag, _, length)| {
+        tag == COPY_TAG && frame_length as usize + 4 == length as usize + COPY_PREFIX_BYTES
+    });
+    if !is_plausible {
+        return Ok(None);
+    }
+    let mut frames = FrameReader::new(prefix.chain(archive), offset, 0);
+    match frames.read_limited_frame(MAX_COPY_BYTES) {
+        Ok(Frame::Copy(copy)) => Ok(Some((copy, frames.offset()))),
+        _ => Ok(None),
+    }
+}
