@@ -1,6 +1,6 @@
 # Concurrent uploads reorder a batch at a leader change
 
-Status: open. Rank 2. Promises: S2.
+Status: fixed. Rank 2. Promises: S2.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,11 @@ are saved out of order without any fault.
 **Cause.** `select_first_provider` sends small entries to the new leader and chunked ones to the connection with pending uploads.
 `predecessor` applies only within one connection.
 
-**Fix.** None has been attempted yet.
+**Fix.** The first attempt of an entry goes to the provider of its predecessor, or waits at the same throttle.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/batch-reordered-during-upload.py).
+**Failed attempts.** None.
+
+**Cost.** All entries of a batch take the forwarding hop if its first one does.
+
+**Test.** `batch_keeps_its_order_while_an_upload_occupies_the_connection_to_a_follower` in
+`crates/bucketlog-client/tests/sdk/devices.rs`. The wait at a throttle has no test of its own.

@@ -1,6 +1,6 @@
 # `--json` emits Rust escapes for some characters
 
-Status: open. Rank 2. Promises: P2.
+Status: fixed. Rank 2. Promises: P2.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -9,6 +9,11 @@ breaks `providers --json` for everyone.
 
 **Cause.** `print_line` applies `escape_text` to JSON that is already serialized.
 
-**Fix.** None has been attempted yet.
+**Fix.** `print_json` escapes the same characters as `\uXXXX`.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/json-output-is-invalid.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `json_result_keeps_characters_that_a_terminal_must_not_receive` in `crates/bucketlog/tests/end_to_end/commands.rs`,
+and a unit test in `output.rs`.

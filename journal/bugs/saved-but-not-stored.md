@@ -1,6 +1,6 @@
 # A retry after a store error returns `Saved` without persisting the checkpoint
 
-Status: open. Rank 2. Promises: S6, R1, R4.
+Status: fixed. Rank 2. Promises: S6, R1, R4.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,13 @@ nothing requires reads to include the entry.
 **Cause.** `write_updates` drops the failed change, and `record_checkpoint` emits no new one because the state in memory is
 already current.
 
-**Fix.** None has been attempted yet.
+**Fix.** `Persistence` folds the checkpoints, epochs and addresses of a failed write into `UnwrittenChanges`. Each later result
+of the bucket writes them first, and fails if that does. The update of a cancelled operation, which was dropped too, is now
+stored.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/saved-but-not-stored.py).
+**Failed attempts.** None.
+
+**Cost.** Reads keep failing while the store does, where only the first one failed.
+
+**Test.** `checkpoint_of_a_failed_store_update_is_stored_before_any_later_result` in
+`crates/bucketlog-client/tests/sdk/state.rs`.

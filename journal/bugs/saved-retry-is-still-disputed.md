@@ -1,6 +1,6 @@
 # The SDK disputes a receipt whose retry was saved
 
-Status: open. Rank 2. Promises: E2, E7.
+Status: fixed. Rank 2. Promises: E2, E7.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,12 @@ disputes, and the honest leader gets a verdict.
 **Cause.** `accept_result` cancels only its own job's watchers. The first attempt's `watch_receipt` keeps a copy of the receipt,
 and `dispute_receipt` does not check the store.
 
-**Fix.** None has been attempted yet.
+**Fix.** The watches are registered by entry ID, so a save of any attempt, or `release_receipt`, ends them. Before it disputes a
+stored receipt, a watch checks that no other process has released it.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/saved-retry-is-still-disputed.py).
+**Failed attempts.** None.
+
+**Cost.** One access to the store before a dispute.
+
+**Test.** `saved_retry_ends_the_watches_of_earlier_attempts` and `receipt_that_another_process_has_released_is_not_disputed` in
+`crates/bucketlog-client/tests/sdk/receipts.rs`.

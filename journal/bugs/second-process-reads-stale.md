@@ -1,6 +1,6 @@
 # A running process ignores checkpoints that another process stored
 
-Status: open. Rank 2. Promises: R1.
+Status: fixed. Rank 2. Promises: R1.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -9,6 +9,10 @@ Status: open. Rank 2. Promises: R1.
 
 **Cause.** `open_bucket` loads stored checkpoints once, and `write_updates` never merges the store back into memory.
 
-**Fix.** None has been attempted yet.
+**Fix.** Each read and subscription first merges the stored epoch and checkpoints, with the usual check for forks.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/second-process-reads-stale.py).
+**Failed attempts.** None.
+
+**Cost.** Each read of a stored bucket reads its state from the store, without a sync. Attached handles are unaffected.
+
+**Test.** `clients_of_one_profile_merge_their_checkpoints` in `crates/bucketlog-client/tests/sdk/state.rs`.

@@ -23,6 +23,8 @@ pub enum OperationError {
     Refused(Refusal),
     #[error(transparent)]
     Fork(#[from] Fork),
+    #[error("{}", Failure::MissingPeaks)]
+    MissingPeaks,
     #[error("the pinned provider {provider} is not a primary in epoch {epoch}")]
     NotPrimary { provider: ProviderId, epoch: u32 },
     #[error("the only attempt failed: {1}")]
@@ -55,6 +57,12 @@ pub enum Failure {
     /// The answer cannot be verified until the ledger has named the primaries of this epoch.
     #[error("its answer is of epoch {0}, which the ledger has not confirmed")]
     UnknownEpoch(u32),
+    /// The answer cannot be verified against a checkpoint with [`crate::Peaks::Missing`], which is no fault of the provider.
+    #[error(
+        "the attached checkpoint ends inside a collapsed run, so checking the answer needs its peaks; use \
+         `resume_bucket`, or attach no checkpoint"
+    )]
+    MissingPeaks,
 }
 
 /// The latest failure of each provider that an operation tried. `{:#}` adds parentheses, unless there is none.
@@ -111,7 +119,8 @@ impl Failure {
             Self::Refused(
                 Refusal::Unauthorized | Refusal::Invalid(_) | Refusal::Limit(_) | Refusal::Expired { .. },
             )
-            | Self::Invalid(_) => Some(REFUSAL_GRACE_PERIOD),
+            | Self::Invalid(_)
+            | Self::MissingPeaks => Some(REFUSAL_GRACE_PERIOD),
             _ => None,
         }
     }
@@ -144,6 +153,7 @@ impl FailureLog {
         }
         match failure {
             Failure::Refused(refusal) => Err(OperationError::Refused(refusal)),
+            Failure::MissingPeaks => Err(OperationError::MissingPeaks),
             _ => Err(OperationError::Invalid(self.list_failures())),
         }
     }

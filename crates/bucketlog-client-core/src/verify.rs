@@ -183,10 +183,7 @@ fn verify_before_run(
             checkpoint.verify_extension(prefix.size(), &prefix.root(), path)?;
             Ok(prefix.size())
         }
-        Peaks::Missing => Err(report_malformed(
-            "the attached checkpoint ends inside a collapsed run, so checking the answer needs its peaks; use \
-             `resume_bucket`, or attach no checkpoint",
-        )),
+        Peaks::Missing => Err(Failure::MissingPeaks),
         Peaks::Unavailable => Ok(run_start),
     }
 }

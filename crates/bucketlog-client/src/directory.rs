@@ -143,17 +143,18 @@ impl Shared {
     }
 
     async fn load_stored_addresses(&self) {
-        let load_addresses = || async {
-            match self.persistence.load_addresses().await {
-                Ok(mut addresses) => {
-                    let mut known = self.directory.addresses.lock();
-                    addresses.merge_addresses(&known);
-                    *known = addresses;
-                }
-                Err(error) => tracing::warn!(%error, "ignoring the stored provider addresses"),
+        self.directory.stored_addresses.get_or_init(|| self.merge_stored_addresses()).await;
+    }
+
+    pub async fn merge_stored_addresses(&self) {
+        match self.persistence.load_addresses().await {
+            Ok(mut addresses) => {
+                let mut known = self.directory.addresses.lock();
+                addresses.merge_addresses(&known);
+                *known = addresses;
             }
-        };
-        self.directory.stored_addresses.get_or_init(load_addresses).await;
+            Err(error) => tracing::warn!(%error, "ignoring the stored provider addresses"),
+        }
     }
 }
 

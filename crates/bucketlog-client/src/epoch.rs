@@ -71,7 +71,7 @@ impl Shared {
         Ok(true)
     }
 
-    fn adopt_record(self: &Arc<Self>, state: &BucketState, record: BucketRecord) {
+    pub fn adopt_record(self: &Arc<Self>, state: &BucketState, record: BucketRecord) {
         if state.verified.insert_record(record) {
             let bucket = state.verified.clone();
             self.get_core(&state.id).send_input(move |task, _| task.core.handle_new_epoch(&bucket));

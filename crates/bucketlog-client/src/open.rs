@@ -8,11 +8,10 @@ use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 
 use crate::client::Shared;
 use crate::directory::report_statuses;
-use crate::disputes::watch_receipt;
+use crate::disputes::{HeldReceipt, watch_receipt};
 use crate::state::BucketState;
 use crate::state::stored::StoredBucket;
 use crate::{Bucket, Client, Error, InputError};
@@ -132,7 +131,7 @@ impl Client {
         };
         let receipts: Vec<_> = stored.receipts.values().flat_map(|by_proposer| by_proposer.values()).cloned().collect();
         let state = shared.open_buckets.insert_state(stored.into_state(key.clone())?);
-        receipts.into_iter().for_each(|kept| watch_receipt(shared, &state, kept, CancellationToken::new()));
+        receipts.into_iter().for_each(|kept| watch_receipt(shared, &state, &Arc::new(HeldReceipt::from_store(kept))));
         Ok(self.build_handle(state, key.clone()))
     }
 

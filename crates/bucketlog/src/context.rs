@@ -57,7 +57,7 @@ pub struct Session {
 impl Context {
     /// Prints `json` or `text`, according to `--json`.
     pub fn print_result(&self, json: Value, text: &str) -> Result<()> {
-        if self.json { output::print_line(&json.to_string()) } else { output::print_line(text) }
+        if self.json { output::print_json(&json.to_string()) } else { output::print_line(text) }
     }
 
     pub fn load_genesis(&self) -> Result<Genesis> {

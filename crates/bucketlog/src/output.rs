@@ -25,6 +25,11 @@ pub fn print_line(text: &str) -> Result<()> {
     write_stdout((escape_text(text) + "\n").as_bytes())
 }
 
+/// Prints serialized JSON. Only its strings can contain the characters that are escaped, so it stays valid.
+pub fn print_json(json: &str) -> Result<()> {
+    write_stdout((escape_json(json) + "\n").as_bytes())
+}
+
 /// Writes a line to stderr. A failure has nowhere to be reported.
 pub fn print_diagnostic(text: &str) {
     writeln!(io::stderr(), "{}", escape_text(text.trim_end())).ok();
@@ -48,13 +53,21 @@ pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<I
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
-/// Escapes control characters other than line feed and tab, and the characters that override text direction.
 fn escape_text(text: &str) -> String {
+    escape_characters(text, |character| character.escape_default().to_string())
+}
+
+fn escape_json(json: &str) -> String {
+    escape_characters(json, |character| format!("\\u{:04x}", u32::from(character)))
+}
+
+/// Escapes control characters other than line feed and tab, and the characters that override text direction.
+fn escape_characters(text: &str, escape_character: impl Fn(char) -> String) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         let is_direction_override = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
         if is_direction_override || character.is_control() && !matches!(character, '\n' | '\t') {
-            escaped.extend(character.escape_default());
+            escaped += &escape_character(character);
         } else {
             escaped.push(character);
         }
@@ -69,6 +82,14 @@ mod tests {
     #[test]
     fn control_characters_are_escaped() {
         assert_eq!(escape_text("é\t\x1b[2J\r\u{9b}\u{202e}\n"), "é\t\\u{1b}[2J\\r\\u{9b}\\u{202e}\n");
+    }
+
+    #[test]
+    fn json_has_no_control_character_and_keeps_its_value() {
+        let text = String::from_iter('\0'..'\u{2070}');
+        let json = escape_json(&serde_json::to_string(&text).unwrap());
+        assert_eq!(escape_text(&json), json);
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), text);
     }
 
     #[test]

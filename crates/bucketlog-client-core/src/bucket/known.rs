@@ -42,7 +42,7 @@ pub struct KnownCheckpoint {
 pub enum Peaks {
     /// A later checkpoint must contain each of these peaks that has an entry before the run.
     Verified(Frontier),
-    /// The application supplied only the root, so an answer with such a run is invalid.
+    /// The application supplied only the root, so an answer with such a run cannot be verified.
     Missing,
     /// Version 1 stored only the root, or it is from a continuity proof. An answer with such a run is accepted.
     Unavailable,

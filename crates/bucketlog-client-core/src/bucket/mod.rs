@@ -112,6 +112,16 @@ impl BucketState {
         self.lock().known.insert_checkpoint(checkpoint, prefixes).map(drop)
     }
 
+    /// Adds the checkpoints that another process has stored. The next read must extend them.
+    pub fn merge_checkpoints(&self, stored: &KnownCheckpoints, signed: Option<SignedCheckpoint>) -> Result<(), Fork> {
+        let mut fields = self.lock();
+        stored.iter().try_for_each(|known| fields.known.insert_checkpoint(known.clone(), &[]).map(drop))?;
+        if let Some(signed) = signed.filter(|signed| signed.checkpoint == fields.known.highest()) {
+            fields.signed = Some(Box::new(signed));
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_grant(&self, key: &SigningKey, network: &NetworkId, provider: ProviderId) -> ReadGrant {
         let cached = &mut self.lock().grant;
         cached.take_if(|cached| (cached.0, cached.1.reader) != (provider, key.public_key()));

@@ -76,10 +76,7 @@ impl ClientCore {
 
     /// Accounts for the progress of the attempts, and returns the time at which the next one is due.
     pub(super) fn get_retry_time(&self, operation: &mut PendingOperation) -> Duration {
-        let predecessor = match operation.request.task {
-            Task::Append { predecessor: Some(id), .. } => self.operations.get(&id),
-            _ => None,
-        };
+        let predecessor = self.find_predecessor(operation);
         for attempt in operation.attempts.iter_mut().filter(|attempt| attempt.phase == Phase::Sent) {
             let previous = attempt.wait.progress_at;
             self.get_connection(attempt.provider_index).progress.update_wait(&mut attempt.wait);

@@ -70,6 +70,8 @@ pub(super) struct Retries {
     pub backoff_count: u32,
     /// True once it has waited for a throttle.
     pub is_throttled: bool,
+    /// The provider whose throttle it has waited for last.
+    pub throttled_index: Option<usize>,
     /// No attempt starts before this time.
     pub retry_at: Duration,
 }

@@ -25,12 +25,8 @@ impl ClientCore {
         let (provider_index, now) = (operation.attempts[attempt_index].provider_index, self.now);
         let known = list_known_checkpoints(operation);
         let request = self.build_request(operation, self.providers[provider_index].id, &known);
-        let predecessor_id = match operation.request.task {
-            Task::Append { predecessor: Some(id), .. } => {
-                self.operations.get(&id).and_then(|other| Some(other.find_attempt(provider_index)?.request_id))
-            }
-            _ => None,
-        };
+        let predecessor = self.find_predecessor(operation).and_then(|other| other.find_attempt(provider_index));
+        let predecessor_id = predecessor.map(|attempt| attempt.request_id);
         let is_append = operation.get_class() == RequestClass::Append;
         self.statistics.retry_count += u64::from(is_append && operation.send_count > 0);
         operation.send_count += 1;

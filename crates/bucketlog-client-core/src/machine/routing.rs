@@ -61,6 +61,19 @@ impl ClientCore {
         candidates.min_by_key(get_cost).expect("an operation has a candidate")
     }
 
+    /// Returns the provider that the first attempt of an append must use, because only one connection keeps an order.
+    pub(super) fn find_predecessor_provider(&self, operation: &PendingOperation) -> Option<usize> {
+        let predecessor = self.find_predecessor(operation).filter(|_| operation.retries.attempt_count == 0)?;
+        let index = predecessor.attempts.last().map(|attempt| attempt.provider_index);
+        index.or(predecessor.retries.throttled_index).filter(|index| operation.list_candidates().contains(index))
+    }
+
+    /// Returns the pending append that `operation` must not overtake.
+    pub(super) fn find_predecessor(&self, operation: &PendingOperation) -> Option<&PendingOperation> {
+        let Task::Append { predecessor: Some(id), .. } = operation.request.task else { return None };
+        self.operations.get(&id).map(Box::as_ref)
+    }
+
     fn select_first_provider(&mut self, operation: &PendingOperation) -> usize {
         let (candidates, now) = (operation.list_candidates(), self.now);
         let get_preference = |index: usize| self.providers[index].health.get_preference(now);
@@ -89,6 +102,7 @@ impl ClientCore {
                 |index: &usize| is_usable(index) && self.get_connection(*index).progress.has_pending_upload();
             selected = [selected].into_iter().chain(candidates.iter().copied()).find(is_uploading).unwrap_or(selected);
         }
+        selected = self.find_predecessor_provider(operation).unwrap_or(selected);
 
         let connection = self.providers[selected].connection.as_ref();
         let is_busy = connection.is_some_and(|connection| connection.request_ids.len() >= MIN_DIRECT_REQUEST_COUNT);

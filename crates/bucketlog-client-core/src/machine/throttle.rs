@@ -81,9 +81,10 @@ impl ClientCore {
     /// Counts the next attempt of `operation` and returns its provider's index, or else makes the operation wait.
     ///
     /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
-    pub(super) fn reserve_attempt(&mut self, operation: &PendingOperation) -> Option<usize> {
+    pub(super) fn reserve_attempt(&mut self, operation: &mut PendingOperation) -> Option<usize> {
         let (preferred, now) = (self.select_provider(operation), self.now);
-        let may_change = self.now >= operation.get_ready_time() + MAX_BACKOFF;
+        let may_change =
+            self.now >= operation.get_ready_time() + MAX_BACKOFF && self.find_predecessor_provider(operation).is_none();
         let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
         for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
@@ -94,6 +95,7 @@ impl ClientCore {
             }
         }
         self.get_throttle(operation, preferred)?.waiting.insert(operation.id);
+        operation.retries.throttled_index = Some(preferred);
         self.released_throttles.insert((preferred, operation.get_class() as usize));
         None
     }

@@ -8,11 +8,10 @@ use bucketlog_proof::{EntryHeader, Receipt};
 use bucketlog_protocol::api::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio_util::sync::CancellationToken;
 
 use super::AppendObserver;
 use crate::client::Shared;
-use crate::disputes::watch_receipt;
+use crate::disputes::{ClockReading, HeldReceipt, watch_receipt};
 use crate::state::{BucketState, Change};
 use crate::{Error, KeptReceipt, Saved, StoreError, UnavailableCause};
 
@@ -23,8 +22,8 @@ pub(crate) struct Job {
     caller: Arc<Mutex<Caller>>,
     /// True once the append is slow or has failed, from when on its receipts are watched.
     is_watched: bool,
-    /// Each receipt with the token that ends its watch, if it has one.
-    receipts: Vec<(KeptReceipt, Option<CancellationToken>)>,
+    submitted_at: ClockReading,
+    receipts: Vec<Arc<HeldReceipt>>,
 }
 
 struct Caller {
@@ -43,7 +42,7 @@ impl Job {
     ) -> Self {
         pending_count.fetch_add(1, Ordering::Relaxed);
         let caller = Arc::new(Mutex::new(Caller { observer, permit: Some(permit), pending_count }));
-        Self { header, bucket, caller, is_watched: false, receipts: Vec::new() }
+        Self { header, bucket, caller, is_watched: false, submitted_at: ClockReading::now(), receipts: Vec::new() }
     }
 
     pub fn has_receipt(&self) -> bool {
@@ -53,31 +52,52 @@ impl Job {
     /// Stores a verified receipt, and then shows the first one to the observer.
     pub fn accept_receipt(&mut self, receipt: Receipt, shared: &Arc<Shared>) {
         let (kept, is_first) = (KeptReceipt::new(self.header.clone(), receipt), self.receipts.is_empty());
+        let held = Arc::new(HeldReceipt::from_append(kept, self.submitted_at));
         if self.bucket.is_stored {
-            shared.examine_receipt(&self.bucket, &kept.receipt);
-            let (caller, receipt) = (self.caller.clone(), kept.receipt.clone());
-            let changes = vec![Change::KeepReceipt(Box::new(kept.clone()))];
-            shared.persistence.queue_changes(self.bucket.id, changes, move |result| match result {
-                Ok(()) if is_first => caller.lock().observer.handle_receipt(&receipt),
-                Ok(()) => {}
-                Err(error) => tracing::warn!(%error, "cannot keep a receipt"),
+            shared.examine_receipt(&self.bucket, &held.kept.receipt);
+            let (caller, held) = (self.caller.clone(), held.clone());
+            let changes = vec![Change::KeepReceipt(Box::new(held.kept.clone()))];
+            shared.persistence.queue_changes(self.bucket.id, changes, move |result| {
+                held.is_stored.store(result.is_ok(), Ordering::Relaxed);
+                match result {
+                    Ok(()) if is_first => caller.lock().observer.handle_receipt(&held.kept.receipt),
+                    Ok(()) => {}
+                    Err(error) => tracing::warn!(%error, "cannot keep a receipt"),
+                }
             });
         } else if is_first {
-            self.caller.lock().observer.handle_receipt(&kept.receipt);
+            self.caller.lock().observer.handle_receipt(&held.kept.receipt);
+        }
+        if self.is_watched {
+            watch_receipt(shared, &self.bucket, &held);
         }
         self.receipts.reserve_exact(1);
-        self.receipts.push((kept, None));
-        if self.is_watched {
-            self.watch_receipts(shared);
-        }
+        self.receipts.push(held);
     }
 
     /// Has the append's receipts disputed if they lapse, including those that it has yet to get.
     pub fn watch_receipts(&mut self, shared: &Arc<Shared>) {
-        self.is_watched = true;
-        for (kept, token) in self.receipts.iter_mut().filter(|(_, token)| token.is_none()) {
-            watch_receipt(shared, &self.bucket, kept.clone(), token.insert(CancellationToken::new()).clone());
+        if !std::mem::replace(&mut self.is_watched, true) {
+            self.receipts.iter().for_each(|held| watch_receipt(shared, &self.bucket, held));
         }
+    }
+
+    /// Ends the watches of the entry's receipts, from any attempt, and returns the change that releases them. An overdue
+    /// receipt stays watched and stored.
+    fn release_receipts(&mut self, shared: &Arc<Shared>) -> Option<Change> {
+        let (now, entry_id) = (ClockReading::now(), self.header.id());
+        if self.receipts.iter().any(|held| held.is_overdue(now)) {
+            self.watch_receipts(shared);
+        }
+        let mut held = std::mem::take(&mut self.receipts);
+        if shared.watcher.get_receipt_count() > 0 {
+            shared.watcher.cancel_watches(&entry_id, |watched| {
+                held.push(watched.clone());
+                !watched.is_overdue(now)
+            });
+        }
+        let held = held.into_iter().map(|held| (held.clone(), held.is_overdue(now)));
+        self.bucket.is_stored.then(|| Change::ReleaseReceipts { entry_id, held: held.collect() })
     }
 
     /// Delivers `result` once `update` and the append's receipts are durable.
@@ -94,12 +114,7 @@ impl Job {
         );
         let mut release = None;
         if result.is_ok() || is_invalid {
-            let tokens = self.receipts.iter().filter_map(|(kept, token)| token.as_ref().filter(|_| !kept.is_overdue()));
-            tokens.for_each(CancellationToken::cancel);
-            // An overdue receipt stays in the store, so that a later process can dispute it.
-            let is_honored = || !self.receipts.iter().any(|(kept, _)| kept.is_overdue());
-            release = (self.bucket.is_stored && (is_invalid || is_honored()))
-                .then(|| Change::ReleaseReceipts { entry_id: self.header.id() });
+            release = self.release_receipts(shared);
         } else {
             self.watch_receipts(shared);
         }

@@ -1,5 +1,6 @@
 //! Turns receipts that were not honored into evidence. See `docs/evidence.md`.
 
+mod deadline;
 mod equivocation;
 mod watcher;
 
@@ -20,6 +21,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::deadline::{ClockReading, HeldReceipt};
 pub(crate) use self::equivocation::LatestSignatures;
 pub(crate) use self::watcher::{Watcher, watch_receipt};
 use crate::client::get_unix_ms;
@@ -28,6 +30,7 @@ use crate::{Bucket, Client, Error, KeptReceipt};
 
 /// How long the primaries get to show that an entry is saved. The search ends at the receipt's deadline.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+const SEARCH_AGE: Duration = Duration::from_millis(RECEIPT_DEADLINE_MS).saturating_sub(SEARCH_TIMEOUT);
 /// A receipt whose time is further ahead of this client's clock is post-dated.
 const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// When a dispute's result is first requested: after an answer of the accused primary, and after one of its peers.
@@ -62,7 +65,25 @@ impl Bucket {
     /// The client does this by itself for every receipt, and passes evidence to [`Client::set_evidence_handler`].
     /// The receipt stays in the store only if it has lapsed, until [`Self::release_receipt`].
     pub async fn resolve_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
-        sleep(kept.get_search_delay()).await;
+        self.wait_for_search_time(kept).await?;
+        self.conclude_receipt(kept).await
+    }
+
+    /// The deadline of a post-dated receipt counts from its dispute, so that is opened early.
+    async fn wait_for_search_time(&self, kept: &KeptReceipt) -> Result<(), Error> {
+        let (time_ms, age_ms) = (kept.receipt.proposal.time_ms, get_unix_ms().saturating_sub(kept.received_ms));
+        let mut age = Duration::from_millis(age_ms);
+        if time_ms > kept.received_ms.saturating_add(CLOCK_TOLERANCE_MS) && age < SEARCH_AGE {
+            sleep(SLOW_APPEND_DELAY.saturating_sub(age)).await;
+            // Only the ledger's clock tells a post-dated receipt from a slow clock of this device.
+            let Some(age_ms) = self.client.get_ledger_time_ms().await?.checked_sub(time_ms) else { return Ok(()) };
+            age = Duration::from_millis(age_ms);
+        }
+        sleep(SEARCH_AGE.saturating_sub(age)).await;
+        Ok(())
+    }
+
+    async fn conclude_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
         let outcome = self.dispute_receipt(kept).await?;
         if !matches!(outcome, ReceiptOutcome::Lapsed(_)) {
             self.release_receipt(kept).await?;
@@ -70,8 +91,9 @@ impl Bucket {
         Ok(outcome)
     }
 
-    /// Removes `kept` from the store.
+    /// Removes `kept` from the store, and ends its watch.
     pub async fn release_receipt(&self, kept: &KeptReceipt) -> Result<(), Error> {
+        self.shared().watcher.cancel_watches(&kept.header.id(), |held| held.kept.receipt == kept.receipt);
         if !self.state.is_stored {
             return Ok(());
         }
@@ -104,7 +126,12 @@ impl Bucket {
         // Another device or an earlier process may have opened it, and a second dispute would cost the fee.
         let mut proof = ledger.prove_case(case).await?;
         if proof.is_none() {
-            if get_unix_ms().saturating_sub(kept.received_ms.min(kept.receipt.proposal.time_ms)) > DISPUTE_WINDOW_MS {
+            let is_expired = |start_ms: u64, now_ms: u64| now_ms.saturating_sub(start_ms) > DISPUTE_WINDOW_MS;
+            // The ledger's clock decides, because this outcome drops the receipt. The device's only saves the call.
+            let time_ms = kept.receipt.proposal.time_ms;
+            if is_expired(kept.received_ms.min(time_ms), get_unix_ms())
+                && is_expired(time_ms, self.client.get_ledger_time_ms().await?)
+            {
                 return Ok(ReceiptOutcome::Expired);
             }
             self.client.submit_dispute_operation(DisputeOperation::Open(vec![dispute]), &self.key).await?;
@@ -170,25 +197,6 @@ impl Client {
         let file = EvidenceFile::new(*self.network_id(), evidence);
         file.verify(self.genesis()).map_err(Error::from_ledger_proof)?;
         Ok(file)
-    }
-}
-
-impl KeptReceipt {
-    /// Returns the time since the client received it.
-    fn get_age_ms(&self) -> u64 {
-        get_unix_ms().saturating_sub(self.received_ms)
-    }
-
-    pub(crate) fn is_overdue(&self) -> bool {
-        self.get_age_ms() > RECEIPT_DEADLINE_MS
-    }
-
-    /// The deadline of a post-dated receipt counts from its dispute, so that is opened early.
-    fn get_search_delay(&self) -> Duration {
-        let is_post_dated = self.receipt.proposal.time_ms > self.received_ms.saturating_add(CLOCK_TOLERANCE_MS);
-        let delay =
-            if is_post_dated { SLOW_APPEND_DELAY } else { Duration::from_millis(RECEIPT_DEADLINE_MS) - SEARCH_TIMEOUT };
-        delay.saturating_sub(Duration::from_millis(self.get_age_ms()))
     }
 }
 

@@ -1,21 +1,22 @@
 //! Follows each receipt whose entry is not saved promptly, with one task per receipt.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketlog_proof::ProviderId;
 use bucketlog_proof::file::EvidenceFile;
+use bucketlog_proof::{Digest, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::ReceiptOutcome;
+use super::{HeldReceipt, ReceiptOutcome};
 use crate::client::Shared;
-use crate::state::BucketState;
-use crate::{Client, Error, ErrorKind, KeptReceipt};
+use crate::state::{BucketState, Change};
+use crate::{Bucket, Client, Error, ErrorKind, StoreError};
 
 /// The most receipts that are watched. Further ones stay in the store until the bucket is opened again.
 const MAX_WATCHED_RECEIPTS: usize = 1 << 17;
@@ -24,9 +25,12 @@ const MAX_CONCURRENT_REQUESTS: usize = 1024;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 
 type EvidenceHandler = Arc<dyn Fn(EvidenceFile) + Send + Sync>;
+type Watch = (Arc<HeldReceipt>, CancellationToken);
 
 pub(crate) struct Watcher {
     receipts: Arc<Semaphore>,
+    /// By entry ID, so that the save of any attempt ends the watches of all.
+    watches: Mutex<HashMap<Digest, Vec<Watch>>>,
     requests: Semaphore,
     handler: Mutex<Option<EvidenceHandler>>,
     /// The providers whose equivocation this client has reported.
@@ -39,6 +43,7 @@ impl Default for Watcher {
     fn default() -> Self {
         Self {
             receipts: Arc::new(Semaphore::new(MAX_WATCHED_RECEIPTS)),
+            watches: Mutex::default(),
             requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             handler: Mutex::default(),
             reported: Mutex::default(),
@@ -50,6 +55,16 @@ impl Default for Watcher {
 impl Watcher {
     pub fn get_receipt_count(&self) -> usize {
         MAX_WATCHED_RECEIPTS - self.receipts.available_permits()
+    }
+
+    /// Ends the watches of the receipts of entry `entry_id` that satisfy `predicate`.
+    pub fn cancel_watches(&self, entry_id: &Digest, mut predicate: impl FnMut(&Arc<HeldReceipt>) -> bool) {
+        let mut watches = self.watches.lock();
+        let Some(entry_watches) = watches.get_mut(entry_id) else { return };
+        entry_watches.extract_if(.., |(held, _)| predicate(held)).for_each(|(_, token)| token.cancel());
+        if entry_watches.is_empty() {
+            watches.remove(entry_id);
+        }
     }
 
     pub(super) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
@@ -85,24 +100,37 @@ impl Client {
     }
 }
 
-/// Resolves `kept` in the background, unless `honored` is cancelled first.
-pub(crate) fn watch_receipt(
-    shared: &Arc<Shared>,
-    state: &Arc<BucketState>,
-    kept: KeptReceipt,
-    honored: CancellationToken,
-) {
+/// Resolves `held` in the background, unless it is released first.
+pub(crate) fn watch_receipt(shared: &Arc<Shared>, state: &Arc<BucketState>, held: &Arc<HeldReceipt>) {
+    let (entry_id, token) = (held.kept.header.id(), CancellationToken::new());
     let Ok(permit) = shared.watcher.receipts.clone().try_acquire_owned() else {
         return tracing::warn!(limit = MAX_WATCHED_RECEIPTS, "cannot watch a receipt: too many are unresolved");
     };
-    let bucket = Client::create_background_handle(shared, state);
+    shared.watcher.watches.lock().entry(entry_id).or_default().push((held.clone(), token.clone()));
+    let (bucket, held) = (Client::create_background_handle(shared, state), held.clone());
     shared.spawn_task(async move {
         let _permit = permit;
-        let outcome = honored.run_until_cancelled(retry_request(|| bucket.resolve_receipt(&kept))).await;
-        if let Some(Some(ReceiptOutcome::Lapsed(file))) = outcome {
-            bucket.shared().watcher.deliver_evidence(*file);
+        let outcome = token.run_until_cancelled(retry_request(|| resolve_held_receipt(&bucket, &held))).await;
+        let watcher = &bucket.shared().watcher;
+        watcher.cancel_watches(&entry_id, |other| Arc::ptr_eq(other, &held));
+        if let Some(Some(Some(ReceiptOutcome::Lapsed(file)))) = outcome {
+            watcher.deliver_evidence(*file);
         }
     });
+}
+
+/// Returns `None` if another process has released the receipt.
+async fn resolve_held_receipt(bucket: &Bucket, held: &HeldReceipt) -> Result<Option<ReceiptOutcome>, Error> {
+    let kept = &held.kept;
+    bucket.wait_for_search_time(kept).await?;
+    if held.is_stored.load(Ordering::Relaxed) {
+        let change = Change::RequireReceipt { entry_id: kept.header.id(), proposer: kept.receipt.proposal.proposer };
+        let result = bucket.shared().persistence.apply_changes(bucket.id(), vec![change]).await;
+        if result == Err(StoreError::ReceiptReleased.into()) {
+            return Ok(None);
+        }
+    }
+    bucket.conclude_receipt(kept).await.map(Some)
 }
 
 /// Repeats `request` for as long as it is worth retrying. Returns `None` after logging any other error.

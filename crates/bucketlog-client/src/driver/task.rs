@@ -139,11 +139,7 @@ impl CoreTask {
                 changes.extend(bucket.is_stored().then(|| Change::InsertEpoch(Box::new(lookup.bucket))));
                 shared.persistence.queue_changes(bucket.id(), changes, warn_about_failure);
             }
-            Output::Checkpoint { bucket, update } => {
-                if let Some(state) = shared.open_buckets.get_state(&bucket.id()) {
-                    shared.store_update(&state, Some(update), None, warn_about_failure);
-                }
-            }
+            Output::Checkpoint { update, .. } => self.store_checkpoint(Some(update)),
             Output::Event { operation, event, update } => self.deliver_event(operation, event, update),
         }
     }
@@ -159,7 +155,7 @@ impl CoreTask {
                     shared.store_update(state, update, None, move |stored| _ = sender.send(stored.map(|()| entries)));
                 }
                 // The operation was cancelled after the core had queued this event.
-                (None, _) => {}
+                (None, _) => self.store_checkpoint(update),
                 (_, event) => unreachable!("the handler of {id:?} does not expect {event:?}"),
             };
         };
@@ -179,7 +175,16 @@ impl CoreTask {
             Some(Handler::Ping(sender)) => {
                 _ = sender.send(result.map_err(|error| convert_read_error(error, BucketId([0; _]), shared)));
             }
-            None => {}
+            None => self.store_checkpoint(update),
+        }
+    }
+
+    /// Stores an update that no caller waits for. Later results rely on it, because the core reports it only once.
+    fn store_checkpoint(&self, update: Option<CheckpointUpdate>) {
+        let find_state =
+            |update: &CheckpointUpdate| self.shared.open_buckets.get_state(&update.signed.checkpoint.bucket);
+        if let Some(state) = update.as_ref().and_then(find_state) {
+            self.shared.store_update(&state, update, None, warn_about_failure);
         }
     }
 }

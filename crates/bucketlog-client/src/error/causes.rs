@@ -126,6 +126,8 @@ pub enum InputError {
     BucketExists { bucket: BucketId, primaries: Box<Primaries> },
     #[error("provider {provider} is not a primary of bucket {bucket} in epoch {epoch}")]
     NotPrimary { provider: ProviderId, bucket: BucketId, epoch: u32 },
+    #[error("{}", crate::Failure::MissingPeaks)]
+    MissingPeaks,
     #[error("only the owner of bucket {bucket} can migrate it")]
     NotOwner { bucket: BucketId },
     #[error("only the owner of bucket {bucket} can salvage its entries")]
@@ -201,6 +203,8 @@ pub enum StoreError {
     Missing { key: String },
     #[error("receipts for {limit} entries are kept, which is the limit")]
     TooManyReceipts { limit: usize },
+    #[error("the receipt has been released")]
+    ReceiptReleased,
     /// The append succeeded, but its result is not stored.
     #[error("{cause} (the entry is saved at sequence {sequence})")]
     AfterSave { sequence: u64, cause: Box<Self> },

@@ -116,6 +116,7 @@ impl Error {
             OperationError::Invalid(failures) => VerificationCause::Providers(failures).into(),
             OperationError::Refused(refusal) => Self::Refused { bucket, refusal },
             OperationError::Fork(fork) => fork.into(),
+            OperationError::MissingPeaks => InputError::MissingPeaks.into(),
             OperationError::NotPrimary { provider, epoch } => InputError::NotPrimary { provider, bucket, epoch }.into(),
             OperationError::Attempt(provider, failure) => {
                 UnavailableCause::Provider(ProviderFailures(vec![(provider, *failure)])).into()

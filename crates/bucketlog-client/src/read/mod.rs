@@ -91,6 +91,7 @@ impl Bucket {
     }
 
     async fn run_read(&self, task: Task, target: Target) -> Result<(VerifiedHead, Vec<LogEntry>), Error> {
+        self.shared().merge_stored_state(&self.state).await?;
         let Answer::Read(head, entries) = self.run_task(task, target).await? else {
             unreachable!("the task is a read")
         };

@@ -1,7 +1,7 @@
 //! A live stream of a bucket's entries.
 
 use bucketlog_client_core::Task;
-use futures::{FutureExt, stream};
+use futures::{TryFutureExt, stream};
 use tokio::sync::mpsc;
 
 use super::EntryStream;
@@ -18,15 +18,16 @@ impl Bucket {
     pub fn subscribe(&self, first_sequence: u64) -> EntryStream {
         let bucket = self.clone();
         let start_subscription = async move {
+            bucket.shared().merge_stored_state(&bucket.state).await?;
             let (sender, receiver) = mpsc::unbounded_channel();
             let (task, handler) = (
                 Task::Subscribe { next_sequence: first_sequence },
                 Handler::Subscription(bucket.state.clone(), sender),
             );
             let guard = bucket.start_task(task, bucket.get_read_target(), handler);
-            stream::try_unfold(Subscription { bucket, guard, receiver }, Subscription::receive_entries)
+            Ok(stream::try_unfold(Subscription { bucket, guard, receiver }, Subscription::receive_entries))
         };
-        flatten_pages(start_subscription.flatten_stream())
+        flatten_pages(start_subscription.try_flatten_stream())
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod disk;
 mod persistence;
 mod store;
 pub(crate) mod stored;
+mod unwritten;
 
 use std::sync::Arc;
 
@@ -48,6 +49,22 @@ impl BucketState {
 }
 
 impl Shared {
+    /// Adopts the epochs and checkpoints that other processes have stored, so that the next read includes their writes.
+    pub async fn merge_stored_state(self: &Arc<Self>, state: &BucketState) -> Result<(), Error> {
+        if !state.is_stored {
+            return Ok(());
+        }
+        let Some(stored) = self.persistence.load_bucket(state.id).await? else { return Ok(()) };
+        if let Some((record, _)) = stored.epochs.values().next_back()
+            && record.bucket == state.id
+            && record.epoch > state.verified.get_record().epoch
+        {
+            self.merge_stored_addresses().await;
+            self.adopt_record(state, *record);
+        }
+        Ok(state.verified.merge_checkpoints(&stored.known, stored.signed)?)
+    }
+
     /// Calls `handle_result` once `update`, `change` and all earlier changes of the bucket are durable.
     pub fn store_update(
         self: &Arc<Self>,

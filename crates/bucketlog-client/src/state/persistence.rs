@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::stored::{Addresses, Change, StoredBucket, StoredValue};
+use super::unwritten::UnwrittenChanges;
 use crate::{Error, StateStore, StoreError};
 
 /// Typed, non-blocking access to the state of one network in a [`StateStore`]. It has no task while it is idle.
@@ -16,6 +17,8 @@ pub(crate) struct Persistence {
     network: NetworkId,
     /// `None` while no thread is writing. Each update belongs to a pending operation, which bounds the queue.
     queue: Mutex<Option<BTreeMap<BucketId, Vec<Update>>>>,
+    /// No update of such a bucket succeeds until these changes are durable.
+    unwritten: Mutex<BTreeMap<BucketId, UnwrittenChanges>>,
 }
 
 struct Update {
@@ -25,7 +28,7 @@ struct Update {
 
 impl Persistence {
     pub fn new(store: Arc<dyn StateStore>, network: NetworkId) -> Arc<Self> {
-        Arc::new(Self { store, network, queue: Mutex::default() })
+        Arc::new(Self { store, network, queue: Mutex::default(), unwritten: Mutex::default() })
     }
 
     pub async fn load_bucket(self: &Arc<Self>, bucket: BucketId) -> Result<Option<StoredBucket>, Error> {
@@ -63,7 +66,7 @@ impl Persistence {
     ) {
         let mut queue = self.queue.lock();
         let is_writing = queue.is_some();
-        if !is_writing && changes.is_empty() {
+        if !is_writing && changes.is_empty() && !self.unwritten.lock().contains_key(&bucket) {
             drop(queue);
             return handle_result(Ok(()));
         }
@@ -96,10 +99,11 @@ impl Persistence {
     }
 
     /// Applies `updates` with one write of the bucket, and reports each one's result.
-    fn write_updates(&self, bucket: &BucketId, updates: Vec<Update>) {
+    fn write_updates(&self, bucket: &BucketId, mut updates: Vec<Update>) {
+        let earlier = self.unwritten.lock().remove(bucket).unwrap_or_default().into_changes();
         let mut results = vec![Ok(()); updates.len()];
         let (mut write_result, mut is_bucket_changed) = (Ok(()), false);
-        for change in updates.iter().flat_map(|update| &update.changes) {
+        for change in earlier.iter().chain(updates.iter().flat_map(|update| &update.changes)) {
             match change {
                 // The addresses come first, so that a stored epoch is always usable without the ledger.
                 Change::InsertAddresses(addresses) => write_result = write_result.and(self.write_addresses(addresses)),
@@ -111,11 +115,22 @@ impl Persistence {
             write_result = write_result.and(self.store.update_value(&key, &mut |value| {
                 let value = value.ok_or_else(|| StoreError::Missing { key: key.clone() })?;
                 let mut stored = StoredBucket::decode_value(&key, value)?;
+                let earlier_result = earlier.iter().try_for_each(|change| stored.apply_change(change));
                 for (update, result) in updates.iter().zip(&mut results) {
-                    *result = update.changes.iter().try_for_each(|change| stored.apply_change(change));
+                    *result = update
+                        .changes
+                        .iter()
+                        .try_for_each(|change| stored.apply_change(change))
+                        .and(earlier_result.clone());
                 }
                 Ok(stored.encode_value())
             }));
+        }
+        if write_result.is_err() {
+            let mut unwritten = UnwrittenChanges::default();
+            let changes = updates.iter_mut().flat_map(|update| std::mem::take(&mut update.changes));
+            earlier.into_iter().chain(changes).for_each(|change| unwritten.insert_change(change));
+            self.unwritten.lock().insert(*bucket, unwritten);
         }
         for (update, result) in updates.into_iter().zip(results) {
             (update.handle_result)(write_result.clone().and(result));

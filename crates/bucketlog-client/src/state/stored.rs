@@ -1,6 +1,7 @@
 //! The format of stored state, and the changes to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
@@ -11,6 +12,7 @@ use bucketlog_proof::{
 
 use super::BucketState;
 use crate::client::get_unix_ms;
+use crate::disputes::HeldReceipt;
 use crate::{Error, StoreError};
 
 const FORMAT_VERSION: u8 = 2;
@@ -87,9 +89,16 @@ pub(crate) enum Change {
     /// The verified proof of a bucket record.
     InsertEpoch(Box<RecordProof>),
     KeepReceipt(Box<KeptReceipt>),
+    /// Changes nothing, and fails with [`StoreError::ReceiptReleased`] unless the receipt is kept.
+    RequireReceipt {
+        entry_id: Digest,
+        proposer: ProviderId,
+    },
     /// Releases the receipts of an entry that has just been seen saved, unless their deadline has passed.
     ReleaseReceipts {
         entry_id: Digest,
+        /// The receipts that this process holds, each with whether its deadline has passed.
+        held: Vec<(Arc<HeldReceipt>, bool)>,
     },
     ReleaseReceipt {
         entry_id: Digest,
@@ -137,7 +146,15 @@ impl StoredBucket {
                 let receipts = self.receipts.entry(kept.header.id()).or_default();
                 receipts.entry(kept.receipt.proposal.proposer).or_insert_with(|| (**kept).clone());
             }
-            Change::ReleaseReceipts { entry_id } => self.retain_receipts(entry_id, |kept| kept.is_overdue()),
+            Change::RequireReceipt { entry_id, proposer } => {
+                if !self.receipts.get(entry_id).is_some_and(|receipts| receipts.contains_key(proposer)) {
+                    return Err(StoreError::ReceiptReleased.into());
+                }
+            }
+            Change::ReleaseReceipts { entry_id, held } => self.retain_receipts(entry_id, |kept| {
+                let own = held.iter().find(|(held, _)| held.kept == *kept);
+                own.map_or_else(|| kept.is_overdue(), |(_, is_overdue)| *is_overdue)
+            }),
             Change::ReleaseReceipt { entry_id, proposer } => {
                 self.retain_receipts(entry_id, |kept| kept.receipt.proposal.proposer != *proposer);
             }

@@ -41,7 +41,7 @@ async fn attached_checkpoint_inside_a_run_needs_its_peaks() {
     world.append_collapse(6..8);
     let attached = client.attach_bucket(bucket.record(), world.owner.clone(), Some(bucket.get_known_checkpoint()));
     let error = attached.head().await.unwrap_err();
-    assert!(format!("{error:?}").contains("resume_bucket"), "{error:?}");
+    assert!(error.to_string().contains("resume_bucket"), "{error:?}");
     let resumed = client.resume_bucket(bucket.record(), world.owner.clone(), bucket.get_checkpoint_with_peaks());
     assert_eq!(resumed.head().await.unwrap().checkpoint.size, 9);
 }
@@ -58,4 +58,19 @@ async fn run_does_not_confirm_an_append_at_a_sequence_number_that_is_taken() {
     world.append_collapse(0..4);
     let result = bucket.submit(entry).await.unwrap().await;
     assert!(matches!(result, Err(Error::Refused { refusal: Refusal::Expired { .. }, .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn missing_peaks_are_neither_a_fork_nor_a_fault_of_the_primaries() {
+    let world = World::start();
+    let (client, bucket) = world.create_device(build_config(LONG_TIMEOUT)).await;
+    let entry = bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap();
+    bucket.submit(entry.clone()).await.unwrap().await.unwrap();
+    bucket.append_batch((1..7).map(build_blob).collect()).await.unwrap();
+    world.append_entries(1);
+    world.append_collapse(6..8);
+    let attached = client.attach_bucket(bucket.record(), world.owner.clone(), Some(bucket.get_known_checkpoint()));
+    let error = attached.submit(entry).await.unwrap().await.unwrap_err();
+    assert!(error.exit_code() == 1 && error.to_string().contains("resume_bucket"), "{error:?}");
+    assert_eq!(client.get_statistics().invalid_reply_count, 0);
 }

@@ -124,3 +124,19 @@ async fn idle_subscriber_waits_before_it_reconnects_unless_it_writes() {
     assert_eq!(entry.unwrap().unwrap().blob, build_blob(1));
     assert_eq!(*world.connection_indexes.lock(), [0, 1]);
 }
+
+#[tokio::test]
+async fn batch_keeps_its_order_while_an_upload_occupies_the_connection_to_a_follower() {
+    let world = World::start();
+    let (_, bucket) = world.create_device(build_config_without_timeouts()).await;
+    bucket.head().await.unwrap();
+    // The leader refuses an upload, which then stays pending at the second primary.
+    world.set_behavior(0, Behavior::Refusing(Refusal::CatchingUp));
+    world.set_behavior(1, Behavior::Paused);
+    let _upload = bucket.submit(bucket.sign_blob(generate_write_id(), vec![1; 9_000].into()).unwrap()).await.unwrap();
+    wait_until(|| world.append_indexes.lock().contains(&1)).await;
+    world.set_all_behaviors(Behavior::Honest);
+    let saved = bucket.append_batch(vec![vec![2; 500_000].into(), vec![3; 10].into()]).await.unwrap();
+    assert_eq!(*world.append_indexes.lock(), [0, 1, 1, 1]);
+    assert!(saved[0].sequence < saved[1].sequence);
+}

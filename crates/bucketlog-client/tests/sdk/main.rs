@@ -6,4 +6,5 @@ mod devices;
 mod equivocation;
 mod mock;
 mod reads;
+mod receipts;
 mod state;

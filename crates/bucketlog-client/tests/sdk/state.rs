@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_client::*;
@@ -43,9 +43,11 @@ async fn clients_of_one_profile_merge_their_checkpoints() {
     let profile = create_profile(&world).await;
     let first = open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap();
     let second = open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap();
-    first.append_batch((0..3).map(build_blob).collect()).await.unwrap();
+    second.append(build_blob(0)).await.unwrap();
+    first.append_batch((1..3).map(build_blob).collect()).await.unwrap();
     world.set_all_behaviors(Behavior::RolledBack(1));
-    second.read(0).await.unwrap();
+    assert_eq!(second.read_latest().await.unwrap_err().exit_code(), 3);
+    assert_eq!(second.get_known_checkpoint().size, 3);
 
     let restarted = open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap();
     assert_eq!(restarted.get_known_checkpoint().size, 3);
@@ -106,4 +108,43 @@ async fn damaged_state_is_reported() {
     }
     let error = open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("checksum"), "{error}");
+}
+
+#[derive(Default)]
+struct FailingStore {
+    values: MemoryStore,
+    is_failing: AtomicBool,
+}
+
+impl StateStore for FailingStore {
+    fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
+        self.values.read_value(key)
+    }
+
+    fn update_value(&self, key: &str, update: &mut UpdateFunction<'_>) -> Result<(), Error> {
+        if self.is_failing.load(Ordering::SeqCst) {
+            return Err(StoreError::Application(Source::new("the disk is full")).into());
+        }
+        self.values.update_value(key, update)
+    }
+}
+
+#[tokio::test]
+async fn checkpoint_of_a_failed_store_update_is_stored_before_any_later_result() {
+    for is_append_repeated in [true, false] {
+        let (world, store) = (World::start(), Arc::new(FailingStore::default()));
+        let create_client = || world.create_client(build_config(LONG_TIMEOUT), store.clone());
+        let bucket = create_client().create_bucket(&world.owner, 0, Some(world.primaries)).await.unwrap();
+        let entry = bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap();
+        store.is_failing.store(true, Ordering::SeqCst);
+        assert!(matches!(bucket.submit(entry.clone()).await.unwrap().await, Err(Error::Store(_))));
+        assert!(matches!(bucket.head().await, Err(Error::Store(_))));
+        store.is_failing.store(false, Ordering::SeqCst);
+        match is_append_repeated {
+            true => drop(bucket.submit(entry).await.unwrap().await.unwrap()),
+            false => drop(bucket.read(0).await.unwrap()),
+        }
+        let restarted = create_client().open_owned_bucket(&world.owner, 0).await.unwrap();
+        assert_eq!(restarted.get_known_checkpoint().size, 1);
+    }
 }

@@ -143,3 +143,10 @@ fn errors_name_the_next_step_and_escape_control_characters() {
         user.assert_failure(arguments, b"", 2, "--help");
     }
 }
+
+#[test]
+fn json_result_keeps_characters_that_a_terminal_must_not_receive() {
+    let (user, directory) = (User::new(None), "a\u{202b}b\u{7f}c");
+    let result = user.get_json(&["ledger", "init", "--dir", directory, "--advertise", "127.0.0.1:1"]);
+    assert!(result["config_file"].as_str().unwrap().contains(directory), "{result}");
+}

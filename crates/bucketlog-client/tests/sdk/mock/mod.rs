@@ -42,6 +42,8 @@ pub struct World {
     /// The provider index of each connection.
     pub connection_indexes: Mutex<Vec<usize>>,
     pub ledger_call_count: AtomicU64,
+    /// The age of a receipt when it is issued.
+    pub receipt_age_ms: AtomicU64,
     /// The provider index of each subscription.
     pub subscription_indexes: Mutex<Vec<usize>>,
     network: NetworkId,
@@ -86,6 +88,7 @@ impl World {
             append_indexes: Mutex::default(),
             connection_indexes: Mutex::default(),
             ledger_call_count: AtomicU64::default(),
+            receipt_age_ms: AtomicU64::default(),
             subscription_indexes: Mutex::default(),
             behaviors: Mutex::default(),
             record: Mutex::default(),

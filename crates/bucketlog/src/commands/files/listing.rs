@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{convert_error, format_path};
 use crate::context::Context;
-use crate::output::{format_table, print_line};
+use crate::output::{format_table, print_json, print_line};
 
 /// The start of the year 10000, which RFC 3339 cannot express.
 const MAX_FORMATTED_SECONDS: u64 = 253_402_300_800;
@@ -66,7 +66,7 @@ pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) ->
 /// Serializes one element at a time, because a tree of `Value`s takes ten times the memory of its text.
 fn print_json_list(key: &str, elements: impl Iterator<Item = Value>) -> Result<()> {
     let elements: Vec<String> = elements.map(|element| element.to_string()).collect();
-    print_line(&format!("{{\"{key}\":[{}]}}", elements.join(",")))
+    print_json(&format!("{{\"{key}\":[{}]}}", elements.join(",")))
 }
 
 fn describe_item(path: &VaultPath, version: u64, node: Option<&Node>) -> Value {

@@ -1,1 +1,0 @@
-saved-but-not-stored.rs
