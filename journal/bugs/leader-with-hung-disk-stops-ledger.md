@@ -1,6 +1,6 @@
 # A hung disk on the leader stops the ledger undetected
 
-Status: open. Rank 3. Promises: L3, L6, E11.
+Status: fixed. Rank 3. Promises: L3, L6, E11.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,15 @@ Healthy providers are charged with outages.
 **Cause.** `apply_group` blocks in a read while heartbeats and `propose_tick` continue. `Replica::has_recent_state` does not check
 that applying advances, and a leader never resigns.
 
-**Fix.** None has been attempted yet.
+**Fix.** Each group of applied entries and each log sync is timed. After 1.5 s in one group the leader is not current and proposes
+nothing, so uptime stops. After 3 s in either it steps down (`node/resignation.rs`), and `/health` names the disk. A node whose
+apply is stalled does not campaign. The leader does not restart its replica, because closing the files would wait for the hung
+call.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/leader-with-hung-disk-stops-ledger.py).
+**Failed attempts.** None.
+
+**Cost.** A stall of 3 s on the leader causes an election. The timeout doubles with each resignation, up to 24 s, so that slow
+nodes keep a leader.
+
+**Test.** `a_leader_whose_reads_hang_steps_down` and `a_leader_whose_syncs_hang_steps_down`. Without the fix the node leads until
+the test times out.

@@ -1,6 +1,6 @@
 # A leader without a majority prevents an election
 
-Status: open. Rank 3. Promises: L3, W5, M11, E1.
+Status: fixed. Rank 3. Promises: L3, W5, M11, E1.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,13 @@ although the three followers reach each other.
 **Cause.** The leader never steps down, and `handle_append` counts its heartbeats as contact. `run_election_timer` therefore keeps
 that follower's lease, and it refuses every pre-vote.
 
-**Fix.** None has been attempted yet.
+**Fix.** A leader that no majority has answered for 3 s steps down. openraft has no call for that, so it gives itself the lowest
+vote of the next term. The rules for rejoining are unchanged.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/minority-leader-blocks-election.py).
+**Failed attempts.** None.
+
+**Cost.** A stall of 3 s on the leader causes an election. The timeout doubles with each resignation, up to 24 s, so that slow
+nodes keep a leader.
+
+**Test.** `a_leader_without_a_majority_lets_three_connected_voters_elect_another`. Without the fix the node leads until the test
+times out.

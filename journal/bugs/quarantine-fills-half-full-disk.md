@@ -1,6 +1,6 @@
 # Quarantined files keep a ledger node from recovering
 
-Status: open. Rank 3. Promises: L5.
+Status: fixed. Rank 3. Promises: L5.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -9,6 +9,12 @@ Status: open. Rank 3. Promises: L5.
 
 **Cause.** `quarantine_data` keeps all files, and `catch_up` removes them only after the copy is complete.
 
-**Fix.** None has been attempted yet.
+**Fix.** A barrier shows that a majority holds the history, so the node deletes `corrupt/` then, before it copies. After a survey
+the files stay until the node has caught up, because no majority is running and they may still be needed.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/quarantine-fills-half-full-disk.py).
+**Failed attempts.** None.
+
+**Cost.** A node that replaces corrupt files after a survey, or a lagging node that receives the whole state, still needs space
+for two copies.
+
+**Test.** `corrupt_files_are_deleted_before_the_state_is_copied_from_a_running_majority`. Without the fix `corrupt/` stays.

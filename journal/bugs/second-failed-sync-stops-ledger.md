@@ -1,6 +1,6 @@
 # A second failed sync keeps a ledger node from resuming
 
-Status: open. Rank 3. Promises: L5, L3.
+Status: fixed. Rank 3. Promises: L5, L3.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,11 @@ ledger answers 503 until an operator acts, although the disk has recovered.
 **Cause.** `Node::stop_replica` clears `voter_position` if the reopened replica is not yet a voter. `find_bound` then requires a
 barrier or all five nodes.
 
-**Fix.** None has been attempted yet.
+**Fix.** `voter_position` is set when the node becomes a voter, and moves to each reopened log that covers it. Only a log that
+does not cover it clears it.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/second-failed-sync-stops-ledger.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `a_node_that_fails_again_while_it_reopens_its_files_needs_no_operator`. Without the fix the ledger stays stopped.

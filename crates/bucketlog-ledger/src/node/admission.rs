@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::{CachingVerifier, NetworkId, Operation, Transaction};
-use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, OverloadCause};
+use bucketlog_rpc::{LedgerError, OverloadCause};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -109,14 +109,10 @@ impl Admission {
         &self,
         transaction: Transaction,
         network: NetworkId,
-        budget: Option<&ConnectionBudget>,
+        is_provider: bool,
     ) -> Result<(Command, Vec<OwnedSemaphorePermit>), LedgerError> {
         let (class, item_count) = TransactionClass::classify_operation(&transaction.operation);
-        let is_provider = budget.is_none_or(|budget| budget.source().class() == CallerClass::Provider);
         let class = if is_provider || class == TransactionClass::Bulk { class } else { TransactionClass::Client };
-        let item_cost =
-            if matches!(transaction.operation, Operation::Market(_)) { MARKET_ITEM_COST } else { ITEM_COST };
-        admit_work(budget, TRANSACTION_COST + item_cost * item_count as u32).await?;
         let (queue, limits) = (&self.transaction_queues[class as usize], class.get_limits());
         // A transaction that is larger than its class's share takes all of it. Verification enforces its own limit.
         let item_count = item_count.clamp(1, limits.active_item_count) as u32;
@@ -163,7 +159,7 @@ impl Admission {
         run_with_permit(permit, read).await?.map_err(|error| LedgerError::Unavailable(error.to_string()))
     }
 
-    fn refuse_call(&self, cause: OverloadCause, name: &str) -> LedgerError {
+    pub fn refuse_call(&self, cause: OverloadCause, name: &str) -> LedgerError {
         self.port.record_refusal(cause, Duration::ZERO);
         self.refused_count.fetch_add(1, Ordering::Relaxed);
         LedgerError::Overloaded(format!("too many {name} are in progress"))
@@ -174,6 +170,12 @@ impl ThreadLimit {
     fn new(thread_count: usize) -> Self {
         Self(Arc::new(Semaphore::new(thread_count.clamp(1, MAX_THREAD_COUNT))))
     }
+}
+
+/// Returns what a client's address is charged for `transaction`.
+pub fn estimate_cost(transaction: &Transaction) -> Duration {
+    let item_cost = if matches!(transaction.operation, Operation::Market(_)) { MARKET_ITEM_COST } else { ITEM_COST };
+    TRANSACTION_COST + item_cost * TransactionClass::classify_operation(&transaction.operation).1 as u32
 }
 
 async fn run_with_permit<T: Send + 'static>(
@@ -211,7 +213,7 @@ mod tests {
             NetworkId([0; 32]),
         );
         let admit =
-            |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network, None);
+            |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network, true);
         let open_disputes = || Operation::Dispute(DisputeOperation::Open(Vec::new()));
         let mut active = Vec::new();
         for _ in 0..TransactionClass::Client.get_limits().active_item_count {

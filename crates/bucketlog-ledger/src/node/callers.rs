@@ -63,6 +63,10 @@ impl ProgressQuotas {
     }
 }
 
+pub fn is_provider(budget: Option<&ConnectionBudget>) -> bool {
+    budget.is_some_and(|budget| budget.source().class() == CallerClass::Provider)
+}
+
 /// Waits until the caller's address is within its rate, and charges it `cost`. Only clients have a rate.
 pub async fn admit_work(budget: Option<&ConnectionBudget>, cost: Duration) -> Result<(), LedgerError> {
     let Some(budget) = budget else { return Ok(()) };

@@ -79,7 +79,8 @@ pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<In
         }
         let timeout = (BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip()) * (1 << doubling_count);
         sleep(timeout.mul_f64(rand::random_range(1.0..2.0))).await;
-        if replica.is_voter() && !replica.raft.is_leader() && get_activity() == activity {
+        if replica.is_voter() && !replica.raft.is_leader() && !replica.is_apply_stalled() && get_activity() == activity
+        {
             replica.raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
     }

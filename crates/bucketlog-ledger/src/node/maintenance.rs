@@ -61,7 +61,7 @@ async fn trigger_snapshot(
 /// Advances ledger time if this node leads and has had no command to propose.
 async fn propose_tick(replica: &Replica) -> io::Result<()> {
     let is_due = replica.proposal_time.lock().elapsed() + POLL_INTERVAL > Duration::from_millis(TICK_INTERVAL_MS);
-    if is_due && replica.raft.is_leader() && replica.has_recent_state() {
+    if is_due && replica.is_leader() && replica.has_recent_state() {
         replica.raft.client_write_ff(replica.stamp_command(Command::Tick), None).await.map_err(io::Error::other)?;
     }
     Ok(())

@@ -7,6 +7,7 @@ mod config;
 mod elections;
 mod explorer;
 mod feed;
+mod forwarding;
 mod heads;
 mod log_purge;
 mod maintenance;
@@ -17,6 +18,7 @@ pub(crate) mod publisher;
 mod read_barrier;
 mod recovery;
 mod replica;
+mod resignation;
 mod resume;
 mod service;
 
@@ -34,7 +36,7 @@ use bucketlog_rpc::{
     Routes, TlsIdentity, bind_listener, create_raft_server, serve_callers, serve_monitoring, wait_for_termination,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use self::admission::Admission;
@@ -92,13 +94,14 @@ struct Node {
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
     admission: Admission,
+    forwarding: forwarding::Forwarding,
     progress_quotas: callers::ProgressQuotas,
     phase: RwLock<Phase>,
     /// The latest request of `bucketlog ledger resume`.
     operator_survey: Mutex<Option<Survey>>,
     /// True from an operator's acceptance of a loss until this node has caught up.
     has_accepted_loss: AtomicBool,
-    /// The end of the log of this process's previous replica, if that was a voter.
+    /// The end of the log that this process has written since it became a voter.
     voter_position: Mutex<Option<SyncedPosition>>,
 }
 
@@ -157,6 +160,7 @@ impl Node {
             network: identity.network(),
             peers: Peer::list_all(identity, &genesis, &clock).into_iter().filter(|peer| peer.index != index).collect(),
             admission: Admission::new(bucketlog_rpc::Admission::new(&config.admission, config.threads)),
+            forwarding: forwarding::Forwarding::new(),
             progress_quotas: Default::default(),
             phase: RwLock::new(Phase::Closed),
             operator_survey: Mutex::new(None),
@@ -229,7 +233,13 @@ impl Node {
             Err(OpenError::Store(error)) => return Ok(error),
             Err(error @ OpenError::Foreign { .. }) => return Err(self.describe_directory(error)),
         };
+        // It has a task of its own, because a hung disk can block this one. A single node has no successor.
+        let mut watchdog = JoinSet::new();
+        if !self.peers.is_empty() {
+            watchdog.spawn(resignation::watch_leadership(replica.clone()));
+        }
         let error = tokio::select! {
+            Some(Ok(Err(error))) = watchdog.join_next() => error,
             Err(error) = heads::confirm_heads(self, &replica) => return Err(error),
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = elections::run_election_timer(self, &replica) => error,
@@ -258,7 +268,6 @@ impl Node {
     async fn stop_replica(&self) {
         let phase = std::mem::replace(&mut *self.phase.write(), Phase::Closed);
         let Phase::Running(replica) = phase else { return };
-        *self.voter_position.lock() = replica.is_voter().then(|| replica.log.synced_position.clone());
         if let Err(error) = replica.raft.shutdown().await {
             tracing::error!(%error, "Raft did not stop cleanly");
         }

@@ -8,7 +8,10 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 
 use super::explorer::create_explorer;
+use super::resignation::BASE_STALL_TIMEOUT;
 use super::{Node, Phase};
+
+const DISK_STALL: &str = "the disk does not complete a read or a sync";
 
 impl Node {
     pub(super) fn create_status(&self) -> LedgerStatus {
@@ -16,8 +19,9 @@ impl Node {
         let Some(replica) = self.get_replica().filter(|replica| replica.is_voter()) else {
             return LedgerStatus { node_index, role: "recovering".to_owned(), ..LedgerStatus::default() };
         };
+        let is_leader = replica.is_leader();
         let role = match replica.raft.metrics().borrow_watched().state {
-            ServerState::Leader => "leader",
+            ServerState::Leader if is_leader => "leader",
             ServerState::Candidate => "candidate",
             _ => "follower",
         };
@@ -42,8 +46,18 @@ impl Monitor for Node {
         match &*self.phase.read() {
             Phase::Closed => Some("the storage is being opened, or its disk is not writable".to_owned()),
             Phase::Starting(_, reason) => Some(reason.to_string()),
-            Phase::Running(_) => None,
+            Phase::Running(replica) if replica.is_current() => None,
+            Phase::Running(replica) => Some(match replica.bootstrap_error.lock().clone() {
+                Some(error) => error,
+                None if !replica.is_voter() => "the node is catching up".to_owned(),
+                None if replica.get_disk_delay() >= BASE_STALL_TIMEOUT => DISK_STALL.to_owned(),
+                None => "no leader with a majority has brought this node up to date".to_owned(),
+            }),
         }
+    }
+
+    fn get_degradation(&self) -> Option<String> {
+        (self.get_replica()?.get_disk_delay() >= BASE_STALL_TIMEOUT).then(|| DISK_STALL.to_owned())
     }
 
     fn create_pages(self: Arc<Self>) -> axum::Router {
@@ -61,7 +75,7 @@ impl Monitor for Node {
         metrics.add_counter("ledger_refused_calls", "Calls refused by overload", self.admission.get_refused_count());
         let Some(replica) = replica else { return };
         let (bounds, state) = (replica.log.get_bounds().0, replica.publisher.get_state());
-        metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.raft.is_leader().into());
+        metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.is_leader().into());
         metrics.add_gauge("ledger_term", "The Raft term", bounds.vote.term);
         metrics.add_gauge("ledger_applied_index", "The last applied Raft entry", state.id.index);
         metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", replica.get_purged_index());

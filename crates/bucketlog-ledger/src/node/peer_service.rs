@@ -1,6 +1,7 @@
 //! Answers the other ledger nodes.
 
 use std::io;
+use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bucketlog_proof::{PublicKey, decode};
@@ -8,6 +9,7 @@ use bucketlog_rpc::{RaftService, Status, encode_bytes};
 use bytes::Bytes;
 use openraft::raft::VoteRequest;
 use openraft::storage::Snapshot;
+use tokio::time::timeout;
 
 use super::heads::compute_root;
 use super::read_barrier::confirm_read_index;
@@ -23,6 +25,7 @@ use crate::state::Command;
 
 /// A follower that applies more slowly than it receives refuses entries at this size, which no leader's log reaches.
 const MAX_FOLLOWER_LOG_BYTES: u64 = MAX_LOG_BYTES / 2 * 3;
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RaftService for Node {
     async fn exchange(&self, caller: PublicKey, request: Bytes) -> Result<Bytes, Status> {
@@ -62,7 +65,11 @@ impl Node {
             Request::Resume(_) => encode_reply(()),
             Request::Root { applied_index, size } => encode_reply(compute_root(&replica, applied_index, size).await?),
             Request::ReadIndex => encode_reply(confirm_read_index(&replica.raft).await?),
-            Request::Barrier => encode_reply(replica.propose_command(Command::Tick).await.map_err(io::Error::other)?.0),
+            Request::Barrier => encode_reply(commit_barrier(&replica).await?),
+            Request::Submit { transaction, is_provider } => {
+                drop(replica);
+                encode_reply(self.execute_forwarded_transaction(*transaction, is_provider).await)
+            }
         })
     }
 
@@ -84,6 +91,17 @@ impl Node {
             Snapshot { meta: describe_snapshot(id, self.get_node_count()), snapshot: SnapshotData::Received(store) };
         Ok(replica.raft.install_full_snapshot(vote.into(), snapshot).await.map_err(io::Error::other)?.vote.into())
     }
+}
+
+/// Fails once this node is not the leader. Its entry's result may then never be known.
+async fn commit_barrier(replica: &Replica) -> io::Result<LogId> {
+    let mut proposal = std::pin::pin!(replica.propose_command(Command::Tick));
+    while replica.is_leader() {
+        if let Ok(result) = timeout(LEADERSHIP_POLL_INTERVAL, &mut proposal).await {
+            return Ok(result.map_err(io::Error::other)?.0);
+        }
+    }
+    Err(io::Error::other(replica.create_redirect()))
 }
 
 async fn handle_append(replica: &Replica, append: Append) -> io::Result<AppendReply> {

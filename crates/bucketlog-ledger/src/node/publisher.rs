@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use crate::raft::types::LogId;
 use crate::state::{AppendedRecord, Audience, FeedBatch, Ledger, Summary, View};
 use crate::storage::batching::BatchingStore;
+use crate::storage::step_timer::StepTimer;
 use crate::storage::tree::TreeStore;
 
 /// A feed that is at most this many records behind is served from memory.
@@ -36,7 +37,11 @@ impl AppliedState {
     }
 }
 
-pub struct Publisher(Mutex<Published>);
+pub struct Publisher {
+    /// Times the entries whose state is published next.
+    pub apply_timer: StepTimer,
+    published: Mutex<Published>,
+}
 
 struct Published {
     state: Arc<AppliedState>,
@@ -57,17 +62,18 @@ pub enum RecentFeed {
 impl Publisher {
     pub fn new(ledger: &Ledger<BatchingStore>, id: LogId) -> Self {
         let state = AppliedState::new(ledger, id);
-        Self(Mutex::new(Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() }))
+        let published = Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() };
+        Self { apply_timer: StepTimer::default(), published: Mutex::new(published) }
     }
 
     pub fn get_state(&self) -> Arc<AppliedState> {
-        self.0.lock().state.clone()
+        self.published.lock().state.clone()
     }
 
     /// Publishes the state after entry `id`, which appended `records`. They are `None` for an installed snapshot.
     pub fn publish_state(&self, ledger: &Ledger<BatchingStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
         let state = AppliedState::new(ledger, id);
-        let published = &mut *self.0.lock();
+        let published = &mut *self.published.lock();
         published.state = state;
         let Some(records) = records else {
             published.recent_records.clear();
@@ -87,7 +93,7 @@ impl Publisher {
 
     /// Reads up to `max_count` records of `provider`'s feed from memory.
     pub fn read_recent_feed(&self, provider: &ProviderId, from_index: u64, max_count: usize) -> RecentFeed {
-        let published = &mut *self.0.lock();
+        let published = &mut *self.published.lock();
         let size = published.state.summary.frontier.size();
         let unread_count = size.saturating_sub(from_index);
         let Some(position) = (published.recent_records.len() as u64).checked_sub(unread_count) else {
@@ -105,6 +111,6 @@ impl Publisher {
 
     /// Forgets the providers whose feeds have closed.
     pub fn remove_closed_feeds(&self) {
-        self.0.lock().waiting_feeds.retain(|_, sender| !sender.is_closed());
+        self.published.lock().waiting_feeds.retain(|_, sender| !sender.is_closed());
     }
 }

@@ -10,7 +10,6 @@ use tokio::time::sleep;
 
 use super::Node;
 use super::replica::Replica;
-use crate::raft::messages::Request;
 use crate::raft::network::Peer;
 use crate::raft::rejoin::{NodeReport, PromiseBound, Survey, WaitReason};
 use crate::raft::types::LogId;
@@ -57,12 +56,18 @@ pub async fn can_replace_files(node: &Node) -> bool {
 
 /// Returns once a bound is known. That needs a running majority, or all nodes, or an operator's survey.
 pub async fn find_bound(node: &Node, own_report: NodeReport, log: &Log) -> PromiseBound {
-    let voter_position = node.voter_position.lock().as_ref().map(|position| *position.lock());
+    let voter_position = node.voter_position.lock().take().map(|position| *position.lock());
     if !own_report.is_empty && voter_position.is_some_and(|position| position <= *log.synced_position.lock()) {
         // This process wrote the log itself, so it knows that the files lack nothing.
+        *node.voter_position.lock() = Some(log.synced_position.clone());
         return PromiseBound::default();
     }
-    request_bound(node, own_report).await
+    let bound = request_bound(node, own_report).await;
+    if bound.is_barrier() {
+        // A majority holds the history, and the copy may need the space.
+        discard_corrupt_files(node).await;
+    }
+    bound
 }
 
 async fn request_bound(node: &Node, own_report: NodeReport) -> PromiseBound {
@@ -116,7 +121,7 @@ async fn query_peers(node: &Node, own_report: NodeReport) -> Answers {
 
 async fn query_peer(peer: &Peer) -> Option<(NodeReport, Option<LogId>)> {
     let report = peer.request_report().await.ok()?;
-    let barrier_id = if report.is_leader { peer.send_control(&Request::Barrier).await.ok() } else { None };
+    let barrier_id = if report.is_leader { peer.request_barrier().await.ok() } else { None };
     Some((report, barrier_id))
 }
 
@@ -130,18 +135,34 @@ pub async fn catch_up(node: &Node, replica: &Replica) -> io::Result<()> {
         sleep(POLL_INTERVAL).await;
     }
     replica.log.mark_voter().await?;
-    if let Some(path) = node.config.bootstrap_file.clone() {
-        spawn_blocking(move || delete_bootstrap_file(&path)).await??;
+    while let Some(path) = node.config.bootstrap_file.clone()
+        && let Err(error) = spawn_blocking(move || delete_bootstrap_file(&path)).await?
+    {
+        let reason = format!("{error}; delete it, because it lets an empty data directory start a second history");
+        if replica.bootstrap_error.lock().replace(reason.clone()).is_none() {
+            tracing::error!(reason, "this node does not vote");
+        }
+        sleep(POLL_INTERVAL).await;
     }
+    *replica.bootstrap_error.lock() = None;
     keep_files_after_loss(node).await?;
     node.has_accepted_loss.store(false, Ordering::Relaxed);
+    *node.voter_position.lock() = Some(replica.log.synced_position.clone());
     replica.enable_voting();
     tracing::info!(bound = ?bound.last_id, "the ledger node is a voter");
+    discard_corrupt_files(node).await;
+    Ok(())
+}
+
+async fn discard_corrupt_files(node: &Node) {
     let directory = node.config.data_directory.clone();
-    if let Err(error) = spawn_blocking(move || delete_quarantined_data(&directory)).await? {
+    let delete_files = async {
+        keep_files_after_loss(node).await?;
+        spawn_blocking(move || delete_quarantined_data(&directory)).await?
+    };
+    if let Err(error) = delete_files.await {
         tracing::warn!(%error, "cannot delete corrupt/ in the data directory");
     }
-    Ok(())
 }
 
 /// After an accepted loss, catching up does not replace what the files in `corrupt/` hold.

@@ -53,6 +53,8 @@ pub struct Replica {
     pub purge_request_index: Arc<AtomicU64>,
     pub proposal_time: Mutex<Instant>,
     pub leader_contact: LeaderContact,
+    /// Why the bootstrap file still exists, which keeps the node from voting.
+    pub bootstrap_error: Mutex<Option<String>>,
     read_barrier: ReadBarrier,
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
@@ -99,6 +101,7 @@ impl Replica {
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
             leader_contact: LeaderContact::new(),
+            bootstrap_error: Mutex::new(None),
             clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
@@ -120,6 +123,30 @@ impl Replica {
         self.is_voter.load(Ordering::Acquire)
     }
 
+    /// Unlike openraft's metrics, this does not wait for the disk to sync a higher vote.
+    pub fn is_leader(&self) -> bool {
+        self.raft.is_leader() && self.log.get_bounds().0.vote.candidate == *self.raft.node_id()
+    }
+
+    /// Returns how long the entries that are being applied, or the log's sync, have taken so far.
+    pub fn get_disk_delay(&self) -> Duration {
+        self.publisher.apply_timer.get_delay().max(self.log.sync_timer.get_delay())
+    }
+
+    /// Returns true while one group of entries has been in progress for so long that the state is not recent.
+    pub fn is_apply_stalled(&self) -> bool {
+        self.publisher.apply_timer.get_delay() >= MAX_STALENESS
+    }
+
+    /// Returns the age of the latest request of this leader that a majority has answered.
+    pub fn get_majority_delay(&self) -> Option<Duration> {
+        // A single node is its own majority, and sends no heartbeats that would renew `last_quorum_acked`.
+        if self.peers.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        self.raft.metrics().borrow_watched().last_quorum_acked.map(|time| time.elapsed())
+    }
+
     pub fn enable_voting(&self) {
         self.is_voter.store(true, Ordering::Release);
     }
@@ -130,7 +157,7 @@ impl Replica {
         NodeReport {
             vote: bounds.vote,
             last_id,
-            is_leader: self.raft.is_leader(),
+            is_leader: self.is_leader(),
             is_voter,
             boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,
@@ -172,14 +199,11 @@ impl Replica {
     /// Returns true if this node has caught up, has a live leader, and lags it by at most [`MAX_STALENESS`].
     pub fn has_recent_state(&self) -> bool {
         let is_current_leader = || {
+            let has_majority = self.get_majority_delay().is_some_and(|delay| delay < MAX_STALENESS);
+            let is_working = has_majority && self.is_leader() && !self.is_apply_stalled();
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();
-            // A single node is its own majority, and sends no heartbeats that would renew `last_quorum_acked`.
-            let has_majority = metrics.membership_config.voter_ids().count() == 1
-                || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < MAX_STALENESS);
-            has_majority
-                && metrics.state.is_leader()
-                && metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
+            is_working && metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
         };
         let FollowerProgress { committed_id, current_time, .. } = *self.follower_progress.lock();
         let leader = self.peers.iter().find(|peer| peer.index == committed_id.leader);
@@ -198,6 +222,10 @@ impl Replica {
         if log_bytes > MAX_LOG_BYTES {
             let reason = format!("the log holds {log_bytes} bytes, which exceeds the limit of {MAX_LOG_BYTES}");
             return Err(LedgerError::Unavailable(reason));
+        }
+        // Each command adds to the uptime, in which the deadlines of the unanswered callers run.
+        if self.is_apply_stalled() {
+            return Err(LedgerError::Overloaded(format!("no entry has been applied for {MAX_STALENESS:?}")));
         }
         let response = self.raft.client_write(self.stamp_command(command)).await.map_err(|_| self.create_redirect())?;
         Ok((response.log_id.into(), response.data))

@@ -12,7 +12,6 @@ use crate::raft::clock::ClusterClock;
 use crate::raft::messages::Request;
 use crate::raft::network::Peer;
 use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
-use crate::raft::types::LogId;
 
 const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,7 +60,7 @@ pub async fn resume_ledger(
             join_all(nodes.iter().map(async |node| node.request_report().await.ok())).await;
         let absent_indexes: Vec<usize> = (0..nodes.len()).filter(|index| reports[*index].is_none()).collect();
         for leader_index in (0..nodes.len()).filter(|index| reports[*index].is_some_and(|report| report.is_leader)) {
-            if nodes[leader_index].send_control::<LogId>(&Request::Barrier).await.is_ok() {
+            if nodes[leader_index].request_barrier().await.is_ok() {
                 return Ok(Resumption { leader_index, absent_indexes });
             }
         }

@@ -14,16 +14,17 @@ use futures::stream::BoxStream;
 use tokio::time::timeout;
 
 use super::Node;
-use super::admission::Query;
-use super::callers::Reader;
+use super::admission::{Query, estimate_cost};
+use super::callers::{Reader, admit_work, is_provider};
 use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
+use crate::raft::types::NodeIndex;
 use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, View};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 // An overloaded node must refuse a transaction before it times out, because only a refusal shows that it had no effect.
 const _: () = assert!(super::admission::MAX_QUEUE_WAIT.as_millis() < SUBMIT_TIMEOUT.as_millis());
@@ -49,7 +50,7 @@ impl Node {
     }
 
     fn get_leader_replica(&self) -> Result<Arc<Replica>, LedgerError> {
-        self.select_replica(|replica| replica.raft.is_leader())
+        self.select_replica(Replica::is_leader)
     }
 
     fn select_replica(&self, is_eligible: impl Fn(&Replica) -> bool) -> Result<Arc<Replica>, LedgerError> {
@@ -78,15 +79,34 @@ impl Node {
         Ok(())
     }
 
-    async fn execute_transaction(
+    /// Executes `transaction` as the leader, or forwards it if the leader is node `unreachable_index`.
+    async fn route_transaction(
         &self,
         transaction: Transaction,
+        unreachable_index: Option<u32>,
         budget: Option<&ConnectionBudget>,
+    ) -> Result<Outcome, LedgerError> {
+        match self.get_leader_replica().map(drop) {
+            Err(LedgerError::NotLeader { leader_index: Some(index) }) if Some(index) == unreachable_index => {
+                self.get_current_replica()?;
+                return self.forward_transaction(transaction, index as NodeIndex, budget).await;
+            }
+            result => result?,
+        }
+        let _active = self.forwarding.start_transaction(&transaction);
+        admit_work(budget, estimate_cost(&transaction)).await?;
+        self.execute_transaction(transaction, is_provider(budget)).await
+    }
+
+    pub(super) async fn execute_transaction(
+        &self,
+        transaction: Transaction,
+        is_provider: bool,
     ) -> Result<Outcome, LedgerError> {
         // A follower must not verify or queue a transaction.
         self.get_leader_replica()?;
         self.configure_ledger().await?;
-        let (command, permits) = self.admission.admit_transaction(transaction, self.network, budget).await?;
+        let (command, permits) = self.admission.admit_transaction(transaction, self.network, is_provider).await?;
         let replica = self.get_leader_replica()?;
         // The task keeps the permits if the client gives up, because the command stays in the log.
         let proposal = tokio::spawn(async move {
@@ -106,7 +126,7 @@ impl Node {
         let _permit = self.admission.admit_read(reader).await?;
         let replica = match consistency {
             Consistency::Linearizable => {
-                let replica = self.select_replica(|replica| replica.raft.is_leader() || replica.is_current())?;
+                let replica = self.select_replica(|replica| replica.is_leader() || replica.is_current())?;
                 replica.wait_until_linearizable().await?;
                 replica
             }
@@ -134,8 +154,16 @@ impl LedgerService for Service {
     }
 
     async fn submit(&self, transaction: Transaction) -> Result<Outcome, LedgerError> {
-        let result = timeout(SUBMIT_TIMEOUT, self.node.execute_transaction(transaction, self.budget.as_ref())).await;
-        result
+        self.submit_or_forward(transaction, None).await
+    }
+
+    async fn submit_or_forward(
+        &self,
+        transaction: Transaction,
+        unreachable_index: Option<u32>,
+    ) -> Result<Outcome, LedgerError> {
+        timeout(SUBMIT_TIMEOUT, self.node.route_transaction(transaction, unreachable_index, self.budget.as_ref()))
+            .await
             .map_err(|_| LedgerError::Unavailable(format!("the transaction was not committed in {SUBMIT_TIMEOUT:?}")))?
     }
 

@@ -84,8 +84,10 @@ fn apply_entries(
             }
             group.push(entry);
         }
-        ledger.store_mut().prefetch_rows(keys)?;
-        apply_group(ledger, publisher, group)?;
+        publisher.apply_timer.run_step(|| {
+            ledger.store_mut().prefetch_rows(keys)?;
+            apply_group(ledger, publisher, group)
+        })?;
     }
     Ok(())
 }

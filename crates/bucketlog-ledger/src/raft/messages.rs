@@ -1,6 +1,7 @@
 //! The requests between ledger nodes. A response is this node's clock followed by the type that the request names.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::Transaction;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
 use super::rejoin::Survey;
@@ -29,6 +30,8 @@ pub enum Request {
     ReadIndex,
     /// Answered, once entry `applied_index` is applied, with the root of the first `size` records, or `None`.
     Root { applied_index: u64, size: u64 },
+    /// A caller's transaction, for the leader. Answered with a `Result<Outcome, LedgerError>`.
+    Submit { transaction: Box<Transaction>, is_provider: bool },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -22,13 +22,15 @@ use super::clock::ClusterClock;
 use super::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, VoteKind, VoteReply};
 use super::rejoin::NodeReport;
 use super::snapshot::{SnapshotData, send_snapshot};
-use super::types::{NodeIndex, RaftTypes};
+use super::types::{LogId, NodeIndex, RaftTypes};
 use crate::storage::Monitor;
 
 /// For a request that waits for the receiver's disk.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// A small request may take this long plus four round trips: its own, and those of a commit that waits for another.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A barrier takes a whole commit. A leader that cannot commit refuses it when it steps down.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The round trip is the lowest of this many measurements, which excludes handshakes and short stalls.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
@@ -39,6 +41,8 @@ pub struct Peer {
     /// Heartbeats and votes have their own connection, so they never wait behind entries.
     control_client: RaftClient,
     data_client: RaftClient,
+    /// For the forwarded transactions of clients, and of providers.
+    transaction_clients: [RaftClient; 2],
     clock: Arc<ClusterClock>,
     observations: Arc<Mutex<Observations>>,
 }
@@ -61,6 +65,7 @@ impl Peer {
                     index,
                     control_client: create_client(),
                     data_client: create_client(),
+                    transaction_clients: [create_client(), create_client()],
                     clock: clock.clone(),
                     observations: Arc::default(),
                 }
@@ -99,6 +104,20 @@ impl Peer {
 
     pub async fn send_data<T: BorshDeserialize>(&self, request: &Request, limit: Duration) -> io::Result<T> {
         self.exchange(&self.data_client, request, limit).await
+    }
+
+    pub async fn send_transaction<T: BorshDeserialize>(
+        &self,
+        request: &Request,
+        is_provider: bool,
+        limit: Duration,
+    ) -> io::Result<T> {
+        self.exchange(&self.transaction_clients[usize::from(is_provider)], request, limit).await
+    }
+
+    /// Returns the ID of a new entry that the node has committed as the leader.
+    pub async fn request_barrier(&self) -> io::Result<LogId> {
+        self.exchange(&self.control_client, &Request::Barrier, BARRIER_TIMEOUT).await
     }
 
     async fn exchange<T: BorshDeserialize>(

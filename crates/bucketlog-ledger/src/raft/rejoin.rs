@@ -126,6 +126,10 @@ impl PromiseBound {
         Self { vote, last_id: id, is_election_required: false }
     }
 
+    pub fn is_barrier(&self) -> bool {
+        !self.is_election_required && self.last_id != LogId::default()
+    }
+
     /// Returns true if a node whose durable log ends at `last_id` may be a voter.
     pub fn is_reached(&self, last_id: LogId) -> bool {
         last_id >= self.last_id

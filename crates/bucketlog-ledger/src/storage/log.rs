@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 
 use super::archive::Archive;
 use super::segments::{LogBounds, LogRecord, SegmentWriter};
+use super::step_timer::StepTimer;
 use super::{Monitor, OpenError};
 use crate::raft::types::{Entry, LogId, RaftTypes, Vote};
 use crate::state::StoreError;
@@ -34,6 +35,7 @@ pub type SyncedPosition = Arc<Mutex<(u64, u64)>>;
 #[derive(Clone)]
 pub struct Log {
     pub synced_position: SyncedPosition,
+    pub sync_timer: StepTimer,
     pub archive: Arc<Archive>,
     contents: Arc<Mutex<Contents>>,
     /// The queue holds only entries that are also in `contents`, whose size the node limits.
@@ -71,14 +73,15 @@ impl Log {
         let has_been_voter = writer.has_marker()?;
         let (requests, receiver) = mpsc::channel();
         let synced_position = Arc::new(Mutex::new(writer.get_synced_position()));
-        let writer_position = synced_position.clone();
+        let sync_timer = StepTimer::default();
+        let (writer_position, writer_timer) = (synced_position.clone(), sync_timer.clone());
         std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
-            if let Err(error) = run_writer(writer, &receiver, &writer_position) {
+            if let Err(error) = run_writer(writer, &receiver, &writer_position, &writer_timer) {
                 monitor.report_failure(error.into());
             }
         })?;
         let (archive, contents) = (Arc::new(Archive::new(directory)), Arc::new(Mutex::new(contents)));
-        Ok((Self { synced_position, archive, contents, requests }, has_been_voter))
+        Ok((Self { synced_position, sync_timer, archive, contents, requests }, has_been_voter))
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
@@ -205,6 +208,7 @@ fn run_writer(
     mut writer: SegmentWriter,
     requests: &mpsc::Receiver<WriteRequest>,
     synced_position: &SyncedPosition,
+    sync_timer: &StepTimer,
 ) -> io::Result<()> {
     let mut callbacks = Vec::new();
     let mut has_unsynced_records = false;
@@ -221,11 +225,11 @@ fn run_writer(
         }
         if !callbacks.is_empty() {
             if std::mem::take(&mut has_unsynced_records) {
-                writer.sync_records()?;
+                sync_timer.run_step(|| writer.sync_records())?;
                 *synced_position.lock() = writer.get_synced_position();
             }
             callbacks.drain(..).for_each(|callback| callback());
-            writer.rotate_segments()?;
+            sync_timer.run_step(|| writer.rotate_segments())?;
         }
     }
     Ok(())

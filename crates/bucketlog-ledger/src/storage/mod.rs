@@ -13,6 +13,7 @@ pub mod batching;
 pub mod files;
 pub mod log;
 mod segments;
+pub mod step_timer;
 #[cfg(test)]
 mod tests;
 pub mod tree;

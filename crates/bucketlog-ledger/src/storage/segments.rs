@@ -111,7 +111,13 @@ impl SegmentWriter {
             let path = directory.join(number.to_string());
             let segment = read_segment(&path, network, &mut bounds, &mut visit_record)?;
             segments.push_back((number, segment.highest_index));
-            last_segment = Some((path, segment));
+            // A failure during a rotation can leave the previous segment unsealed.
+            let previous = last_segment.replace((path, segment));
+            if let Some((path, Segment { mut header, .. })) = previous.filter(|(_, segment)| !segment.header.is_sealed)
+            {
+                sync_directory(directory)?;
+                seal_segment(&File::options().write(true).open(path)?, &mut header)?;
+            }
         }
         let (path, Segment { mut header, unsynced_bytes, .. }) = last_segment.expect("there is at least one segment");
         if header.is_sealed {
@@ -169,9 +175,7 @@ impl SegmentWriter {
     pub fn rotate_segments(&mut self) -> io::Result<()> {
         if let Some(&(number, _)) = self.segments.back().filter(|_| self.header.synced_length >= SEGMENT_BYTES) {
             let (file, header) = create_segment(&self.directory, number + 1, self.header.network, self.bounds)?;
-            self.header.is_sealed = true;
-            self.write_header()?;
-            self.file.sync_data()?;
+            seal_segment(&self.file, &mut self.header)?;
             (self.file_length, self.file, self.header) = (header.synced_length, file, header);
             self.segments.push_back((number + 1, 0));
         }
@@ -232,6 +236,13 @@ fn create_segment(directory: &Path, number: u64, network: NetworkId, bounds: Log
         write_frame(file, &header, 0).map(drop)
     })?;
     Ok((file, header))
+}
+
+/// Durably records that the next segment exists, which must be durable.
+fn seal_segment(file: &File, header: &mut Header) -> io::Result<()> {
+    header.is_sealed = true;
+    write_frame(file, header, 0)?;
+    file.sync_data()
 }
 
 /// Writes one frame and returns the offset after it.

@@ -223,3 +223,27 @@ async fn voter_without_any_segment_is_corrupt() {
     fs::remove_file(directory.path().join("raft/log/0")).unwrap();
     assert!(is_corrupt(&open_storage(directory.path(), async |_: Storage| ()).await));
 }
+
+#[tokio::test]
+async fn a_missing_newest_segment_is_detected_after_an_interrupted_rotation() {
+    let directory = tempfile::tempdir().unwrap();
+    let log_path = directory.path().join("raft/log");
+    let fill_segment = async |mut storage: Storage| {
+        storage.log.mark_voter().await.unwrap();
+        append_entries(&mut storage.log, 1..=3, 400_000).await;
+    };
+    open_storage(directory.path(), fill_segment).await.unwrap();
+    // A crash after segment 1 was created, and before segment 0 was sealed, leaves this header.
+    let mut bytes = fs::read(log_path.join("0")).unwrap();
+    let (mut fields, _) = files::read_frame::<(u32, NetworkId, u64, bool, Option<[u8; 32]>)>(&bytes).unwrap();
+    assert!(std::mem::take(&mut fields.3));
+    let mut header = Vec::new();
+    files::append_frame(&mut header, &fields);
+    bytes[..header.len()].copy_from_slice(&header);
+    fs::write(log_path.join("0"), bytes).unwrap();
+
+    let append_entry = async |mut storage: Storage| append_entries(&mut storage.log, 4..=4, 1).await;
+    open_storage(directory.path(), append_entry).await.unwrap();
+    fs::remove_file(log_path.join("1")).unwrap();
+    assert!(is_corrupt(&open_storage(directory.path(), async |_: Storage| ()).await));
+}

@@ -1,5 +1,6 @@
 //! A cluster of node processes on its own loopback address.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -28,6 +29,8 @@ pub struct Cluster {
     pub configs: Vec<LedgerConfig>,
     /// Whether nodes that start from now on support disk faults, which slows their writes.
     pub has_disk_faults: bool,
+    /// Replaces the address at which the first node calls the second.
+    pub peer_addresses: HashMap<(usize, usize), SocketAddr>,
     seeds: Vec<[u8; 32]>,
     children: Vec<Option<Child>>,
     directory: TempDir,
@@ -37,8 +40,9 @@ pub struct Cluster {
 #[ignore = "the entry point of the node processes that other tests start"]
 fn run_node_process() {
     let Ok(specification) = std::env::var(SPECIFICATION_VARIABLE) else { return };
-    let (config, seed, genesis, has_disk_faults): (LedgerConfig, [u8; 32], Genesis, bool) =
+    let (config, bootstrap_file, seed, genesis, has_disk_faults): (LedgerConfig, _, [u8; 32], Genesis, bool) =
         serde_json::from_str(&specification).unwrap();
+    let config = LedgerConfig { bootstrap_file, ..config };
     // Standard input closes when the test process ends.
     std::thread::spawn(|| {
         _ = std::io::stdin().read(&mut [0]);
@@ -74,7 +78,17 @@ impl Cluster {
         let client = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis).with_timeout(TIMEOUT);
         let parties = Parties::new(genesis.network_id(), provider_count);
         let children = configs.iter().map(|_| None).collect();
-        Self { genesis, client, parties, configs, has_disk_faults: true, seeds, children, directory }
+        Self {
+            genesis,
+            client,
+            parties,
+            configs,
+            has_disk_faults: true,
+            peer_addresses: HashMap::new(),
+            seeds,
+            children,
+            directory,
+        }
     }
 
     /// Starts a cluster with 6 registered providers.
@@ -105,7 +119,11 @@ impl Cluster {
         for &index in indexes {
             fs::create_dir_all(self.get_node_directory(index)).unwrap();
             let output = File::options().create(true).append(true).open(self.get_output_path(index)).unwrap();
-            let specification = (&self.configs[index], self.seeds[index], &self.genesis, self.has_disk_faults);
+            let (config, mut genesis) = (&self.configs[index], self.genesis.clone());
+            for ((_, target), address) in self.peer_addresses.iter().filter(|((source, _), _)| *source == index) {
+                genesis.ledger_nodes[*target].address = address.to_string();
+            }
+            let specification = (config, &config.bootstrap_file, self.seeds[index], genesis, self.has_disk_faults);
             let child = Command::new(std::env::current_exe().unwrap())
                 .args(["--exact", "cluster::run_node_process", "--ignored", "--nocapture"])
                 .env(SPECIFICATION_VARIABLE, serde_json::to_string(&specification).unwrap())

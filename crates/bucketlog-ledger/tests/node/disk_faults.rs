@@ -14,6 +14,12 @@ pub const FULL_DISK: &str = "full-disk";
 
 /// While a file of this name exists in the node's directory, every sync takes a second.
 pub const SLOW_SYNC: &str = "slow-sync";
+/// While a file of this name exists in the node's directory, no sync returns.
+pub const HUNG_SYNC: &str = "hung-sync";
+/// While a file of this name exists in the node's directory, no `pread` returns.
+pub const HUNG_READ: &str = "hung-read";
+/// While a file of this name exists in the node's directory, each sync of the `voter` marker fails with `ENOSPC`.
+pub const FAILING_MARKER_SYNC: &str = "failing-marker-sync";
 
 /// The parent of the data directory. It is unset in the test process, and in nodes without fault injection.
 static NODE_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
@@ -63,14 +69,25 @@ fn inject_error(descriptor: c_int, fault: &str, error_number: c_int) -> bool {
     is_active
 }
 
+fn block_during_fault(descriptor: c_int, fault: &str) {
+    while find_node_directory(descriptor).is_some_and(|directory| directory.join(fault).exists()) {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+}
+
 fn sync_file(descriptor: c_int, system_call: libc::c_long) -> c_int {
+    block_during_fault(descriptor, HUNG_SYNC);
+    let path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    let is_marker = fs::read_link(&path).is_ok_and(|target| target.ends_with("voter.temporary"));
+    if is_marker && inject_error(descriptor, FAILING_MARKER_SYNC, libc::ENOSPC) {
+        return -1;
+    }
     if inject_error(descriptor, FAILING_SYNC, libc::EIO) {
         return -1;
     }
     if find_node_directory(descriptor).is_some_and(|directory| directory.join(SLOW_SYNC).exists()) {
         std::thread::sleep(std::time::Duration::from_secs(1));
     }
-    let path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
     if let Some(directory) = find_node_directory(descriptor).filter(|_| path.is_file()) {
         let synced_path = get_synced_path(directory, &path);
         fs::write(synced_path.with_extension("partial"), fs::read(path).unwrap()).unwrap();
@@ -124,6 +141,7 @@ unsafe extern "C" fn read(descriptor: c_int, bytes: *mut c_void, length: usize) 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
+    block_during_fault(descriptor, HUNG_READ);
     if inject_read_error(descriptor) {
         return -1;
     }

@@ -6,6 +6,7 @@ mod disk_faults;
 #[path = "../fixtures/mod.rs"]
 mod fixtures;
 mod isolation;
+mod leadership;
 mod load;
 mod reads;
 mod recovery;

@@ -10,7 +10,9 @@ use bucketlog_ledger::ResumeError;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, wait_until};
-use crate::disk_faults::{FAILING_SYNC, FULL_DISK, SLOW_SYNC, discard_unsynced_writes, list_files, make_unreadable};
+use crate::disk_faults::{
+    FAILING_MARKER_SYNC, FAILING_SYNC, FULL_DISK, SLOW_SYNC, discard_unsynced_writes, list_files, make_unreadable,
+};
 use crate::workload::Workload;
 
 const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
@@ -489,4 +491,65 @@ async fn accepted_loss_keeps_the_files_that_were_set_aside() {
     .await;
     cluster.kill_nodes(&ALL_NODES);
     assert!(list_files(&directory).iter().any(|path| get_inode(path) == segment_inode));
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_delete_its_bootstrap_file_names_it_and_resumes_once_it_is_gone() {
+    let mut cluster = Cluster::new(1, 6);
+    // Not even root can unlink a directory.
+    let path = cluster.get_node_directory(0).join("ledger.bootstrap");
+    fs::create_dir_all(&path).unwrap();
+    cluster.configs[0].bootstrap_file = Some(path.clone());
+    cluster.start_nodes(&[0]);
+    let read_health = async || cluster.send_http_request(0, "/health").await.ok();
+    wait_until("/health names the file", async || read_health().await.filter(|page| page.contains("ledger.bootstrap")))
+        .await;
+    assert_eq!(cluster.read_metric(0, "is_voter").await, Some(0));
+    fs::remove_dir(path).unwrap();
+    cluster.wait_until_ready(0).await;
+}
+
+#[tokio::test]
+async fn a_node_that_fails_again_while_it_reopens_its_files_needs_no_operator() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_nodes(&[2]);
+    let workload = Workload::start(&cluster);
+    let faults = [FAILING_SYNC, FAILING_MARKER_SYNC].map(|fault| cluster.get_node_directory(0).join(fault));
+    faults.iter().for_each(|path| drop(File::create(path).unwrap()));
+    for (failure_count, path) in (1..).zip(faults) {
+        let count_failures = || cluster.read_output(0).matches("the ledger replica stopped").count();
+        wait_until("the replica fails", async || (count_failures() >= failure_count).then_some(())).await;
+        fs::remove_file(path).unwrap();
+    }
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &[0, 1]).await;
+}
+
+#[tokio::test]
+async fn a_restarted_node_rejoins_while_each_commit_takes_over_a_second() {
+    let mut cluster = Cluster::start(3).await;
+    let follower = (cluster.find_leader().await + 1) % 3;
+    cluster.kill_nodes(&[follower]);
+    for index in (0..3).filter(|index| *index != follower) {
+        File::create(cluster.get_node_directory(index).join(SLOW_SYNC)).unwrap();
+    }
+    cluster.start_nodes(&[follower]);
+    let is_voter = async || cluster.read_metric(follower, "is_voter").await.filter(|is_voter| *is_voter == 1);
+    wait_until("the node is a voter", is_voter).await;
+}
+
+#[tokio::test]
+async fn corrupt_files_are_deleted_before_the_state_is_copied_from_a_running_majority() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_nodes(&[2]);
+    let data = cluster.configs[2].data_directory.clone();
+    flip_bit(&get_segment_path(&data), find_synced_end(&data) - 1);
+    // The node reaches the others, which cannot send it anything.
+    let port = cluster.configs[2].listen_address.port();
+    cluster.configs[2].listen_address.set_port(port + 50);
+    cluster.start_nodes(&[2]);
+    let is_deleted = || data.join("raft/log/0").exists() && !data.join("corrupt").exists();
+    let has_started = async || cluster.read_metric(2, "term").await.filter(|_| is_deleted());
+    wait_until("the node runs without corrupt/", has_started).await;
+    assert!(cluster.read_output(2).contains("sets its files aside"));
 }

@@ -11,6 +11,7 @@ use bucketlog_proof::{
     Transaction, VerifyError,
 };
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status, Streaming};
@@ -32,6 +33,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(500);
 /// These delays grow to this fraction of a call's age, so that retries do not multiply the load of an overloaded ledger.
 const BACKOFF_DIVISOR: u32 = 5;
+/// A leader that has not answered a transaction for this long counts as unreachable, and a follower forwards it.
+const FORWARD_DELAY: Duration = Duration::from_secs(1);
+/// How long transactions are forwarded before that leader is tried first again.
+const FORWARD_PERIOD: Duration = Duration::from_secs(30);
 /// How long a feed may be silent before it moves to another node.
 const FEED_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -50,6 +55,8 @@ pub struct LedgerClient {
     /// The node that answered last, by [`Target`].
     preferred_indexes: Arc<[AtomicUsize; 2]>,
     has_answer: Arc<AtomicBool>,
+    /// The index of a leader that did not answer, and when.
+    unreachable_leader: Arc<Mutex<Option<(u32, Instant)>>>,
     timeout: Duration,
     upload_time: Duration,
 }
@@ -73,6 +80,7 @@ impl LedgerClient {
             nodes: nodes.collect(),
             preferred_indexes,
             has_answer: Arc::default(),
+            unreachable_leader: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             upload_time: Duration::ZERO,
         }
@@ -90,9 +98,11 @@ impl LedgerClient {
     }
 
     pub async fn submit(&self, transaction: &Transaction) -> Result<Outcome, LedgerError> {
-        let request = proto::SubmitRequest { transaction: encode_bytes(transaction) };
-        let send = |mut node: NodeClient, request| async move { node.submit(request).await };
-        let response = self.call_nodes(Target::Leader, request, send).await?;
+        let send = |mut node: NodeClient, transaction| {
+            let request = proto::SubmitRequest { transaction, unreachable_index: self.get_unreachable_index() };
+            async move { node.submit(request).await }
+        };
+        let response = self.call_nodes(Target::Leader, encode_bytes(transaction), send).await?;
         Outcome::from_proto(response).map_err(report_malformed)
     }
 
@@ -247,6 +257,8 @@ impl LedgerClient {
         let schedule_call = |delay: Duration| Some(Instant::now() + delay.max(start_time.elapsed() / BACKOFF_DIVISOR));
         let mut calls = FuturesUnordered::new();
         let mut is_called = vec![false; node_count];
+        // By node: the time from which it counts as unreachable, unless it answers.
+        let mut unreachable_times = vec![None; node_count];
         let preferred_index = &self.preferred_indexes[target as usize];
         let mut next_index = preferred_index.load(Ordering::Relaxed);
         let mut next_call_time = None;
@@ -257,6 +269,7 @@ impl LedgerClient {
                 let mut indexes = (0..node_count).map(|offset| (next_index + offset) % node_count);
                 if let Some(index) = indexes.find(|index| !is_called[*index]) {
                     is_called[index] = true;
+                    unreachable_times[index].get_or_insert(Instant::now() + self.upload_time + FORWARD_DELAY);
                     next_index = index + 1;
                     let call = send(self.nodes[index].clone(), request.clone());
                     calls.push(async move { (index, call.await) });
@@ -276,10 +289,13 @@ impl LedgerClient {
                 }
             };
             is_called[index] = false;
-            match result.map_err(LedgerError::from) {
+            let result = result.map_err(LedgerError::from);
+            unreachable_times[index] = matches!(result, Err(LedgerError::Unavailable(_))).then(Instant::now);
+            match result {
                 Ok(response) => {
                     preferred_index.store(index, Ordering::Relaxed);
                     self.has_answer.store(true, Ordering::Relaxed);
+                    self.unreachable_leader.lock().take_if(|(leader, _)| *leader as usize == index);
                     return Ok(response.into_inner());
                 }
                 Err(error @ LedgerError::Rejected(_)) => return Err(error),
@@ -294,10 +310,15 @@ impl LedgerClient {
                     if target == Target::Leader && (leader as usize) < node_count =>
                 {
                     last_failure = format!("node {index} redirects to node {leader}");
-                    if is_called[leader as usize] {
+                    let is_unreachable = unreachable_times[leader as usize].is_some_and(|time| time <= Instant::now());
+                    if is_unreachable && self.get_unreachable_index() != Some(leader) {
+                        *self.unreachable_leader.lock() = Some((leader, Instant::now()));
+                        next_index = index;
+                    } else if is_called[leader as usize] {
                         continue;
+                    } else {
+                        next_index = leader as usize;
                     }
-                    next_index = leader as usize;
                 }
                 Err(LedgerError::NotLeader { .. }) => {
                     last_failure = format!("node {index} is behind or knows no leader")
@@ -313,6 +334,10 @@ impl LedgerClient {
                 next_call_time = None;
             }
         }
+    }
+
+    fn get_unreachable_index(&self) -> Option<u32> {
+        self.unreachable_leader.lock().filter(|(_, time)| time.elapsed() < FORWARD_PERIOD).map(|(index, _)| index)
     }
 
     fn report_timeout(&self, last_failure: &str) -> LedgerError {

@@ -14,7 +14,7 @@ pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use server::{LedgerService, create_ledger_server};
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum LedgerError {
     /// Only a single node returns this. [`LedgerClient`] follows the redirect.
     #[error("the ledger node is not the leader")]

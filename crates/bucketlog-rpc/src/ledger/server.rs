@@ -21,7 +21,7 @@ use crate::{ConnectionBudget, Wire, encode_bytes, proto};
 /// The largest encoded transaction. It holds the most items that any operation allows.
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 
-/// One ledger node. A node that cannot answer returns [`LedgerError::NotLeader`] instead of forwarding the request.
+/// One ledger node. A node that cannot answer returns [`LedgerError::NotLeader`].
 ///
 /// `None` means that the item does not exist, so a node that may be behind must not return it.
 pub trait LedgerService: Send + Sync + 'static {
@@ -32,6 +32,15 @@ pub trait LedgerService: Send + Sync + 'static {
 
     /// Returns once the transaction, whose signature is not yet verified, is committed and applied.
     fn submit(&self, transaction: Transaction) -> impl Future<Output = Result<Outcome, LedgerError>> + Send;
+
+    /// Like [`Self::submit`], but a follower forwards the transaction if its leader is node `unreachable_index`.
+    fn submit_or_forward(
+        &self,
+        transaction: Transaction,
+        _unreachable_index: Option<u32>,
+    ) -> impl Future<Output = Result<Outcome, LedgerError>> + Send {
+        self.submit(transaction)
+    }
 
     /// Linearizable.
     fn get_bucket(&self, bucket: BucketId) -> impl Future<Output = Result<Option<BucketEntry>, LedgerError>> + Send;
@@ -121,7 +130,9 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::SubmitResponse> {
         let service = self.select_service(&request)?;
-        Ok(Response::new(service.submit(decode_argument(&request.get_ref().transaction)?).await?.into_proto()))
+        let proto::SubmitRequest { transaction, unreachable_index } = request.get_ref();
+        let outcome = service.submit_or_forward(decode_argument(transaction)?, *unreachable_index).await?;
+        Ok(Response::new(outcome.into_proto()))
     }
 
     async fn get_bucket(&self, request: Request<proto::BucketKey>) -> Reply<proto::GetBucketResponse> {
