@@ -2,7 +2,9 @@
 //!
 //! Each `read_position` returns the entry that contains a byte offset below a checkpoint, and its sequence number.
 
-use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationGround, Sample, SampleContent};
+use bucketlog_proof::audit::{
+    Challenge, ChallengeAnswer, Exoneration, ExonerationGround, ExonerationScope, Sample, SampleContent,
+};
 use bucketlog_proof::mmr::prove_inclusion;
 use bucketlog_proof::{Checkpoint, EntryHeader, EntryKind, EntryProof, SignedCheckpoint};
 
@@ -46,7 +48,12 @@ pub fn build_answer(
         });
         Ok(signed.ok_or(Refusal::CatchingUp)?)
     };
-    let entries = read_samples(read_position, challenge, &get_checkpoint()?.checkpoint)?;
+    let entries = read_samples(
+        read_position,
+        challenge,
+        &ExonerationScope::from_challenge(challenge),
+        &get_checkpoint()?.checkpoint,
+    )?;
     // The positions are public, so the owner can delete their blobs while they are read.
     let signed = get_checkpoint()?;
     let checkpoint = &signed.checkpoint;
@@ -72,7 +79,19 @@ pub fn build_exoneration(
         Some(_) => return Err(Refusal::CatchingUp.into()),
         None => return Ok(Exoneration { checkpoint: None, ground: ExonerationGround::Samples(Vec::new()) }),
     };
-    let entries = read_samples(read_position, challenge, &signed.checkpoint)?;
+    build_scoped_exoneration(store, challenge, (&ExonerationScope::from_challenge(challenge), signed), read_position)
+}
+
+/// Shows that this provider holds the part of `challenge` below `signed`, its latest checkpoint, except for the losses
+/// of `scope`.
+pub fn build_scoped_exoneration(
+    store: &impl LogReader,
+    challenge: &Challenge,
+    (scope, signed): (&ExonerationScope, SignedCheckpoint),
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+) -> Result<Exoneration, AnswerError> {
+    let bucket = challenge.request.bucket();
+    let entries = read_samples(read_position, challenge, scope, &signed.checkpoint)?;
     let is_deleting = entries.iter().any(|entry| matches!(entry.content, SampledContent::DeletedBy(_)));
     let target = store.load_bucket(&bucket)?.and_then(|state| state.pending?.get_target().cloned());
     let later = target.or(store.get_checkpoint(&bucket)?);
@@ -92,7 +111,8 @@ pub fn build_partial_exoneration(
     read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
 ) -> Result<Exoneration, AnswerError> {
     let checkpoint = held.as_ref().map_or(Checkpoint::initial(challenge.request.bucket()), |signed| signed.checkpoint);
-    let samples = prove_samples(store, &checkpoint, read_samples(read_position, challenge, &checkpoint)?)?;
+    let entries = read_samples(read_position, challenge, &ExonerationScope::from_challenge(challenge), &checkpoint)?;
+    let samples = prove_samples(store, &checkpoint, entries)?;
     Ok(Exoneration { checkpoint: held, ground: ExonerationGround::Samples(samples) })
 }
 
@@ -100,10 +120,11 @@ pub fn build_partial_exoneration(
 fn read_samples(
     read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
     challenge: &Challenge,
+    scope: &ExonerationScope,
     checkpoint: &Checkpoint,
 ) -> Result<Vec<SampledEntry>, StorageError> {
     let (mut entries, mut live_count) = (Vec::new(), 0);
-    for position in challenge.list_positions().filter(|position| *position < checkpoint.byte_count) {
+    for position in scope.list_positions(challenge, checkpoint.byte_count) {
         if live_count == challenge.request.sample_count {
             break;
         }

@@ -103,6 +103,7 @@ pub(crate) enum TableId {
     RecoveryLimit = 65,
     OverdueQueues = 66,
     OverdueCases = 67,
+    CountedLosses = 79,
     ProvisionalEvictions = 68,
     Faults = 100,
     FaultOperators = 101,

@@ -69,3 +69,21 @@ fn lag_periods_need_a_bucket_and_are_limited() {
     }
     assert!(matches!(audits.execute_audit(SIGNER, AuditOperation::DeclareLag), Err(Rejection::RateLimited { .. })));
 }
+
+#[test]
+fn damaged_blob_that_no_peer_supplies_counts_once() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(SIGNER);
+    // Each loss has a repair period of 60 s, after which its provider declares it again.
+    for _ in 0..15 {
+        audits.declare_loss(SIGNER, ALL_BYTES);
+        audits.answer_challenges(SIGNER);
+        audits.run_seconds(61);
+        audits.open_challenge(SIGNER);
+    }
+    for _ in 0..3 {
+        audits.declare_loss(SIGNER, ALL_BYTES);
+        audits.run_seconds(61);
+    }
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::DeclaredLoss, false); 16]);
+}

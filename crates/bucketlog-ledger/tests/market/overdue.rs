@@ -1,8 +1,9 @@
 //! The eviction of a provider with an overdue challenge, and its reversal.
 
-use bucketlog_ledger::state::MarketRejection;
-use bucketlog_proof::ProviderStatus;
+use bucketlog_ledger::state::{AuditAction, AuditCommand, Command, MarketRejection};
+use bucketlog_proof::audit::{ByteRange, ExonerationScope};
 use bucketlog_proof::market::MarketAction;
+use bucketlog_proof::{Canonical, Digest, ProviderStatus};
 
 use crate::harness::*;
 use crate::migration::create_seal;
@@ -52,4 +53,52 @@ fn exit_does_not_free_the_stake_of_a_provider_with_an_overdue_challenge() {
     harness.advance_days(8);
     let result = harness.execute_action(get_operator(0), MarketAction::Unstake { provider });
     assert_eq!(result, Err(MarketRejection::StillHoldsBuckets));
+}
+
+#[test]
+fn new_epoch_does_not_void_an_overdue_challenge() {
+    let mut harness = create_harness();
+    harness.request_migration(1, Some([0, 1, 3])).unwrap();
+    harness.finish_migration(0);
+    harness.run_until_eviction();
+    assert_eq!(harness.get_listing(0).record.status, ProviderStatus::Evicted);
+}
+
+/// Settles provider 0's overdue challenge with `loss_count` lost blobs of 1 MiB. Returns false if that is rejected.
+fn settle_challenge(harness: &mut Harness, (epoch, indexes): (u32, [u8; 3]), loss_count: u64) -> bool {
+    let (case, challenge) = harness.view().get_audit_status(&get_provider(0), None).unwrap().challenges.remove(0);
+    let losses = (0..loss_count).map(|index| ByteRange { start: index << 20, end: (index + 1) << 20 }).collect();
+    let scope = ExonerationScope { epoch, primaries: get_primaries(indexes), losses };
+    let action = AuditAction::SettleOverdue { case, challenge: challenge.digest(), scope, has_samples: true };
+    let command = AuditCommand { sender: get_provider(0), entropy: Digest([0; 32]), action };
+    harness.apply_command(&Command::Audit(command)).is_ok()
+}
+
+#[test]
+fn primary_settles_only_after_the_epoch_with_its_real_primaries_and_without_losses() {
+    let mut harness = create_harness();
+    assert!(!settle_challenge(&mut harness, (0, [0, 1, 2]), 0));
+    harness.request_migration(1, Some([0, 1, 3])).unwrap();
+    harness.finish_migration(0);
+    for (scope, loss_count) in [((1, [0, 1, 4]), 0), ((2, [0, 1, 3]), 0), ((1, [0, 1, 3]), 1)] {
+        assert!(!settle_challenge(&mut harness, scope, loss_count));
+    }
+    assert!(settle_challenge(&mut harness, (1, [0, 1, 3]), 0));
+    harness.run_until_eviction();
+    assert_eq!(harness.get_listing(0).record.status, ProviderStatus::Active);
+}
+
+#[test]
+fn former_primary_is_slashed_only_for_more_losses_than_bad_blocks_explain() {
+    for (loss_count, expected) in
+        [(16, (ProviderStatus::Active, MIN_STAKE)), (17, (ProviderStatus::Evicted, MIN_STAKE / 2))]
+    {
+        let mut harness = create_harness();
+        harness.run_until_eviction();
+        harness.finish_migration(0);
+        assert!(settle_challenge(&mut harness, (0, [0, 1, 2]), loss_count));
+        harness.run_heartbeats(1_000, &[]);
+        let listing = harness.get_listing(0);
+        assert_eq!((listing.record.status, listing.finances.stake), expected);
+    }
 }

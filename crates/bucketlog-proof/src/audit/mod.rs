@@ -12,7 +12,7 @@ pub use self::challenge::{
     ByteRange, CHALLENGE_DEADLINE_MS, Challenge, ChallengeFailure, ChallengeRequest, FailedChallenge,
     MAX_POSITIONS_PER_SAMPLE, MAX_SAMPLE_COUNT, REPLACEMENT_DELAY_MS,
 };
-pub use self::liability::{Commitment, Exoneration, ExonerationGround, SignedVote};
+pub use self::liability::{Commitment, Exoneration, ExonerationGround, ExonerationScope, SignedVote};
 pub use self::loss::{Loss, RecoveryKind};
 pub use self::sample::{ChallengeAnswer, Sample, SampleContent};
 use crate::{BucketId, Digest, ProviderId};
@@ -36,6 +36,8 @@ pub enum AuditOperation {
     Exonerate { case: Digest, challenge: Box<Challenge>, exoneration: Box<Exoneration> },
     /// The sender's peers have never supplied these bytes. It may copy them for free, and is replaced in the bucket.
     ReportUndelivered(Loss),
+    /// Ends one of the sender's overdue challenges whose epoch has ended, and declares the losses of `scope`.
+    SettleOverdue { case: Digest, challenge: Box<Challenge>, scope: ExonerationScope, exoneration: Box<Exoneration> },
 }
 
 /// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.

@@ -1,7 +1,9 @@
 //! Reads the entries that an audit or a challenge samples.
 
-use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration};
-use bucketlog_proof::{Checkpoint, DirectVerifier};
+use std::cell::Cell;
+
+use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationScope};
+use bucketlog_proof::{BucketRecord, Checkpoint, DirectVerifier};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::audit::{self, AnswerError};
 use bucketlog_protocol::storage::StoredEntry;
@@ -9,7 +11,7 @@ use bucketlog_protocol::{LogReader, StorageError};
 
 use super::hook::{claim_later_deletion, is_evasive};
 use super::limit_read;
-use crate::reader::{ReadError, find_round_start};
+use crate::reader::{MAX_REPAIR_COUNT, ReadError, find_round_start};
 use crate::session::Session;
 
 impl From<AnswerError> for ReadError {
@@ -59,6 +61,37 @@ pub(super) fn build_exoneration(
             Ok(exoneration)
         }
     }
+}
+
+/// Returns a verified exoneration from the stored log, which is in the epoch of `record`, without the damaged blobs. Blocks.
+pub(super) fn build_settlement(
+    session: &Session,
+    challenge: &Challenge,
+    BucketRecord { bucket, epoch, primaries, .. }: BucketRecord,
+) -> Result<(ExonerationScope, Exoneration), ReadError> {
+    let store = &session.store;
+    let signed = store.get_checkpoint(&bucket)?.ok_or(Refusal::CatchingUp)?;
+    let mut scope = ExonerationScope { epoch, primaries, losses: Vec::new() };
+    let last_position = Cell::new(0);
+    let read = |checkpoint: &Checkpoint, position| {
+        last_position.set(position);
+        let (sequence, stored) = read_position(session, checkpoint, position)?;
+        // A damaged delete entry also leaves its position without a sample.
+        stored.deleted_by.map(|sequence| store.read_entries(&bucket, sequence..sequence + 1, 0)).transpose()?;
+        Ok((sequence, stored))
+    };
+    let exoneration = loop {
+        match audit::build_scoped_exoneration(store, challenge, (&scope, signed.clone()), read) {
+            Err(AnswerError::Storage(StorageError::DamagedEntry { .. })) if scope.losses.len() < MAX_REPAIR_COUNT => {
+                let sequence = store.find_entry_at_offset(&signed.checkpoint, last_position.get())?;
+                scope.losses.push(store.get_entry_bytes(&bucket, sequence)?);
+            }
+            result => break result?,
+        }
+    };
+    let result = exoneration.verify_in_scope(challenge, &scope, &session.identity.network, &DirectVerifier);
+    result.map_err(|error| Refusal::Invalid(error.to_string()))?;
+    Ok((scope, exoneration))
 }
 
 fn read_position(

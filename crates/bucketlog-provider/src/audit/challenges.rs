@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, Challenge, ChallengeAnswer, Commitment};
-use bucketlog_proof::{Digest, DirectVerifier, Operation, Transaction, encode};
+use bucketlog_proof::{Digest, DirectVerifier, Operation, Record, Transaction, encode};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{Input, Message};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::answer::build_exoneration;
+use super::answer::{build_exoneration, build_settlement};
 use super::{build_answer, read_at_round};
 use crate::reader::ReadError;
 use crate::session::Session;
@@ -47,8 +47,10 @@ pub(crate) fn start_answer(session: &Arc<Session>, case: Digest, challenge: &Cha
     }
     let (task_session, challenge) = (session.clone(), challenge.clone());
     session.spawn_task("challenge", async move {
-        if let Err(error) = answer_challenge(&task_session, case, challenge).await {
-            tracing::warn!(%case, error, "cannot answer a storage challenge");
+        if let Err(error) = answer_challenge(&task_session, case, challenge.clone()).await
+            && let Err(settlement_error) = submit_settlement(&task_session, case, Box::new(challenge)).await
+        {
+            tracing::warn!(%case, error, settlement_error, "cannot answer a storage challenge");
         }
         task_session.audits.attempts.cases.lock().remove(&case);
         Ok(())
@@ -106,6 +108,28 @@ async fn submit_exoneration(
     }
     let operation = AuditOperation::Exonerate { case, challenge, exoneration };
     upload_samples(session, operation).await
+}
+
+/// Ends a challenge that has outlasted its epoch. The stored log may be in a later epoch by then, and no peer supplies
+/// a damaged blob to a former primary.
+async fn submit_settlement(session: &Arc<Session>, case: Digest, challenge: Box<Challenge>) -> Result<(), String> {
+    let (bucket, threads, ledger) =
+        (challenge.request.bucket(), &session.reader.challenge_threads, &session.node.ledger);
+    let entry = ledger.get_bucket(bucket).await.map_err(|error| error.to_string())?;
+    if entry.is_none_or(|entry| entry.record.epoch == challenge.request.checkpoint.checkpoint.epoch) {
+        return Err("the challenged epoch has not ended".into());
+    }
+    let read_epoch = |_: &Session, state: BucketState| Ok(state.checkpoint.epoch);
+    let epoch = threads.read_bucket(session, bucket, read_epoch).await.map_err(|error| error.to_string())?;
+    let proof = ledger.prove_epoch(bucket, epoch).await.map_err(|error| error.to_string())?;
+    let Some(Record::Bucket(record)) = proof.map(|proof| proof.record) else {
+        return Err(format!("epoch {epoch} of the stored log is not on the ledger"));
+    };
+    let terms = challenge.clone();
+    let read = move |session: &Session| build_settlement(session, &terms, record);
+    let (scope, exoneration) = threads.run_read(session, read).await.map_err(|error| error.to_string())?;
+    upload_samples(session, AuditOperation::SettleOverdue { case, challenge, scope, exoneration: exoneration.into() })
+        .await
 }
 
 async fn submit_answer(

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog::cluster::Signal;
+use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest};
 use bucketlog_proof::market::Cause;
@@ -164,4 +164,57 @@ fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
     let item = wait_until("there is a verdict", || runtime.block_on(client.ledger().list_verdicts(0)).unwrap().pop());
     let Record::Verdict(verdict) = item.record else { panic!("unexpected record {item:?}") };
     assert_eq!((verdict.get_cause(), verdict.is_penalty()), (Some(Cause::DeclaredLoss), false));
+}
+
+/// A primary misses a challenge of a damaged blob and is down while a migration replaces it, or else one of its peers.
+fn check_overdue_challenge_after_migration(is_replaced: bool) {
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 4,
+        ledger_node_count: 1,
+        ..ClusterOptions::default()
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (client, owner) = (runtime.block_on(async { create_client(&cluster) }), SigningKey::generate());
+    let bucket = runtime.block_on(client.create_bucket(&owner, 0, None)).unwrap();
+    // A signature makes a provider liable only for earlier rounds.
+    for length in [1 << 20, 1] {
+        runtime.block_on(bucket.append(generate_bytes(length))).unwrap();
+    }
+    let checkpoint = runtime.block_on(bucket.head()).unwrap().signed.unwrap();
+    let (provider, mut primaries) = (checkpoint.signatures[0].signer, bucket.record().primaries);
+    let peers: Vec<_> = primaries.0.iter().filter(|peer| **peer != provider).map(ToString::to_string).collect();
+    peers.iter().for_each(|peer| cluster.kill_node(peer));
+    damage_large_blob(&cluster, &provider.to_string());
+    let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
+    let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 8, nonce: 0, vote: None };
+    let operation = Operation::Audit(AuditOperation::OpenChallenges(vec![request]));
+    runtime.block_on(client.ledger().submit(&Transaction::sign(operation, &owner, client.network_id()))).unwrap();
+    wait_until("there is a verdict", || runtime.block_on(client.ledger().list_verdicts(0)).unwrap().pop());
+    cluster.kill_node(&provider.to_string());
+    peers.iter().for_each(|peer| runtime.block_on(cluster.cluster.start_node(peer)).unwrap());
+
+    let listings = runtime.block_on(client.list_listings()).unwrap();
+    let spare = listings.iter().map(|listing| listing.id()).find(|id| !primaries.0.contains(id)).unwrap();
+    *primaries.0.iter_mut().find(|primary| (**primary == provider) == is_replaced).unwrap() = spare;
+    runtime.block_on(bucket.request_migration(primaries)).unwrap();
+    let get_epoch = || runtime.block_on(client.ledger().get_bucket(bucket.id())).unwrap().unwrap().record.epoch;
+    wait_until("the new epoch is active", || (get_epoch() > 0).then_some(()));
+    runtime.block_on(bucket.append(generate_bytes(1))).unwrap();
+    let count_challenges =
+        || runtime.block_on(client.ledger().get_audit_status(provider, None)).unwrap().challenges.len();
+    assert_eq!(count_challenges(), 1);
+    cluster.start_all();
+    wait_until("the challenge has ended", || (count_challenges() == 0).then_some(()));
+    let listing = runtime.block_on(client.list_listings()).unwrap().into_iter().find(|item| item.id() == provider);
+    assert_eq!(listing.unwrap().finances.total_slashed, Credits::ZERO);
+}
+
+#[test]
+fn former_primary_ends_an_overdue_challenge_of_a_damaged_blob() {
+    check_overdue_challenge_after_migration(true);
+}
+
+#[test]
+fn continuing_primary_answers_an_overdue_challenge_of_an_earlier_epoch() {
+    check_overdue_challenge_after_migration(false);
 }

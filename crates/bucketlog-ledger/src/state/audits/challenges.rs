@@ -218,7 +218,7 @@ impl<S: Store> Ledger<S> {
         self.check_challenge_digest(case, challenge_digest).map(|()| Some(index))
     }
 
-    fn check_challenge_digest(&self, case: &Digest, challenge_digest: &Digest) -> Result<(), ApplyError> {
+    pub(super) fn check_challenge_digest(&self, case: &Digest, challenge_digest: &Digest) -> Result<(), ApplyError> {
         let expected_digest = STARTED.get_required(&self.store, case)?.digest();
         Ok(check_field("digest of the answered challenge", &expected_digest, challenge_digest)?)
     }

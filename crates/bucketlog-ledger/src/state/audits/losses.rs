@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, RecoveryKind};
-use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::market::{Cause, GIB};
 use bucketlog_proof::{BucketRecord, Credits, ProviderId, Record};
 use bucketlog_rpc::ledger::Recovery;
@@ -31,7 +30,6 @@ const LOSS_FEE: Credits = Credits::from_millis(10);
 const LOSS_FEE_PER_GIB: Credits = Credits::from_millis(120);
 /// A declaration costs at most this fraction of the minimum stake, which is less than a failed challenge.
 const MAX_LOSS_FEE_DIVISOR: u64 = 20;
-const DISK_BLOCK_BYTES: u64 = 4096;
 /// The most overdue challenges that one declaration is compared with.
 const MAX_EXAMINED_CHALLENGES: usize = 256;
 
@@ -152,9 +150,8 @@ impl<S: Store> Ledger<S> {
     pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
         let provider = audits.provider;
         let Some(BucketRecord { epoch, .. }) = self.check_new_loss(audits, loss)? else { return Ok(()) };
-        self.charge_loss_fee(&provider, loss)?;
+        self.record_paid_loss(&provider, loss)?;
         audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
-        self.append_record(Record::Audit(AuditRecord::LossDeclared { provider, loss: *loss }), Audience::Nobody);
         for running in std::mem::take(&mut audits.row.running) {
             if running.epoch == epoch && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
                 self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DeclaredLoss)?;
@@ -165,20 +162,12 @@ impl<S: Store> Ledger<S> {
         Ok(self.count_challenged_loss(&provider, loss)?)
     }
 
-    /// Slashes `provider` if a liable challenge has found `loss`, and a few bad blocks cannot explain all such losses.
+    /// Counts `loss` as damage if a liable challenge has found it.
     fn count_challenged_loss(&mut self, provider: &ProviderId, loss: &Loss) -> Result<(), StoreError> {
         for overdue in self.view().list_overdue_in_bucket(provider, &loss.bucket, MAX_EXAMINED_CHALLENGES)? {
-            if !is_overlapping(&STARTED.get_required(&self.store, &overdue.running.case)?, loss) {
-                continue;
+            if is_overlapping(&STARTED.get_required(&self.store, &overdue.running.case)?, loss) {
+                return self.count_damage(&overdue, loss.bytes);
             }
-            // One block destroys a whole blob, and each declaration of damage covers one blob.
-            let length = loss.bytes.get_length();
-            let damaged_bytes = if length > MAX_BLOB_BYTES as u64 { length } else { length.min(DISK_BLOCK_BYTES) };
-            match self.check_allowance_units(Allowance::DamagedBytes, provider.0, damaged_bytes)? {
-                Ok(units) => self.spend_allowance(units),
-                Err(_) => self.issue_challenge_verdict(&overdue.running, ChallengeFailure::DeclaredLoss, true)?,
-            }
-            break;
         }
         Ok(())
     }
@@ -216,13 +205,16 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Takes the fee from the balance and then from the stake. A provider that has neither may still repair.
-    fn charge_loss_fee(&mut self, provider: &ProviderId, loss: &Loss) -> Result<(), ApplyError> {
+    pub(super) fn record_paid_loss(&mut self, provider: &ProviderId, loss: &Loss) -> Result<(), ApplyError> {
         let max_fee = self.summary.market.config.min_stake / MAX_LOSS_FEE_DIVISOR;
         let fee = (LOSS_FEE + LOSS_FEE_PER_GIB * loss.bytes.get_length() / GIB).min(max_fee);
         let from_balance = fee.min(self.view().get_balance(provider)?);
         self.hold_credits(provider, from_balance)?;
         let from_stake = self.slash_stake(provider, fee - from_balance)?;
-        Ok(self.burn_credits(from_balance + from_stake)?)
+        self.burn_credits(from_balance + from_stake)?;
+        let record = AuditRecord::LossDeclared { provider: *provider, loss: *loss };
+        self.append_record(Record::Audit(record), Audience::Nobody);
+        Ok(())
     }
 
     pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) -> Result<(), ApplyError> {

@@ -68,6 +68,9 @@ impl<S: Store> Ledger<S> {
             AuditAction::DeclareLoss(loss) => ledger.declare_loss(audits, loss),
             AuditAction::Exonerate { case, challenge } => ledger.exonerate_provider(audits, case, challenge),
             AuditAction::ReportUndelivered(loss) => ledger.report_undelivered(audits, loss),
+            AuditAction::SettleOverdue { case, challenge, scope, has_samples } => {
+                ledger.settle_overdue_challenge(audits, (case, challenge), scope, *has_samples)
+            }
             AuditAction::DeclareLag => ledger.declare_lag(audits),
             AuditAction::FinishRecovery { record_index } => {
                 ledger.finish_recovery(audits, *record_index);

@@ -5,18 +5,27 @@
 //! answering every overdue challenge ends the eviction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::audit::{AuditRecord, CHALLENGE_DEADLINE_MS, ChallengeFailure};
+use bucketlog_proof::audit::{AuditRecord, ByteRange, CHALLENGE_DEADLINE_MS, ChallengeFailure, ExonerationScope, Loss};
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::{BucketId, Digest, ProviderId, Record};
 
 use super::challenges::RunningChallenge;
 use super::{MAX_RUNNING_CHALLENGES, ProviderAudits, STARTED};
+use crate::state::allowances::Allowance;
 use crate::state::store::{OrderedIndex, Table, TableId};
-use crate::state::{Audience, Ledger, Store, StoreError, View};
+use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError, View};
 
 /// Each provider's overdue challenges by `eviction_uptime_ms`. With a cap, its own challenges could displace others.
 const QUEUES: Table<(ProviderId, OrderedIndex, Digest), OverdueChallenge> = Table::new(TableId::OverdueQueues);
 /// The same by bucket.
 const CASES: Table<(ProviderId, BucketId, Digest), OverdueChallenge> = Table::new(TableId::OverdueCases);
+/// The losses that have counted as damage since the provider last had no overdue challenge in the bucket. A loss is
+/// declared again until it is repaired, and many challenges may find it.
+const COUNTED_LOSSES: Table<(ProviderId, BucketId), Vec<ByteRange>> = Table::new(TableId::CountedLosses);
+
+const MAX_COUNTED_LOSSES: usize = 256;
+const DISK_BLOCK_BYTES: u64 = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct OverdueChallenge {
@@ -51,10 +60,71 @@ impl<S: Store> Ledger<S> {
         self.close_overdue_challenge(overdue)
     }
 
+    /// Closes `case`, for which the provider has sent an exoneration that is valid in `scope`.
+    pub(super) fn settle_overdue_challenge(
+        &mut self,
+        audits: &ProviderAudits,
+        (case, challenge_digest): (&Digest, &Digest),
+        scope: &ExonerationScope,
+        has_samples: bool,
+    ) -> Result<(), ApplyError> {
+        let provider = audits.provider;
+        let Some(overdue) = self.view().find_overdue_challenge(&provider, case)? else { return Ok(()) };
+        self.check_challenge_digest(case, challenge_digest)?;
+        let RunningChallenge { bucket, epoch, .. } = overdue.running;
+        let (active, _) = self.view().find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
+        check_field("has_epoch_ended", true, active.epoch > epoch)?;
+        let record = self.view().find_epoch(&bucket, scope.epoch)?.filter(|_| scope.epoch >= epoch);
+        check_field(
+            "has_primaries_of_epoch",
+            true,
+            record.is_some_and(|(record, _)| record.primaries == scope.primaries),
+        )?;
+        // A primary must repair its copy instead.
+        check_field(
+            "is_primary_with_losses",
+            false,
+            active.primaries.0.contains(&provider) && !scope.losses.is_empty(),
+        )?;
+        for &bytes in &scope.losses {
+            self.record_paid_loss(&provider, &Loss { bucket, bytes })?;
+            self.count_damage(&overdue, bytes)?;
+        }
+        // In the challenged epoch, a provider that has lost nothing could have sent a plain answer.
+        if !has_samples || (scope.epoch == epoch && scope.losses.is_empty()) {
+            self.fail_challenge(audits, &overdue.running, ChallengeFailure::Uncommitted)?;
+        }
+        Ok(self.close_overdue_challenge(&overdue)?)
+    }
+
+    /// Slashes the provider if a few bad blocks cannot explain `bytes` and the other losses that liable challenges found.
+    pub(super) fn count_damage(&mut self, overdue: &OverdueChallenge, bytes: ByteRange) -> Result<(), StoreError> {
+        let (key, length) = ((overdue.provider, overdue.running.bucket), bytes.get_length());
+        let mut counted = COUNTED_LOSSES.get(&self.store, &key)?.unwrap_or_default();
+        if counted.contains(&bytes) {
+            return Ok(());
+        }
+        if counted.len() < MAX_COUNTED_LOSSES {
+            counted.push(bytes);
+            COUNTED_LOSSES.put(&mut self.store, &key, &counted);
+        }
+        // One block destroys a whole blob, and each declaration of damage covers one blob.
+        let damaged_bytes = if length > MAX_BLOB_BYTES as u64 { length } else { length.min(DISK_BLOCK_BYTES) };
+        match self.check_allowance_units(Allowance::DamagedBytes, overdue.provider.0, damaged_bytes)? {
+            Ok(units) => self.spend_allowance(units),
+            Err(_) if self.is_permanently_evicted(&overdue.provider)? => {}
+            Err(_) => self.issue_challenge_verdict(&overdue.running, ChallengeFailure::DeclaredLoss, true)?,
+        }
+        Ok(())
+    }
+
     pub(super) fn close_overdue_challenge(&mut self, overdue: &OverdueChallenge) -> Result<(), StoreError> {
         let OverdueChallenge { provider, running, eviction_uptime_ms, .. } = overdue;
         QUEUES.delete(&mut self.store, &(*provider, eviction_uptime_ms.to_be_bytes(), running.case));
         CASES.delete(&mut self.store, &(*provider, running.bucket, running.case));
+        if !self.view().has_overdue_challenge(provider, &running.bucket)? {
+            COUNTED_LOSSES.delete(&mut self.store, &(*provider, running.bucket));
+        }
         // The verdict's record may be past its retention period, at whose end these rows are otherwise deleted.
         self.schedule_row_deletion(STARTED.encode_key(&running.case));
         self.schedule_row_deletion(super::queue::CASES.encode_key(&running.case));
@@ -82,16 +152,13 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// A former primary keeps its copy until it has answered. One that continues in a later epoch can no longer answer
-    /// for the challenged one, but can be challenged again.
+    /// A new epoch voids none: a former primary keeps its copy until it has answered.
     fn is_overdue_challenge_void(
         &self,
         audits: &ProviderAudits,
         OverdueChallenge { provider, running, min_binding_incarnation, .. }: &OverdueChallenge,
     ) -> Result<bool, StoreError> {
-        let active = self.view().find_active_epoch(&running.bucket)?;
         Ok(audits.row.declarations.min_binding_incarnation > *min_binding_incarnation
-            || active.is_some_and(|(record, _)| record.epoch > running.epoch && record.primaries.0.contains(provider))
             || self.view().is_closed(&running.bucket)?
             || self.is_permanently_evicted(provider)?)
     }
